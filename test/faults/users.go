@@ -39,12 +39,12 @@ const usersFile = `users:
   - {name: edge, role: admin, secret_file: edge.secret}
   - {name: tenant, role: admin, secret_file: tenant.secret}
   - {name: reader, role: read, prefixes: [%[1]q], secret_file: reader.secret}
-  - {name: spender, role: spend, prefixes: [%[1]q], secret_file: spender.secret}
-  - {name: loner1, role: spend, prefixes: [%[1]q], secret_file: loner1.secret}
-  - {name: loner2, role: spend, prefixes: [%[1]q], secret_file: loner2.secret}
-  - {name: loner3, role: spend, prefixes: [%[1]q], secret_file: loner3.secret}
-  - {name: loner4, role: spend, prefixes: [%[1]q], secret_file: loner4.secret}
-  - {name: loner5, role: spend, prefixes: [%[1]q], secret_file: loner5.secret}
+  - {name: spender, role: spend, prefixes: [%[1]q], plans: ["*"], secret_file: spender.secret}
+  - {name: loner1, role: spend, prefixes: [%[1]q], plans: ["*"], secret_file: loner1.secret}
+  - {name: loner2, role: spend, prefixes: [%[1]q], plans: ["*"], secret_file: loner2.secret}
+  - {name: loner3, role: spend, prefixes: [%[1]q], plans: ["*"], secret_file: loner3.secret}
+  - {name: loner4, role: spend, prefixes: [%[1]q], plans: ["*"], secret_file: loner4.secret}
+  - {name: loner5, role: spend, prefixes: [%[1]q], plans: ["*"], secret_file: loner5.secret}
   - {name: clerk, role: admin, prefixes: [%[2]q], secret_file: clerk.secret}
 %[3]s`
 

@@ -132,7 +132,7 @@ var roleFor = [...]Role{command.AccessRead: Read, command.AccessSpend: Spend, co
 func (u *User) allowOp(r *rights, op *command.Op, whole command.Command) error {
 	has, needs := r.over(op.Key), roleFor[op.Access()]
 	switch {
-	case op.Kind == command.KindPlan && needs == Admin: // any key may be spent under any plan
+	case op.Kind == command.KindPlan && needs == Admin: // a plan may serve any key
 		return u.AllowEverywhere(op.Kind.String())
 	case has == none:
 		_, name := command.SplitKey(op.Key)
@@ -140,6 +140,8 @@ func (u *User) allowOp(r *rights, op *command.Op, whole command.Command) error {
 	case has < needs:
 		_, inner, _ := whole.Numbering()
 		return u.denied("has no permissions to run the '%v' command: this use of it needs the %v role", cmp.Or(inner.JointKind(), op.Kind), needs)
+	case needs == Spend && op.UsesBooks():
+		return u.allowPlan(r, command.Source{Key: op.Key, Plan: op.Facts})
 	}
 	return nil
 }

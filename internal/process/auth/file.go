@@ -29,7 +29,7 @@ const minSecretBytes = form.MinSecretBytes
 // retry, or as none for a loader. max_connections keeps a user from taking connections from one that needs most of them. It is
 // off because users share them fairly without it; turn it on for those that are not trusted. That gain was not measured
 // (journal/77).
-var userFields = []string{"name", "role", "prefixes", "owns", "deadline", "max_connections", "secret_file", "secret_sha256"}
+var userFields = []string{"name", "role", "prefixes", "owns", "plans", "deadline", "max_connections", "secret_file", "secret_sha256"}
 
 // entry is a user that has been checked.
 type entry struct {
@@ -44,7 +44,7 @@ type entry struct {
 // digest changes whenever the user's rights, limits or secrets do.
 func (e entry) digest() digest {
 	r := e.rights
-	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %v %t %d %x", r.role, r.prefixes, r.owns, r.deadline, r.patient, r.maxConnections, e.secrets))
+	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %q %v %t %d %x", r.role, r.prefixes, r.owns, r.plans, r.deadline, r.patient, r.maxConnections, e.secrets))
 }
 
 func readUsersFile(path string) ([]entry, *tenant.Set, error) {
@@ -120,6 +120,9 @@ func readRights(fields map[string]form.Field) (r *rights, err error) {
 		return nil, err
 	}
 	if r.owns, err = readPrefixes(fields["owns"]); err != nil {
+		return nil, err
+	}
+	if r.plans, err = readPlans(fields["plans"]); err != nil {
 		return nil, err
 	}
 	if field := fields["deadline"]; field.Given() {

@@ -335,12 +335,18 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 	if !cmd.Kind().FitsInTransaction() {
 		return failure(dst, "ERR This Redis command is not allowed from script")
 	}
+	underPlan := false
 	for op := range cmd.Ops() {
 		name := op.Key
 		if op.Kind != command.KindForget { // ids belong to no database
 			name = name[min(len(w.keys.prefix), len(name)):]
 		}
 		if w.steps += stepsPerOp; !w.allows(&dst, name, op.Access(), op.Kind.String()) {
+			return dst
+		}
+		// A call does not carry its user's plans. So only a key's admin may draw on an allowance or an overdraft there.
+		underPlan = op.UsesBooks() || underPlan && op.Kind == command.KindDebit && op.Flags.Any(command.FlagThen)
+		if underPlan && op.Access() == command.AccessSpend && !w.allows(&dst, name, command.AccessAdmin, "th.spend") {
 			return dst
 		}
 	}

@@ -38,7 +38,7 @@ tenants:
 users:
   - {name: ops, role: admin, secret_file: ops.secret}
   - {name: edge, role: admin, secret_file: edge.secret}
-  - {name: spender, role: spend, prefixes: ["acme:"], secret_file: spender.secret}
+  - {name: spender, role: spend, prefixes: ["acme:"], plans: ["*"], secret_file: spender.secret}
   - {name: rival, role: admin, prefixes: ["rival:"], secret_file: rival.secret}
 `, Share)
 

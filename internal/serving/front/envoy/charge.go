@@ -50,7 +50,7 @@ func (c *charging) start() {
 		c.done(err)
 		return
 	}
-	if !slices.ContainsFunc(all.apart, (*check).binding) {
+	if !slices.ContainsFunc(all.apart, (*check).binding) && !refused(c.checks) {
 		c.run(all, func() { c.salvage(all.together) })
 		return
 	}
@@ -198,6 +198,7 @@ func plan(checks []*check) (r round) {
 	r.apart = make([]*check, 0, len(checks))
 	for _, c := range checks {
 		switch {
+		case c.barred:
 		case allOrNothing && c.fitsInAll():
 			r.together = append(r.together, c)
 		case c.limited():

@@ -26,6 +26,7 @@ type check struct {
 	refund      bool
 	namesHits   bool        // the caller gave an amount, and did not leave it at one request
 	keyIsLost   bool        // there was no room for the descriptor's entries, so Key is not the limit's
+	barred      bool        // the user may not spend under its plan, so the cluster is not asked
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 

@@ -133,6 +133,10 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.finish(call, nil, err)
 		return
 	}
+	barredFor := barPlans(user, checks)
+	if barredFor != "" {
+		h.server.config.Audit.Denied(h.caller(user.Name()), barredFor)
+	}
 	hasReports := slices.ContainsFunc(checks, (*check).isReport)
 	if hasReports {
 		h.countReporting(+1)

@@ -337,3 +337,23 @@ func BenchmarkCall(b *testing.B) {
 		}
 	})
 }
+
+func TestAPlanThatIsNotTheUsersRefusesAndChargesNothing(t *testing.T) {
+	const rules = `
+domain: shop
+descriptors:
+  - {key: account, rate_limit: {algorithm: budget, plan: max, charge: always}}
+  - {key: team, rate_limit: {algorithm: budget, plan: max, charge: admitted}}
+  - {key: user, rate_limit: {algorithm: sliding, unit: day, requests_per_unit: 1}}`
+	own := authtest.NewCertificate(t)
+	f := start(t, rules, Config{Users: authtest.Users(t), TLS: own.Server})
+	conn, gateway := dial(t, f.listen(t), own.Client), authtest.Bearer("gateway")
+	for _, descriptors := range [][]string{{"account=a hits=0"}, {"team=a"}, {"account=a hits=0", "user=ann"}, {"team=a", "user=ann"}} {
+		if got := callAs(conn, gateway, "shop", descriptors...); !strings.HasPrefix(got, "OVER_LIMIT") || !strings.Contains(got, "under the plan 'max'") {
+			t.Errorf("%q got %s", descriptors, got)
+		}
+	}
+	if got := callAs(conn, gateway, "shop", "user=ann"); !strings.HasPrefix(got, "OK") {
+		t.Errorf("the window was charged: %s", got)
+	}
+}

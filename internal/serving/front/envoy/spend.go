@@ -1,6 +1,9 @@
 package envoy
 
 import (
+	"errors"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -46,4 +49,18 @@ func readVerdict(reply command.Reply, sources []command.Source) (ask.Verdict, er
 		}
 	}
 	return ask.ReadVerdict(reply)
+}
+
+// barPlans makes the checks refuse whose plans the user may not spend under, and returns the reason for one.
+// To fail the call would make Envoy admit the request. A look refuses too, since its report could not be charged.
+func barPlans(user *auth.User, checks []*check) (reason string) {
+	for _, c := range checks {
+		for _, source := range c.Sources {
+			if denied, ok := errors.AsType[*auth.Denied](user.AllowPlan(source)); ok && c.limited() && !c.refund {
+				reason = denied.Reason
+				c.err, c.crowdedOut, c.barred = &ask.Error{Code: denied.Code, Text: reason}, true, true
+			}
+		}
+	}
+	return reason
 }

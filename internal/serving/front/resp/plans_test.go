@@ -55,3 +55,19 @@ func TestOnlyAnAdminOfEveryKeyChangesAPlan(t *testing.T) {
 	w.send("TH.FORGET kb\xff\x00tally", "TH.ONCE prop\xff\x00tally 1 GET k")
 	w.expect("-ERR an id may not end in…", "-ERR an id may not end in…")
 }
+
+func TestASpenderCannotHelpItselfToAPlan(t *testing.T) {
+	g := startGuarded(t, Config{})
+	g.login("default").play(`TH.PLAN SET max ALLOWANCE 9 → OK`)
+	g.login("gateway").play(`
+		TH.SPEND a:k 1 PLAN max                     → -NOPERM…under the plan 'max'…
+		TH.ONCE a:id 99 TH.ALL SPEND a:k 1 PLAN max → -NOPERM…under the plan 'max'…
+		TH.HOLD a:call 99 SPEND a:k 1 PLAN max      → -NOPERM…under the plan 'max'…
+		TH.CLOSE a:call SPEND a:k 1 PLAN max        → -NOPERM…under the plan 'max'…
+		TH.SPEND usage:k 1 PLAN max THEN a:k        → -NOPERM…under the plan 'max'…
+		TH.TOP a: 1                                 → []`)
+	w := g.login("gateway")
+	w.send("EVAL "+relay+" 1 a:k TH.SPEND a:k 1 PLAN max", "EVAL "+relay+" 1 usage:k TH.SPEND usage:k 1 PLAN max")
+	w.send("EVAL " + relay + " 2 usage:k a:k TH.SPEND usage:k 1 PLAN max THEN a:k")
+	w.expect("-NOPERM…", "[1 8 1 …", "-NOPERM…")
+}

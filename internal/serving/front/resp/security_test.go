@@ -20,7 +20,7 @@ const (
 	secret    = "a-secret-0123456789"
 	usersText = `users:
 - {name: default, role: admin, secret_file: s}
-- {name: gateway, role: spend, prefixes: ["a:"], owns: ["usage:"], secret_file: s}
+- {name: gateway, role: spend, prefixes: ["a:"], owns: ["usage:"], plans: [p], secret_file: s}
 - {name: viewer, role: read, prefixes: ["a:"], secret_file: s}
 - {name: manager, role: admin, prefixes: ["a:"], secret_file: s}
 `
