@@ -592,3 +592,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1972: [Four of five after a power cut](1972-four-of-five-after-a-power-cut.md)
 - 1973: [Import, and the release](1973-import-and-the-release.md)
 - 1974: [The new log on separate machines](1974-the-new-log-on-separate-machines.md)
+- 1985: [A spender could raise its budget](1985-a-spender-could-raise-its-budget.md)

@@ -80,7 +80,10 @@ func (a *action) set(e entry, now span) (entry, bool) {
 	if skip {
 		return e, ok
 	}
-	next := entry{holds: e.holds}.credit(a.n)
+	next := entry{}.credit(a.n)
+	if !e.borrowed || e.value.hi >= 0 {
+		next.holds, next.borrowed = e.holds, e.borrowed
+	}
 	if a.has(flagExpires) {
 		next.mortal, next.deadline = true, a.deadline(now)
 	} else if a.has(flagKeepTTL) && e.kind == counter {

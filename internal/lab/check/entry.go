@@ -79,6 +79,8 @@ type fields struct {
 	// joint is the close that left a receipt, or the first hold that drew on a window.
 	joint *joint
 	terms *terms // of a plan
+	// borrowed means that a hold has taken the counter below zero, and that it has had holds ever since.
+	borrowed bool
 }
 
 type hold struct {
@@ -160,6 +162,6 @@ func (e entry) findHold(name string) (int, bool) {
 func (e entry) release(h hold) entry {
 	i, _ := e.findHold(h.name)
 	e.holds = slices.Delete(slices.Clone(e.holds), i, i+1)
-	e.value = e.value.plus(h.amount)
+	e.value, e.borrowed = e.value.plus(h.amount), e.borrowed && len(e.holds) > 0
 	return e
 }

@@ -193,7 +193,9 @@ func (c *clause) raise(before state, open bool, now span) (state, bool) {
 
 // holdingMore adds an amount that has just been debited to the counter's hold of that name.
 func (e entry) holdingMore(more hold) entry {
+	borrowed := e.borrowed || more.amount > 0 && e.value.hi < 0
 	e, held := e.withoutJoint(more.name)
+	e.borrowed = borrowed
 	if more.amount += held; more.amount > 0 {
 		at, _ := e.findHold(more.name)
 		e.value, e.holds = e.value.plus(-held), slices.Insert(slices.Clone(e.holds), at, more)

@@ -85,13 +85,13 @@ func (src *source) periodEnd(s state, now span) span {
 	return span{src.calendar.periodEnd(now.lo, src.zone), src.calendar.periodEnd(now.hi, src.zone)}
 }
 
-// rooms is what each source can give. It is nil if the SPEND is an error.
-func (sp *spend) rooms(s state) (rooms []int64) {
+// rooms is what each source can give, and funds what it could if nothing were held. They are nil if the SPEND is an error.
+func (sp *spend) rooms(s state) (rooms, funds []int64) {
 	var overdraft int64
 	for i, src := range sp.sources {
 		e := s[src.key]
 		if e.kind > counter || src.planned && src.terms(s) == nil {
-			return nil
+			return nil, nil
 		} else if src.planned {
 			overdraft = src.terms(s).overdraft
 		}
@@ -103,9 +103,10 @@ func (sp *spend) rooms(s state) (rooms []int64) {
 		if credit.hi < 0 {
 			credit = sum{}
 		}
-		rooms = append(rooms, credit.plus(src.allowanceLeft(s)).plus(-held).amount())
+		credit = credit.plus(src.allowanceLeft(s))
+		rooms, funds = append(rooms, credit.plus(-held).amount()), append(funds, credit.amount())
 	}
-	return rooms
+	return rooms, funds
 }
 
 // amount is the nearest number from 0 to the largest of 64 bits.
@@ -118,7 +119,8 @@ func (s sum) amount() int64 {
 
 // divide returns what each source must give beyond what it holds, and what is then still short.
 func (sp *spend) divide(s state, held []int64) (more []int64, short int64, ok bool) {
-	more, short = sp.rooms(s), sp.n
+	more, _ = sp.rooms(s)
+	short = sp.n
 	for _, amount := range held {
 		short = max(short-amount, 0)
 	}
@@ -166,7 +168,8 @@ func (a *action) showsSpent(s state, granted bool, shares []int64, now span) boo
 	}
 	var available, amount sum
 	end, got := span{math.Inf(1), math.Inf(1)}, a.reply.items
-	for i, room := range a.spend.rooms(s) {
+	rooms, _ := a.spend.rooms(s)
+	for i, room := range rooms {
 		if src := &a.spend.sources[i]; src.planned {
 			own := src.periodEnd(s, now)
 			end = span{min(end.lo, own.lo), min(end.hi, own.hi)}
@@ -184,10 +187,19 @@ func (a *action) showsSpent(s state, granted bool, shares []int64, now span) boo
 
 // heldBy is what the joint hold has drawn from each source of the SPEND that begins at a check.
 func (c *clause) heldBy(first int, s state, open bool) (held []int64) {
-	for i := range c.actions[first].spend.sources {
-		held = append(held, c.drawOf(first+i, s, open).amount)
+	for i, src := range c.actions[first].spend.sources {
+		if held = append(held, c.drawOf(first+i, s, open).amount); src.planned {
+			held[i] = s[src.key].heldUnder(c.joint.holdName)
+		}
 	}
 	return held
+}
+
+func (e entry) heldUnder(name string) int64 {
+	if at, open := e.findHold(name); open {
+		return e.holds[at].amount
+	}
+	return 0
 }
 
 // raiseSpend is that SPEND's part in a TH.HOLD. It changes the state in place.
@@ -208,6 +220,12 @@ func (c *clause) raiseSpend(first int, s state, open bool, end, now span) (draws
 // closeSpend is the same in a TH.CLOSE.
 func (c *clause) closeSpend(first int, s state, open bool, now span) bool {
 	a, shares := &c.actions[first], c.heldBy(first, s, open)
+	_, funds := a.spend.rooms(s)
+	for i, most := range funds {
+		if a.spend.sources[i].planned {
+			shares[i] = min(shares[i], most)
+		}
+	}
 	more, short, ok := a.spend.divide(s, shares)
 	if !ok {
 		return false

@@ -84,6 +84,13 @@ func TestModelAcceptsTheStoresPlans(t *testing.T) {
 		"TH.PLAN SET P ALLOWANCE 8 EVERY 200", "TH.PLAN SET Q ALLOWANCE 5 FROM 31 ZONE America/New_York")
 }
 
+func TestModelAcceptsBalancesThatAreSetUnderHolds(t *testing.T) {
+	wantAccepted(t, strings.Split(`SET R N; SET W N; DEL R; TH.ADD R N; GET R; GET W; TH.RESERVE R H N T; TH.SETTLE R H N; TH.SPEND R N PLAN P THEN W;
+		TH.HOLD J T SPEND R N PLAN P THEN W; TH.HOLD J T SPEND R 12 PLAN P THEN W UPTO; TH.HOLD J T DEBIT R N DEBIT W N;
+		TH.CLOSE J SPEND R N PLAN P THEN W; TH.CLOSE J DEBIT R N DEBIT W 0`, ";"),
+		"TH.PLAN SET P ALLOWANCE 8 OVERDRAFT 3 EVERY 200")
+}
+
 // wantAccepted begins each recording with the openings.
 func wantAccepted(t *testing.T, templates []string, openings ...string) {
 	var now atomic.Int64

@@ -47,22 +47,25 @@ type books struct {
 	open period // the latest, which may have ended
 	// carried counts against the open period's allowance, though an earlier one used it. See turnTo.
 	carried int64
+	// longestMs is that of the calendar with the longest periods under which the open one has been used. See lengthen.
+	longestMs int64
 	// closed are the periods before it in which anything was used, encoded, the latest first.
 	closed []byte
 }
 
-const maxBooksBytes = markedHeadBytes + 9 + (1+keptPeriods)*(2*7+3*9)
+const maxBooksBytes = markedHeadBytes + 9 + 7 + (1+keptPeriods)*(2*7+3*9)
 
 // decode takes no bytes as empty books. It copies what it keeps.
 func (b *books) decode(contents []byte) {
 	r := command.NewReader(contents)
-	b.carried = int64(r.Uvarint())
+	b.carried, b.longestMs = int64(r.Uvarint()), int64(r.Uvarint())
 	b.open.decode(&r)
 	b.closed = append(b.closed[:0], r.Rest()...)
 }
 
 func (b *books) append(dst []byte) []byte {
-	return append(b.open.append(binary.AppendUvarint(dst, uint64(b.carried))), b.closed...)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.carried)), uint64(b.longestMs))
+	return append(b.open.append(dst), b.closed...)
 }
 
 // periods yields those in which anything was used, the latest first.
@@ -80,7 +83,7 @@ func (b *books) drawn() int64 { return sumOrMost(b.carried, b.open.allowance) }
 
 // turnTo opens the calendar's period that has a time.
 //
-// A period runs to the end with which it began. If the calendar has changed meanwhile, a short one leads up to the new
+// A period never ends sooner than it was to. If the calendar has changed meanwhile, a short one leads up to the new
 // calendar's next. It brings no fresh allowance, or a spender could get one each day by naming one calendar after another.
 func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 	var next period
@@ -96,19 +99,27 @@ func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 			closed = p.append(closed)
 		}
 	}
-	b.open, b.closed = next, append(b.closed[:0], closed...)
+	b.open, b.longestMs, b.closed = next, calendar.LongestMs(), append(b.closed[:0], closed...)
+}
+
+// lengthen makes the open period last as long as that of a slower calendar. Otherwise a key whose
+// periods were opened under a daily plan would get a monthly plan's allowance every day.
+func (b *books) lengthen(calendar *command.Calendar, nowMs int64) {
+	_, end := calendar.Period(nowMs)
+	b.open.end, b.longestMs = max(b.open.end, end), calendar.LongestMs()
 }
 
 // account is a key's books while a command works on them.
 type account struct {
 	books
 	record *table.Key // nil until it is loaded
-	// found is the record's deadline, or zero if there is none. kept is the one that it will get.
-	found, kept command.Time
+	// found is the record's deadline, or zero if there is none.
+	found command.Time
 	// allowance and alerts are the plan's, and drawnBefore is what the command found gone of that.
 	allowance, drawnBefore int64
 	alerts                 []byte
-	// turned means that the command opened a period.
+	// turned means that the command found no open period. changed means that it has entered an amount, and only
+	// then are the books written. So a look, which anybody may make under any plan, chooses no calendar.
 	turned, changed bool
 	encoded         []byte
 }
@@ -121,13 +132,13 @@ func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
 		record = remembered{}
 	}
 	a.decode(record.contents(command.TypeBooks))
-	a.found, a.kept = record.deadline, record.deadline
+	a.found = record.deadline
 	// Only a restore that puts the time back can make it earlier than the open period.
 	now := c.nowMs()
 	if a.turned = now >= a.open.end || now < a.open.start; a.turned {
 		a.turnTo(&p.Calendar, now)
-		a.kept = max(a.found, command.Time(0).PlusMs(a.open.end+keptPeriods*p.LongestMs()))
-		a.changed = a.found != 0
+	} else if p.LongestMs() > a.longestMs {
+		a.lengthen(&p.Calendar, now)
 	}
 	a.allowance, a.drawnBefore, a.alerts = p.Allowance, a.drawn(), append(a.alerts[:0], p.Alerts...)
 }
@@ -137,14 +148,18 @@ func (a *account) enter(figure *int64, n int64) {
 	*figure, a.changed = sumOrMost(*figure, n), a.changed || n > 0
 }
 
-// save writes books that have changed.
+// save writes the books, if they have changed.
 func (a *account) save(rec *recorder, c *cell) {
-	if a.turned {
+	if a.turned && (a.changed || a.found != 0) {
 		c.change() // even a missing key then remembers the time, so no later command falls in the period before
+	}
+	if !a.changed {
+		return
 	}
 	contents := a.append(a.encoded[:0])
 	a.encoded = command.AppendBytes(append(contents, byte(command.TypeBooks)), contents)
-	record := remembered{deadline: a.kept, reply: a.encoded[len(contents):]}
+	kept := max(a.found, command.Time(0).PlusMs(a.open.end+keptPeriods*a.longestMs))
+	record := remembered{deadline: kept, reply: a.encoded[len(contents):]}
 	rec.putRemembered(a.record, record)
 	rec.changedOnce(a.record, record)
 }

@@ -77,6 +77,8 @@ type Entry struct {
 	Hold []byte
 	// Marked says that the key is watched, and has not changed since its Time.
 	Marked bool
+	// Borrowed says that one of a counter's holds has taken it below zero.
+	Borrowed bool
 	// Time is a key's last write. Unless the key is marked or opaque, it is zero if the agreed clock has passed that.
 	// A hold whose Deadline is not after its key's Time has already come back.
 	Time     command.Time
@@ -207,7 +209,7 @@ func (v *value) appendEntry(dst, key []byte, balance Int128) []byte {
 			tag, dst = tag|tagExpires, le.AppendUint64(dst, uint64(v.expiresMs))
 		}
 		if v.holds.generation != 0 {
-			tag, dst = tag|tagHolds, le.AppendUint64(le.AppendUint64(dst, v.holds.generation), uint64(v.holds.latest))
+			tag, dst = tag|tagHolds, le.AppendUint64(le.AppendUint64(dst, v.holds.word()), uint64(v.holds.latest))
 		}
 		if n, fits := balance.Int64(); fits {
 			dst = binary.AppendVarint(dst, n)
@@ -247,7 +249,7 @@ func (ks *keyspace) balanceWithHolds(v *value) Int128 {
 
 // keyValue is the reverse of appendKeyEntry, but for the holds' amounts.
 func (e *Entry) keyValue() value {
-	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, turnover: e.Turnover, data: e.Data, holds: holdSet{generation: e.Generation}}
+	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, turnover: e.Turnover, data: e.Data, holds: holdSet{generation: e.Generation, borrowed: e.Borrowed}}
 	if e.Kind == EntryNothing {
 		v.markEnds = e.Deadline
 	} else if e.Kind != EntryCounter {
@@ -366,7 +368,8 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 		return tag&(tagWide|tagHolds) == 0 && !e.Marked && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes
 	}
 	if tag&tagHolds != 0 {
-		e.Generation, e.Deadline = v.Uint64(), command.Time(v.Uint64())
+		e.Generation, e.Borrowed = splitHoldsWord(v.Uint64())
+		e.Deadline = command.Time(v.Uint64())
 	}
 	if tag&tagWide != 0 {
 		e.Balance.lo, e.Balance.hi = v.Uint64(), int64(v.Uint64())

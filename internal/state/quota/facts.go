@@ -73,7 +73,7 @@ func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
 	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth), cm.holdsFact(&c))
 	if held := cm.deadlines.sum(c.holds.root).minus(cm.deadlines.sumUpTo(c.holds.root, c.now)); held.positive() && !cm.ignoresOpenHolds() {
 		// A SPEND tells a debt from what is only held, and a joint hold its own counter from a later one.
-		dst = spellNumbers(dst, held.hi, int64(held.lo), int64(c.holds.generation))
+		dst = spellNumbers(dst, held.hi, int64(held.lo), int64(c.holds.word()))
 	}
 	if c.kind.IsOpaque() {
 		cm.table.CheckWhole(key)

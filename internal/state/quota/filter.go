@@ -181,7 +181,7 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 		e.Time = 0
 	}
 	if e.Kind == EntryCounter && e.Deadline <= at.Clock { // all its holds have lapsed
-		e.Generation, e.Deadline = 0, 0
+		e.Generation, e.Borrowed, e.Deadline = 0, false, 0
 	}
 	return true
 }

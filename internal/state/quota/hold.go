@@ -18,8 +18,20 @@ type holdSet struct {
 	// every replica.
 	generation uint64
 	root       nodeID // the amounts by deadline; zero if there are no holds
+	// borrowed means that a SPEND's hold has taken the counter below zero, against an allowance or an overdraft.
+	borrowed bool
 	// latest is the last deadline in the tree, and none comes before soonest. So most commands need not look at it.
 	soonest, latest command.Time
+}
+
+// borrowedBit is free in a generation, which is a time.
+const borrowedBit = 1 << 63
+
+// word is how a set's generation and borrowed are stored.
+func (s *holdSet) word() uint64 { return s.generation | uint64(oneIf(s.borrowed))*borrowedBit }
+
+func splitHoldsWord(word uint64) (generation uint64, borrowed bool) {
+	return word &^ borrowedBit, word&borrowedBit != 0
 }
 
 // hold is the value of a hold's record, which may be a tombstone: see closed.go.

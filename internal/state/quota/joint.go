@@ -204,6 +204,9 @@ func (j *jointHold) review() {
 		if c := &j.cells[i]; !c.owns(j.holdOn(i), c.now) {
 			j.draws[i] = draw{amount: j.draws[i].amount}
 		}
+		if j.ops[i].UsesBooks() {
+			j.draws[i].amount = j.draws[i].held // a counter that has gone cannot have paid for an allowance
+		}
 		if j.end <= j.now {
 			j.draws[i].amount = 0 // it came back at the lapse
 		}
@@ -279,6 +282,7 @@ func (j *jointHold) raiseBudget(i int, end command.Time) {
 	if old.amount > 0 {
 		e.deadlines.leave(&c.holds, old)
 	}
+	c.holds.borrowed = c.holds.borrowed || op.N > 0 && c.balance.less(Int128{})
 }
 
 // close runs TH.CLOSE.

@@ -81,6 +81,10 @@ func (e *evaluator) set(op *command.Op, c *cell) {
 	if skip {
 		return
 	}
+	if expiresMs := c.expiresMs; c.holds.borrowed && c.balance.less(Int128{}) {
+		e.clear(c) // or its holds would give back what it never had
+		c.expiresMs = expiresMs
+	}
 	e.assign(c, op.N)
 	if op.TTLMs != 0 {
 		e.expireAt(c, c.expiryOf(op))

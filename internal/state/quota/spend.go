@@ -167,9 +167,12 @@ func (src *source) allowanceLeft() int64 {
 	return max(src.allowance-src.account.drawn(), 0)
 }
 
-// room is what the source can still give. A debt beyond the overdraft leaves the allowance whole, but what is held does not.
-func (src *source) room(c *cell) int64 {
-	room := wide(src.allowanceLeft()).minus(src.owned.minus(c.balance))
+// room is what the source can still give.
+func (src *source) room(c *cell) int64 { return src.roomBeside(src.owned.minus(c.balance)) }
+
+// roomBeside is room while so much is held. A debt beyond the overdraft leaves the allowance whole, but what is held does not.
+func (src *source) roomBeside(held Int128) int64 {
+	room := wide(src.allowanceLeft()).minus(held)
 	if credit := src.owned.Plus(src.overdraft); credit.positive() {
 		room = room.plus(credit)
 	}
@@ -184,9 +187,6 @@ func (s *spending) divide(first int, cells []cell) (short int64) {
 	sources := s.sources[first:s.sources[first].end]
 	short = sources[0].asked
 	for i := range sources {
-		if s.draws != nil {
-			sources[i].share = s.draws[first+i].amount
-		}
 		short = max(short-sources[i].share, 0)
 	}
 	for i := range sources {
@@ -209,6 +209,9 @@ func (s *spending) judge(i int) verdict {
 
 func (s *spending) judgeWhole(first int) verdict {
 	op, src := &s.all.ops[first], &s.sources[first]
+	for i := first; i < src.end && s.draws != nil; i++ {
+		s.sources[i].share = s.draws[i].amount
+	}
 	switch short := s.divide(first, s.all.tentative); {
 	case short == 0, op.Flags.Any(command.FlagUpTo) && short < src.asked:
 		return verdict{}
@@ -258,6 +261,12 @@ func (s *spending) settle() {
 			continue
 		}
 		unpaid, end := s.sources[first].asked, s.sources[first].end
+		for i := first; i < end; i++ {
+			src := &s.sources[i]
+			if src.share = s.draws[i].amount; s.all.ops[i].UsesBooks() {
+				src.share = min(src.share, src.roomBeside(Int128{})) // its allowance may have been cut since
+			}
+		}
 		short := s.divide(first, s.all.cells)
 		s.all.ops[end-1].N += short
 		for i := first; i < end; i++ {
@@ -272,7 +281,7 @@ func (s *spending) settle() {
 func (s *spending) save() {
 	s.noteUse()
 	for i := range s.all.cells {
-		if a := &s.accounts[i]; a.changed {
+		if a := &s.accounts[i]; a.record != nil {
 			a.save(&s.e.recorder, &s.all.cells[i])
 		}
 	}

@@ -217,7 +217,7 @@ func (v *value) encode(b []byte, tag byte) {
 		b = b[8:]
 	}
 	if tag&tagHolds != 0 {
-		le.PutUint64(b, v.holds.generation)
+		le.PutUint64(b, v.holds.word())
 		le.PutUint32(b[8:], uint32(v.holds.root))
 		le.PutUint64(b[12:], uint64(v.holds.soonest))
 		le.PutUint64(b[20:], uint64(v.holds.latest))
@@ -265,6 +265,7 @@ func (v *value) decode(b []byte) {
 		v.expiresMs, b = int64(le.Uint64(b)), b[8:]
 	}
 	if tag&tagHolds != 0 {
-		v.holds = holdSet{le.Uint64(b), nodeID(le.Uint32(b[8:])), command.Time(le.Uint64(b[12:])), command.Time(le.Uint64(b[20:]))}
+		v.holds = holdSet{root: nodeID(le.Uint32(b[8:])), soonest: command.Time(le.Uint64(b[12:])), latest: command.Time(le.Uint64(b[20:]))}
+		v.holds.generation, v.holds.borrowed = splitHoldsWord(le.Uint64(b))
 	}
 }
