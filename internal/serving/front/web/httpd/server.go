@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
@@ -37,9 +38,10 @@ type Config struct {
 
 // Server is safe for concurrent use.
 type Server struct {
-	config   Config
-	entrance *limit.Entrance
-	refused  atomic.Uint64
+	config    Config
+	entrance  *limit.Entrance
+	refused   atomic.Uint64
+	givenUpAt atomic.Value // a time.Time
 
 	// No connection is added once the entrance is closed.
 	mu    sync.Mutex
@@ -85,6 +87,12 @@ func (s *Server) Stats() (open int64, refused uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return int64(len(s.conns)), s.refused.Load()
+}
+
+// LastGivenUp is when a user's client last left before its answer, or zero.
+func (s *Server) LastGivenUp() time.Time {
+	at, _ := s.givenUpAt.Load().(time.Time)
+	return at
 }
 
 func (s *Server) stopAccepting() []*conn {
