@@ -68,10 +68,11 @@ func (c *courtesy) timed(now time.Duration, s *Source, baseline time.Duration) {
 
 // follow takes an interval that has ended.
 func (c *courtesy) follow(w *interval) {
-	c.rate += (float64(c.loaded)/w.seconds() - c.rate) / steadyIntervals
+	latest := float64(c.loaded) / w.seconds()
+	c.rate += (latest - c.rate) / steadyIntervals
 	switch othersAreSlow := c.slow*slowShare > c.answered; {
 	case c.window == 0 && othersAreSlow:
-		c.window, c.freeRate, c.heldAt = float64(c.deepest)/2, c.rate, w.ended
+		c.window, c.freeRate, c.heldAt = float64(c.deepest)/2, max(c.rate, latest), w.ended
 	case w.ended-c.heldAt > memory:
 		c.window = 0
 	case c.rate < c.freeRate/loadersPart:
