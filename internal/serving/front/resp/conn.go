@@ -141,6 +141,11 @@ func (c *conn) linger() {
 	if c.socket.CloseWrite() == nil {
 		io.Copy(io.Discard, c.socket)
 	}
+	// A sweep may meanwhile have charged for TLS's last record, if that could not be sent.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.advance(aborted)
+	c.account.release()
 }
 
 // The methods below need mu.
