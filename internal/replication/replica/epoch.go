@@ -133,6 +133,7 @@ func (n *Node) meetNewPeers() {
 	if n.standing != replaying {
 		n.Log.Info("the voters have changed", "epoch", n.seat.voters.Epoch, "voters", strings.Join(n.seat.voters.Addresses(), ","), "id", n.seat.id)
 		n.Handover.currentAt, n.choresAt, n.roomsDueAt = n.now, n.now, n.now+n.Protocol.Timeouts.Outage()
+		n.readiness.workedAt, n.readiness.syncedAt, n.readiness.majorityAt = n.now, n.now, n.paxos.Listened()
 		n.tendLinks()
 	}
 }

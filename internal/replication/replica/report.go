@@ -112,7 +112,7 @@ func (r *reporter) reportProgress() {
 func (r *reporter) progress() *CatchUp {
 	state := r.paxos.State()
 	c := r.fetcher.progress(state.CaughtUp, r.paxos.FurthestBase())
-	if c == nil && state.Member {
+	if c == nil && (state.Member || r.now < r.excusedUntil) {
 		return nil
 	}
 	if c == nil {

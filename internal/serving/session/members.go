@@ -33,5 +33,6 @@ func (c *Client) List(isVoter func(replica int) bool) {
 
 // AskAgain has a link pinged at once, since its replica may have become a voter or ceased to be one.
 func (c *Client) AskAgain(now time.Duration, replica int) {
-	c.links[replica].pingAt, c.links[replica].pingGap = now, timeouts.FirstPing
+	c.links[replica].pingAt, c.links[replica].pingGap = now, timeouts.NewGroupPing
+	c.moves.newbornUntil = now + timeouts.GroupProbe
 }
