@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -308,5 +310,51 @@ func TestTheSecondVoterToDieDoesNotWaitTwice(t *testing.T) {
 			t.Errorf("the voters are %v", c.roster.Addresses())
 		}
 		c.mendAll()
+	})
+}
+
+// growAndGoBack makes one voter three, and starts the first again on the disk that it had while alone.
+func (c *changes) growAndGoBack() *machine {
+	c.mustSet(0)
+	c.settle()
+	m, old := c.all[0], c.all[0].disk.Clone()
+	c.mustSet(0, 1, 2)
+	c.requireAnswers(c.all[:3])
+	m.crash()
+	old.Crash(c.rand)
+	m.disk, m.damaged, m.spoiled = old, true, true
+	m.start()
+	return m
+}
+
+func TestALoneVoterThatHasServedFromAnOldDiskStopsWhenItHearsTheOthers(t *testing.T) {
+	t.Parallel()
+	c := newChanges(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
+	c.clients = &clients{}
+	c.settle()
+	m := c.growAndGoBack()
+	for other := range c.pool {
+		c.sever(0, other)
+	}
+	c.unobserved = true
+	served := c.runUntil(time.Second, m.ready)
+	c.mendAll()
+	if c.runFor(time.Second); !errors.Is(c.err, paxos.ErrForked) || c.all[0].ready() || !c.all[1].ready() {
+		t.Errorf("it ended with %v", c.err)
+	}
+	knownbug.Expect(t, "A copy of a disk from when the cluster was smaller can be a majority of that time.", func() error {
+		if served {
+			return errors.New("it served while it was cut off")
+		}
+		return nil
+	})
+}
+
+func TestADiskFromWhenItsVoterWasAloneOnlyFollowsTheOthers(t *testing.T) {
+	withPool(t, nil, func(c *changes) {
+		m := c.growAndGoBack()
+		if c.await("it never serves", m.ready); m.process.node.Status().Epoch != 2 {
+			t.Error("it serves alone")
+		}
 	})
 }

@@ -109,6 +109,18 @@ func (n *Node) Succeed(now time.Duration, config Config, cover Cover) {
 	n.startRoles(now)
 }
 
+// HearOfEnd says that this epoch had ended by some length. A lone voter must have accepted as much. If it has not, its disk
+// is an old copy, so it may not vote. If it has done so already, it has begun another history.
+func (n *Node) HearOfEnd(length uint64) {
+	switch {
+	case n.cfg.Replicas > 1 || n.base.successor != nil || n.base.length < length && length <= n.base.length+uint64(len(n.acceptor.tail)):
+	case n.self.Member() || n.base.length >= length:
+		n.StopAsForked("voter")
+	default:
+		n.self.Outlived()
+	}
+}
+
 // Trust is for a disk that the base's Stop names. It has promised nothing in this epoch, unless its log goes on to say so.
 // Like any other, it may be an old copy.
 func (m *membership) Trust() { m.self.Restore(rejoin.Record{Trusted: true}) }

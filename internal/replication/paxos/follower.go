@@ -13,10 +13,10 @@ func (n *Node) WitnessFor(base uint64) Witness {
 // SharesHistory reports whether a follower may believe the sender of a WitnessFor.
 func (n *Node) SharesHistory(s Witness) bool { return !n.differsInTerms(s) }
 
-// StopAsForked is for a follower that cannot believe most voters. Its copy may be the only one with some acknowledged commands.
-func (n *Node) StopAsForked() {
+// StopAsForked is for a process that cannot believe most of the newest voters. Its copy may be the only one with some acknowledged commands.
+func (n *Node) StopAsForked(role string) {
 	if n.err == nil {
 		n.cfg.Trace.Print("met a fork")
-		n.err = fmt.Errorf("%w: this follower's has parted from that of most voters", ErrForked)
+		n.err = fmt.Errorf("%w: this %s's has parted from that of most voters", ErrForked, role)
 	}
 }

@@ -276,10 +276,10 @@ func (r *Replica) mustVoteFromDisk(now time.Duration, grants Headcount) bool {
 	if r.standing != Recovering || r.search.wanted == 0 || r.durable.Reserved[r.cfg.ID] < r.search.wanted {
 		return false
 	}
-	if r.cfg.Replicas == 1 {
-		return true
-	}
 	tooFewVoters := now-r.sawMajorityAt > r.cfg.Timeouts.MajorityAbsent()
+	if r.cfg.Replicas == 1 { // it may have got fellows since a copy of its disk was made, and they need time to call
+		return tooFewVoters || r.verified || r.found.Incarnation == 0
+	}
 	// Enough others may vote and yet be unable to reach each other.
 	noCoordinator := now-r.sawCoordinatorAt > r.cfg.Timeouts.MajorityLeaderless()
 	return r.sufficeWithOwnDisk(grants) && (tooFewVoters || noCoordinator)
@@ -329,6 +329,14 @@ func (r *Replica) Seen(id int) Progress { return r.seen[id] }
 func (r *Replica) CheckStale(remembered Progress) {
 	earlierIncarnation := r.incarnation == 0 || remembered.Incarnation < r.incarnation
 	if !r.Member() && r.trusted() && earlierIncarnation && r.found.Less(remembered) {
+		r.cfg.Trace.Print("found its disk stale")
+		r.distrust()
+	}
+}
+
+// Outlived says that the cluster has gone on to other voters, and that the disk should have known.
+func (r *Replica) Outlived() {
+	if r.trusted() {
 		r.cfg.Trace.Print("found its disk stale")
 		r.distrust()
 	}

@@ -26,6 +26,13 @@ type seat struct {
 
 func (s seat) votes() bool { return s.id != roster.Nobody }
 
+func (s seat) role() string {
+	if s.votes() {
+		return "voter"
+	}
+	return "follower"
+}
+
 // seatUnder goes by the flags in the first epoch, and then by the process's address.
 func (n *Node) seatUnder(r roster.Roster) seat {
 	if r.Epoch == 0 {
@@ -204,6 +211,7 @@ func (n *Node) hearOfVoters(r roster.Roster) {
 		r = roster.Of(0, n.Peers) // this machine may know them by other names
 	}
 	if ofAnotherHistory {
+		n.paxos.HearOfEnd(r.Since)
 		return
 	}
 	if isNews := n.Handover.learn(r); !isNews {

@@ -160,6 +160,9 @@ func (n voter) work() (next time.Duration) {
 	n.barriers.cutBetween()
 	n.room.tellProtocol()
 	n.paxos.HoldJoin(!n.beacons.MayJoin(n.executor.Summary().Clock))
+	if n.scout.isBehind() {
+		n.paxos.HearOfEnd(n.Handover.newest.Since)
+	}
 	n.paxos.Tick(n.now)
 	n.readiness.watch()
 	obstacle := n.obstacle()

@@ -159,8 +159,8 @@ func (n *Node) hearBulletin(from int, b *follow.Bulletin) {
 	if b.Member && b.Epoch == n.Handover.newest.Epoch {
 		s.forked.Put(b.ID, !believed)
 	}
-	if s.forked.Len() >= s.majority() && !n.seat.votes() {
-		n.paxos.StopAsForked()
+	if s.forked.Len() >= s.majority() {
+		n.paxos.StopAsForked(n.seat.role())
 	}
 	if !believed {
 		n.Lost(from)

@@ -38,7 +38,9 @@ func serve(t testing.TB, backend browsingBackend, ready func() bool, config resp
 		t.Fatal(err)
 	}
 	config.Backend, config.Browser = backend, backend
-	config.Native = (&native.Server{Backend: backend, Browser: backend, Scripts: config.Scripts, Ready: ready, Buffers: share.NewPool(256 << 20)}).Serve
+	if config.Native == nil {
+		config.Native = (&native.Server{Backend: backend, Browser: backend, Scripts: config.Scripts, Ready: ready, Buffers: share.NewPool(256 << 20)}).Serve
+	}
 	server := resp.NewServer(config)
 	go server.Serve(poll.Watch(listener))
 	t.Cleanup(func() {

@@ -33,6 +33,8 @@ type link struct {
 	// client is nil while the session client thinks that the link is down. It is set
 	// by the loop, under Edge.mu.
 	client *upstream.Client
+	// epoch is the latest that its present connection has told of.
+	epoch uint64
 	// told is its last list of voters. unlisted means that it is not known to lead to one of the newest.
 	told     *frame.VoterList
 	unlisted bool

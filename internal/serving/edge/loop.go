@@ -192,23 +192,23 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	case linkUp:
 		ev.link.client = ev.client
 		ev.link.group.Input().SetUser(ev.client.User())
-		ev.link.group.Input().LinkUp(now, ev.link.replica, ev.pong.Pong)
+		ev.link.group.Input().LinkUp(now, ev.link.replica, ev.link.vet(ev.pong.Pong))
 		ev.link.hear(ev.pong)
 	case linkReplied:
 		ev.link.group.Input().Receive(now, ev.link.replica, pack)
 	case linkPulsed:
-		ev.link.group.Input().Pong(now, ev.link.replica, ev.pong.Pong)
+		ev.link.group.Input().Pong(now, ev.link.replica, ev.link.vet(ev.pong.Pong))
 		ev.link.hear(ev.pong)
 	case linkToldSlots:
 		e.news.handled++
 		ev.link.group.HearSlots(ev.link.replica, ev.pong.Ownership)
 	case linkToldVoters:
-		ev.link.told, ev.link.group.heard, ev.link.group.retold = ev.voters, true, true
+		ev.link.told, ev.link.epoch, ev.link.group.heard, ev.link.group.retold = ev.voters, ev.voters.Epoch, true, true
 		ev.link.group.Input().AskAgain(now, ev.link.replica)
 	case linkEnded:
 		ev.link.ended, ev.link.group.heard, ev.link.group.retold = true, true, true
 	case linkDown:
-		ev.link.client, ev.link.group.heard = nil, true
+		ev.link.client, ev.link.epoch, ev.link.group.heard = nil, 0, true
 		ev.link.group.Input().LinkDown(now, ev.link.replica)
 	}
 }

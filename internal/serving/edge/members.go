@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 )
 
 // After a change of members the replicas say where the voters are. An edge adds links to those, and drops them again when they
@@ -31,6 +32,14 @@ func (g *group) newestLists() (newest *frame.VoterList, all []string) {
 		}
 	}
 	return newest, all
+}
+
+// vet takes no replica for ready that knows of fewer changes than others do. It may have been started from an old disk.
+func (l *link) vet(pong session.Pong) session.Pong {
+	if newest, _ := l.group.newestLists(); newest != nil && newest.Cluster == pong.Cluster && newest.Epoch > l.epoch {
+		pong.Ready = false
+	}
+	return pong
 }
 
 // followVoters runs in a turn.
