@@ -108,7 +108,11 @@ func TestASplitUnderLoadFailsNoRequest(t *testing.T) {
 		t.Logf("in %v, %s became %s, and %s", time.Since(began), before, roomOf(t, c.Replicas[0]), roomOf(t, child[0]))
 	})
 	t.Logf("miss share %.4f%%, p99 %.1f ms, longest wait %.0f ms", 100*report.WorstMissShare, report.Overall.P99Ms, report.LongestWaitMs)
-	if report.Overall.Failed > 0 || *rate > 0 && report.WorstMissShare > 0.001 {
+	var shares []float64
+	for _, second := range report.Timeline {
+		shares = append(shares, 100*second.MissShare)
+	}
+	if t.Logf("by the second: %.2f", shares); report.Overall.Failed > 0 || *rate > 0 && report.WorstMissShare > 0.001 {
 		t.Error("the split was noticed")
 	}
 }
