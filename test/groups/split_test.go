@@ -58,12 +58,15 @@ func keysOn(t *testing.T, p *local.Process) int64 {
 
 func TestAClusterGrowsToThreeGroupsAndIsRestored(t *testing.T) {
 	t.Parallel()
-	const customers = 3000
+	const customers, keys = 3000, 3004
 	c := localtest.Start(t, oneCluster(1))
 	edge, goClient := connect(t, c.Edges[0]), dial(t, c.List(local.RESP))
 	fill(t, edge, customers)
 	edge.expect("TH.ONCE id 600000 INCRBY {a} 5", "5", "TH.ONCE old 600000 INCRBY {a} 1", "6")
 	edge.expect("TH.DEBIT {a}before 1", "[0 0]")
+	for _, tag := range tags {
+		edge.expect("SET "+tag+"call 100", "OK", "TH.HOLD "+tag+"h 600000 DEBIT "+tag+"call 30", "[1")
+	}
 	seen, cursor := edge.Scan(t.Context(), 0, "", 100).Val()
 
 	child := follow(t, c, c.Replicas)
@@ -75,13 +78,13 @@ func TestAClusterGrowsToThreeGroupsAndIsRestored(t *testing.T) {
 	for more := []string(nil); cursor != 0; seen = append(seen, more...) {
 		more, cursor = edge.Scan(t.Context(), cursor, "", 100).Val()
 	}
-	if slices.Sort(seen); len(slices.Compact(seen)) != customers+1 {
+	if slices.Sort(seen); len(slices.Compact(seen)) != keys {
 		t.Errorf("a scan across the split saw %d keys", len(seen))
 	}
 
 	grandchild := follow(t, c, child)
 	tool(t, true, "slots 12288-16383 now belong to", splitOf(child)...)
-	if first, second, third := keysOn(t, c.Replicas[0]), keysOn(t, child[0]), keysOn(t, grandchild[0]); first+second+third != customers+1 || third < customers/5 {
+	if first, second, third := keysOn(t, c.Replicas[0]), keysOn(t, child[0]), keysOn(t, grandchild[0]); first+second+third != keys || third < customers/5 {
 		t.Errorf("the groups keep %d, %d and %d keys", first, second, third)
 	}
 	if got, err := goClient.Incr(t.Context(), "{a}", 1); got != 8 {
@@ -95,7 +98,10 @@ func TestAClusterGrowsToThreeGroupsAndIsRestored(t *testing.T) {
 	config.Backup = backup
 	for _, store := range []*local.Cluster{c, localtest.Start(t, config)} {
 		edge = connect(t, store.Edges[0])
-		edge.expect("INCR {a}", "9", "DBSIZE", fmt.Sprint(customers+1))
+		edge.expect("INCR {a}", "9", "DBSIZE", fmt.Sprint(keys))
+		for _, tag := range tags {
+			edge.expect("TH.HOLD "+tag+"h 600000 DEBIT "+tag+"call 30", "[1", "GET "+tag+"call", "70", "TH.CLOSE "+tag+"h DEBIT "+tag+"call 10", "[1", "GET "+tag+"call", "90")
+		}
 		for i := range 20 {
 			edge.ask(fmt.Sprint("TH.SETTLE c", i, " h 10"))
 			edge.expect(fmt.Sprint("GET c", i), "90")

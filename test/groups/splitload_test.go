@@ -89,13 +89,13 @@ func (l load) run(t *testing.T, c *local.Cluster, act func()) *workload.Report {
 
 // On a calm machine:
 //
-//	go test -v ./test/groups -run UnderLoad -rate 300000 -workload norrland -key-scale 0.25
+//	go test -v ./test/groups -run UnderLoad -rate 300000 -workload norrland -key-scale 0.1
 func TestASplitUnderLoadFailsNoRequest(t *testing.T) {
 	longtest.Mark(t)
 	config, l := oneCluster(3), load{rate: 1500, seconds: 8}
 	config.Edges, config.Binary = 2, localtest.PlainBinary(t)
 	if *rate > 0 {
-		config.Edges, config.ServeFlags, l = 4, []string{"--max-disk", "4GiB", "--max-memory", "4GiB"}, load{float64(*rate), 12, time.Millisecond}
+		config.Edges, config.ServeFlags, l = 4, []string{"--max-disk", "4GiB", "--max-memory", "4GiB"}, load{float64(*rate), 20, time.Millisecond}
 	}
 	c := localtest.Start(t, config)
 	child := follow(t, c, c.Replicas)

@@ -100,7 +100,7 @@ func (m *Machine) Sweep() (more bool) {
 	if m.recount != nil && m.recountSome() {
 		return true
 	}
-	yields := s.busy && !pressed && !m.isNearlyFull()
+	yields := s.busy && !pressed && !m.isNearlyFull() && !m.place.hurries()
 	s.busy = false
 	return !yields && (rich || expiring || m.deadlines.dropped != 0)
 }
