@@ -210,3 +210,24 @@ func authority(t *testing.T, file string) *x509.CertPool {
 	pool.AppendCertsFromPEM(text)
 	return pool
 }
+
+func TestVotersChangeBeforeAndAfterASplit(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	edge := connect(t, c.Edges[0])
+	move := func(from []*local.Process) []*local.Process {
+		to := follow(t, c, from)
+		tool(t, true, "", "members", "set", to[0].Peer, "--http", from[0].HTTP)
+		return to
+	}
+	edge.expect("INCR {a}", "1", "INCR {b}", "1")
+	parent := move(c.Replicas)
+	tool(t, true, "now belong to "+c.Replicas[0].Peer, splitOf(parent)...)
+	edge.expect("INCR {a}", "2", "INCR {b}", "2")
+	move(parent)
+	move(c.Replicas)
+	edge.expect("INCR {a}", "3", "INCR {b}", "3")
+	all(slices.Concat(parent, c.Replicas), (*local.Process).Kill)
+	edge.expect("INCR {a}", "4", "INCR {b}", "4")
+}

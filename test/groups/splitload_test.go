@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -70,6 +71,10 @@ func (l load) run(t *testing.T, c *local.Cluster, act func()) *workload.Report {
 			work.Go(func() { countPlainly(t, goClient, fmt.Sprint(tag, "plain", way), &over) })
 		}
 	}
+	for _, tag := range tags {
+		edge := connect(t, c.Edges[0])
+		work.Go(func() { countByScript(edge, tag+"script", &over) })
+	}
 	config.Progress = func(p workload.Progress) {
 		if p.Stage == "sending" {
 			begin()
@@ -85,6 +90,23 @@ func (l load) run(t *testing.T, c *local.Cluster, act func()) *workload.Report {
 		t.Error("the run proves nothing")
 	}
 	return report
+}
+
+// countByScript is countPlainly for a script, which runs outside the log.
+func countByScript(g gateway, key string, over *atomic.Bool) {
+	for last, open := 0, 0; !over.Load(); time.Sleep(time.Millisecond) {
+		reply := g.ask("EVAL return(redis.call('INCR',KEYS[1])) 1 " + key)
+		code, _, _ := strings.Cut(reply, " ")
+		switch got, err := strconv.Atoi(reply); {
+		case got > last && got <= last+1+open:
+			last, open = got, open-(got-last-1)
+		case err == nil || code == "ERR" || code == "WRONGGROUP":
+			g.t.Errorf("%s: got %s after %d, with %d in doubt", key, reply, last, open)
+			return
+		case code != "TRYAGAIN" && code != "CLUSTERDOWN":
+			open++
+		}
+	}
 }
 
 // On a calm machine:
