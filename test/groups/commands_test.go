@@ -119,36 +119,58 @@ func TestCommandsWithoutKeysCoverTheStore(t *testing.T) {
 func TestEnvoysLimitsGoByDomain(t *testing.T) {
 	config := threeGroups(1)
 	config.Rules = t.TempDir()
-	addDomain := func(name string) {
-		rules := "domain: " + name + "\ndescriptors:\n  - {key: account, rate_limit: {algorithm: budget, charge: admitted}}\n"
-		must(t, os.WriteFile(filepath.Join(config.Rules, name+".yaml"), []byte(rules), 0o600))
-	}
-	addDomain("early")
+	addDomain(t, config, "early")
 	c := localtest.New(t, config)
-	addDomain("late") // which the store was not founded with
+	addDomain(t, config, "late") // which the store was not founded with
 	must(t, c.Start(localtest.Context(t)))
-	conn, err := grpc.NewClient(c.Edges[0].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(t, err)
-	defer conn.Close()
-
 	edge := connect(t, c.Edges[0])
 	for domain, keys := range map[string][2]string{
 		"early": {"early:account={a}", "early:account={b}"},
 		"late":  {"late:account=%7Ba%7D{late}", "late:account=%7Bb%7D{late}"},
 	} {
 		edge.expect("MSET "+keys[0]+" 1 "+keys[1]+" 5", "OK")
-		request := &rls.RateLimitRequest{Domain: domain}
-		for _, account := range []string{"{a}", "{b}"} {
-			entry := &common.RateLimitDescriptor_Entry{Key: "account", Value: account}
-			request.Descriptors = append(request.Descriptors, &common.RateLimitDescriptor{Entries: []*common.RateLimitDescriptor_Entry{entry}})
-		}
-		for _, want := range []rls.RateLimitResponse_Code{rls.RateLimitResponse_OK, rls.RateLimitResponse_OVER_LIMIT} {
-			if response, err := rls.NewRateLimitServiceClient(conn).ShouldRateLimit(t.Context(), request); response.GetOverallCode() != want {
-				t.Errorf("%s: got %v, %v, want %v", domain, response, err, want)
-			}
-		}
-		edge.expect("MGET "+keys[0]+" "+keys[1], "[0 4]")
+		spendThroughEnvoy(t, c, domain, keys)
 	}
+}
+
+// spendThroughEnvoy takes the keys of two budgets of 1 and 5.
+func spendThroughEnvoy(t *testing.T, c *local.Cluster, domain string, keys [2]string) {
+	conn, err := grpc.NewClient(c.Edges[0].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+
+	request := &rls.RateLimitRequest{Domain: domain}
+	for _, account := range []string{"{a}", "{b}"} {
+		entry := &common.RateLimitDescriptor_Entry{Key: "account", Value: account}
+		request.Descriptors = append(request.Descriptors, &common.RateLimitDescriptor{Entries: []*common.RateLimitDescriptor_Entry{entry}})
+	}
+	for _, want := range []rls.RateLimitResponse_Code{rls.RateLimitResponse_OK, rls.RateLimitResponse_OVER_LIMIT} {
+		if response, err := rls.NewRateLimitServiceClient(conn).ShouldRateLimit(t.Context(), request); response.GetOverallCode() != want {
+			t.Errorf("%s: got %v, %v, want %v", domain, response, err, want)
+		}
+	}
+	connect(t, c.Edges[0]).expect("MGET "+keys[0]+" "+keys[1], "[0 4]")
+}
+
+func TestEnvoysKeysKeepTheirNamesThroughASplit(t *testing.T) {
+	t.Parallel()
+	config := oneCluster(1)
+	config.Rules = t.TempDir()
+	addDomain(t, config, "shop")
+	addDomain(t, config, "{new}")
+	c := localtest.Start(t, config)
+	keysOf := func(domain string) [2]string { return [2]string{domain + ":account={a}", domain + ":account={b}"} }
+	connect(t, c.Edges[0]).expect("MSET shop:account={a} 1 shop:account={b} 5 {new}:account={a} 1 {new}:account={b} 5", "OK")
+	follow(t, c, c.Replicas)
+	tool(t, true, "The split is done", splitOf(c.Replicas, "--together", "shop:")...)
+	for _, domain := range []string{"shop", "{new}"} {
+		spendThroughEnvoy(t, c, domain, keysOf(domain))
+	}
+}
+
+func addDomain(t *testing.T, config local.Config, name string) {
+	rules := "domain: '" + name + "'\ndescriptors:\n  - {key: account, rate_limit: {algorithm: budget, charge: admitted}}\n"
+	must(t, os.WriteFile(filepath.Join(config.Rules, name+".yaml"), []byte(rules), 0o600))
 }
 
 func TestATenantThatIsKeptTogetherHasOneShare(t *testing.T) {

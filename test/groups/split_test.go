@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -230,4 +231,19 @@ func TestVotersChangeBeforeAndAfterASplit(t *testing.T) {
 	edge.expect("INCR {a}", "3", "INCR {b}", "3")
 	all(slices.Concat(parent, c.Replicas), (*local.Process).Kill)
 	edge.expect("INCR {a}", "4", "INCR {b}", "4")
+}
+
+func TestATrialEndsAtTheFirstCommandThatItRefuses(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	follow(t, c, c.Replicas)
+	edge := connect(t, c.Edges[0])
+	var rare sync.WaitGroup
+	rare.Go(func() {
+		awaitStage(t, "tried", c.Replicas)
+		edge.await("MSET a 1 b 2", "OK")
+	})
+	tool(t, false, "on trial for 4s\n", splitOf(c.Replicas, "--watch", "8s")...)
+	rare.Wait()
 }
