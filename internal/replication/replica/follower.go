@@ -70,6 +70,7 @@ func (f *follower) work() (next time.Duration) {
 
 func (f *follower) chores() {
 	f.keepHouse()
+	f.readiness.rest()
 	f.log.write(true)
 	f.recorder.record(f.Name(), f.paxos, f.scout.watch)
 	if now, known := f.reckon(); known && f.scout.watch.IsClose(f.now) {

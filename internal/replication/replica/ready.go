@@ -49,6 +49,9 @@ func (r *readiness) watch() {
 	r.answered, r.syncs = r.Totals.answered(), r.Totals.syncs
 }
 
+// rest stands in for watch on a follower, which would otherwise seem stalled as it becomes a voter.
+func (r *readiness) rest() { r.workedAt, r.syncedAt = r.now, r.now }
+
 // idleAndAble lets the routine barriers stand in for writes when there are none,
 // so that a replica whose clients have left can still tell how it is.
 func (r *readiness) idleAndAble() bool {

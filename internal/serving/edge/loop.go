@@ -163,7 +163,7 @@ func (e *Edge) noteProgress(now time.Time, gotVerdict bool) (undecided bool) {
 // noteCluster notes which cluster is in use for a group, and logs what is left out.
 func (e *Edge) noteCluster(g *group) {
 	name := g.Client().Cluster()
-	if name != g.cluster && g.cluster != 0 {
+	if name != g.cluster && g.cluster != 0 && g.Client().Stats(e.now()).Packs > 0 {
 		e.config.Log.Warn("too few of the addresses still lead to the cluster that was in use; what was in flight there is UNKNOWN")
 	}
 	retold := g.retold || name != g.cluster

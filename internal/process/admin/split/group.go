@@ -53,7 +53,7 @@ func (g *group) look(ctx context.Context) error {
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	problems, found := []error{errors.New("no voter that serves was found")}, false
+	problems, found := []error{errors.New("no voter that serves was found at these addresses, which must be replicas' --http")}, false
 	for _, addr := range g.knownAddrs() {
 		asking.Go(func() {
 			var state replica.SplitState

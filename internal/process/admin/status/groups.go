@@ -58,9 +58,18 @@ func (c Client) GatherView(ctx context.Context, addrs []string, seconds func(gro
 		asking.Go(func() { answers[i] = c.gatherVoters(ctx, list, seconds(i)) })
 	}
 	if asking.Wait(); len(lists) == 1 {
-		return Combine(answers[0]), answers[0], nil
+		return combineAlone(answers[0]), answers[0], nil
 	}
 	return combineGroups(answers), slices.Concat(answers...), nil
+}
+
+// combineAlone says so if a cluster is only a part of its store, as after a split that the list has yet to follow.
+func combineAlone(answers []Answer) View {
+	g, _ := combineGroup(answers)
+	if g.Group != nil && g.Slots != slot.Part(0, 1).String() {
+		g.Summary += fmt.Sprintf("; this is only the group with slots %s of store %s", g.Slots, g.Store)
+	}
+	return g.View
 }
 
 // combineGroups numbers the groups in the order given. A store is as well as its worst group.
