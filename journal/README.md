@@ -595,3 +595,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1985: [A spender could raise its budget](1985-a-spender-could-raise-its-budget.md)
 - 1910: [The split](1910-the-split.md)
 - 1911: [What a split costs, and what its tests found](1911-what-a-split-costs.md)
+- 1986: [A cut inside the handshake](1986-a-cut-inside-the-handshake.md)

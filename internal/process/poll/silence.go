@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"context"
 	"maps"
 	"net"
 	"slices"
@@ -20,6 +21,13 @@ import (
 
 // keepAlive makes the machine of an idle client answer.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: timeouts.ClientSilent / 2, Interval: timeouts.ClientSilentLook, Count: -1}
+
+// Listen opens a port for Watch. It is plain TCP, since a multipath socket, which is Go's default, refuses some of our options.
+func Listen(addr string) (net.Listener, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", addr)
+}
 
 // clients has every client's socket. It has a timer only while there are any.
 var clients = roster{descriptors: map[*socket]int{}}

@@ -3,6 +3,8 @@ package poll
 import (
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
@@ -12,4 +14,13 @@ func isCutOff(fd int) bool {
 	info := (&socket{fd: fd}).info()
 	return info != nil && max(info.Probes, info.Retransmits) > 1 &&
 		time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond >= timeouts.ClientSilent
+}
+
+// handshakeRetries makes a listener give up after 1+2+4+8 seconds, and not after the usual minute.
+const handshakeRetries = 3
+
+// limitHandshakes is for a client that is cut off just as it connects. It has written its command
+// by then, while we have no connection yet that we could end.
+func limitHandshakes(listener uintptr) {
+	_ = unix.SetsockoptInt(int(listener), unix.IPPROTO_TCP, unix.TCP_SYNCNT, handshakeRetries)
 }

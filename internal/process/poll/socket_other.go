@@ -21,3 +21,5 @@ func (s *socket) arrival(notBefore time.Duration) Arrival {
 
 // isCutOff leaves it to the kernel's keepalive, which ends only idle connections.
 func isCutOff(int) bool { return false }
+
+func limitHandshakes(uintptr) {}

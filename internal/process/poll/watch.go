@@ -31,6 +31,7 @@ func Watch(l net.Listener) net.Listener {
 	}
 	watched := &watchedListener{TCPListener: tcp, raw: raw}
 	raw.Control(askForDates)
+	raw.Control(limitHandshakes)
 	watched.look()
 	return watched
 }

@@ -151,7 +151,7 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 	if err := n.guard.CheckClientPort(flag, addr); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", addr)
+	listener, err := poll.Listen(addr)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}

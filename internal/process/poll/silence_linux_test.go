@@ -1,0 +1,63 @@
+package poll
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
+
+func TestNothingArrivesAfterALongCutInsideTheHandshake(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	port, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	watched := Watch(port)
+	defer watched.Close()
+	go func() {
+		if conn, err := watched.Accept(); err == nil {
+			defer conn.Close()
+			io.Copy(conn, conn)
+		}
+	}()
+	keepBehindSYN(t, port, 0)
+	client, err := net.Dial("tcp", port.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	io.WriteString(client, "a command")
+	time.Sleep(2 * (timeouts.ClientSilent + timeouts.ClientSilentLook))
+	keepBehindSYN(t, port, 1<<30)
+	if n, err := client.Read(make([]byte, 64)); !errors.Is(err, unix.ECONNRESET) {
+		t.Errorf("%d bytes came through, and then %v", n, err)
+	}
+}
+
+// keepBehindSYN has a port keep only so many bytes of each packet that is no SYN.
+func keepBehindSYN(t *testing.T, port net.Listener, bytes uint32) {
+	const flagsOffset, syn = 13, 2
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: syn, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 30},
+		{Code: unix.BPF_RET | unix.BPF_K, K: bytes},
+	}
+	raw, err := port.(*net.TCPListener).SyscallConn()
+	if err == nil {
+		raw.Control(func(fd uintptr) {
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
