@@ -74,7 +74,7 @@ func TestBackupWorksWithTheRunbooksSettings(t *testing.T) {
 // runRestoreSteps runs the runbook's steps on a folder that is in use, and reports whether they start the replica.
 // restore is the command that stands in for tallyhouse restore.
 func runRestoreSteps(t *testing.T, data, restore string) (started bool) {
-	steps := regexp.MustCompile("(?s)give each replica the same file:\n\n```sh\n(.*?)```").FindStringSubmatch(read(t, "../docs/operating/runbook.md"))
+	steps := regexp.MustCompile("(?s)give each replica the same file.*?```sh\n(.*?)```").FindStringSubmatch(read(t, "../docs/operating/runbook.md"))
 	if steps == nil {
 		t.Fatal("the runbook no longer has steps for a restore")
 	}
