@@ -109,7 +109,8 @@ type Usage struct {
 }
 
 // Books yields each key with the prefix that has used anything in its period at a time, once and in no order. For the
-// zero time it yields all the periods that are kept: the open one, and at least the three before. It ends at the first error.
+// zero time it yields all the periods that are kept: the open one, and at least the three before. It ends at the first error,
+// which is [ErrUnavailable] if a group is split meanwhile.
 func (c *Client) Books(ctx context.Context, prefix string, at time.Time) iter.Seq2[Usage, error] {
 	return func(yield func(Usage, error) bool) {
 		q, err := c.query(ctx, prefix, at, 1)

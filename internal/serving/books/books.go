@@ -4,8 +4,10 @@ package books
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -32,6 +34,12 @@ const (
 	// PageKeys is a good Count for a reader that goes through everything.
 	PageKeys = 1000
 )
+
+// ErrSplit ends a listing that began before a split, since the new group would list again what its parent had listed.
+var ErrSplit = errors.New("a group has been split since this listing began; start again from the cursor 0")
+
+// WasSplit recognises ErrSplit, also in the text that another process has sent.
+func WasSplit(err error) bool { return err != nil && strings.HasSuffix(err.Error(), ErrSplit.Error()) }
 
 // Query chooses rows.
 type Query struct {
@@ -83,7 +91,9 @@ func (q Query) appendRows(rows []Row, item command.Reply) []Row {
 func (q Query) Top(n int) (top []Row, err error) {
 	for cursor, more := uint64(0), true; more; more = cursor != 0 {
 		var rows []Row
-		if cursor, rows, err = q.Page(cursor); err != nil {
+		if cursor, rows, err = q.Page(cursor); WasSplit(err) {
+			return q.Top(n)
+		} else if err != nil {
 			return nil, err
 		}
 		top = append(top, rows...)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/books"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
@@ -39,6 +40,32 @@ func (e *Edge) Scan(ctx context.Context, cursor uint64, count int) (next uint64,
 
 // List is Scan for other records.
 func (e *Edge) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
+	if l.Of == command.Books && !command.IsFresh(l.Cursor) {
+		return e.listEachOnce(ctx, l)
+	}
+	return e.list(ctx, l)
+}
+
+// listEachOnce fails if the store has gained a group since the first page.
+func (e *Edge) listEachOnce(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
+	groups, err := e.inOrder(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	atFirst := len(groups)
+	if l.Cursor != 0 && len(groups) > 1 { // a Go client leaves the count to its edge
+		l.Cursor, atFirst = route.CutGroupCount(l.Cursor)
+	}
+	if next, items, err = e.list(ctx, l); err == nil {
+		groups, err = e.inOrder(ctx)
+	}
+	if len(groups) > atFirst {
+		return 0, nil, books.ErrSplit
+	}
+	return route.WithGroupCount(next, atFirst), items, err
+}
+
+func (e *Edge) list(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
 	l.Prefix = bytes.Clone(l.Prefix) // a question that has lost the race may outlive this call
 	return e.turnPage(ctx, l.Cursor, func(ctx context.Context, c *upstream.Client, cursor uint64) (uint64, [][]byte, error) {
 		own := l

@@ -8,7 +8,21 @@ const (
 	groupBits    = 8
 	groupAt      = command.ShortCursorBits
 	freshGroupAt = 63 - groupBits
+	countAt      = groupAt + groupBits
 )
+
+// WithGroupCount notes, in a cursor that is not fresh, how many groups there were when its listing began. It then needs all its 64 bits.
+func WithGroupCount(cursor uint64, groups int) uint64 {
+	if cursor == 0 {
+		return 0
+	}
+	return cursor | uint64(groups-1)<<countAt
+}
+
+// CutGroupCount is the reverse. A single cluster's cursor counts one.
+func CutGroupCount(counted uint64) (cursor uint64, groups int) {
+	return counted % (1 << countAt), int(counted>>countAt) + 1
+}
 
 // SplitCursor returns a group's number, and the cursor to give it.
 func SplitCursor(cursor uint64) (group int, inner uint64) {

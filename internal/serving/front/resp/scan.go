@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/books"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -129,6 +130,9 @@ func (r *request) browse(ask func(context.Context) error) (err error) {
 func cannotRead(err error) error {
 	if err == nil || strings.HasPrefix(err.Error(), command.CodeNoPerm.String()) {
 		return err // if a replica refused the edge's own user, it would again
+	}
+	if books.WasSplit(err) {
+		return fmt.Errorf("ERR %w", books.ErrSplit)
 	}
 	return fmt.Errorf("TRYAGAIN cannot read the keys now: %w", err)
 }

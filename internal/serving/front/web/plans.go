@@ -183,6 +183,9 @@ func cannotRead(what string, err error) error {
 	if reason, denied := strings.CutPrefix(err.Error(), command.CodeNoPerm.String()+" "); denied { // to the edge's own user
 		return &ask.Error{Code: command.CodeNoPerm, Text: reason}
 	}
+	if books.WasSplit(err) {
+		return &ask.Error{Code: command.CodeErr, Text: books.ErrSplit.Error()}
+	}
 	return &ask.Error{Code: command.CodeTryAgain, Text: "cannot read the " + what + " now: " + err.Error()}
 }
 
