@@ -21,6 +21,7 @@ func membersCommand() *cobra.Command {
 	var (
 		caller callerFlags
 		addrs  []string
+		force  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "members [set PEER,..] [--http ADDR,..]",
@@ -49,7 +50,7 @@ followers, and may be switched off. It needs an admin, and may be repeated.`,
 			if err := cmp.Or(roster.CheckAddresses(peers), roster.CheckSize(len(peers))); err != nil {
 				return err
 			}
-			if err := client.SetMembers(cmd.Context(), addrs, peers); err != nil {
+			if err := client.SetMembers(cmd.Context(), addrs, peers, force); err != nil {
 				return err
 			}
 			fmt.Printf("the voters are %s, and all serve\n", args[1])
@@ -57,6 +58,7 @@ followers, and may be switched off. It needs an admin, and may be repeated.`,
 		},
 	}
 	cmd.Flags().StringSliceVar(&addrs, "http", []string{defaultHTTP}, "the --http `addresses` of one or more replicas")
+	cmd.Flags().BoolVar(&force, "force", false, "change the voters although an edge or a Go client does not reach most of the new ones")
 	caller.declare(cmd.Flags())
 	return cmd
 }

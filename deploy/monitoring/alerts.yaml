@@ -2,12 +2,21 @@
 groups:
   - name: tallyhouse
     rules:
-      # Voters beyond a bare majority. The size comes from the scrape targets,
-      # because dead replicas report nothing. In a store with groups, give the targets a label "group".
-      - record: tallyhouse:spare_voters
+      # 1 for each voter that serves, and 0 for one that runs and does not. A process says itself whether it is a follower,
+      # since a spare changes its role and not its job. In a store with groups, give the targets a label "group".
+      - record: tallyhouse:voter_ready
         expr: |
-          (sum by (group) (tallyhouse_ready{job="tallyhouse-replica"}) or 0 * count by (group) (up{job="tallyhouse-replica"}))
-            - (floor(count by (group) (up{job="tallyhouse-replica"}) / 2) + 1)
+          tallyhouse_ready{job=~"tallyhouse-(replica|follower)"} unless on (job, instance) tallyhouse_build_info{kind="follower"}
+
+      # The cluster's size, as the voters that serve know it. If none does, the scrape targets stand in.
+      - record: tallyhouse:voters
+        expr: |
+          max by (group) (tallyhouse_replicas and on (job, instance) tallyhouse:voter_ready == 1)
+            or count by (group) (up{job="tallyhouse-replica"})
+
+      # Voters beyond a bare majority.
+      - record: tallyhouse:spare_voters
+        expr: (sum by (group) (tallyhouse:voter_ready) or 0 * tallyhouse:voters) - (floor(tallyhouse:voters / 2) + 1)
 
       # Share of commands that a replica did not answer correctly within 20 ms.
       - record: tallyhouse:miss_share:rate1m
@@ -24,7 +33,7 @@ groups:
           runbook: docs/operating/runbook.md#the-majority-is-lost
 
       - alert: TallyhouseNoSpareVoter
-        expr: tallyhouse:spare_voters == 0 and count by (group) (up{job="tallyhouse-replica"}) > 1
+        expr: tallyhouse:spare_voters == 0 and tallyhouse:voters > 1
         for: 3m
         labels: {severity: page}
         annotations:

@@ -27,6 +27,25 @@ tests:
           - {labels: '{alertname="TallyhouseNoMajority"}', value: 1}
           - {labels: '{alertname="TallyhouseReplicaNotVoting"}', value: 3}
 
+  - name: a spare replaces a voter, which returns as a follower, and then the former spare dies
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhouse-replica", instance="a"}', values: 0x9 1x20}
+      - {series: 'up{job="tallyhouse-replica", instance="b"}', values: 1x30}
+      - {series: 'up{job="tallyhouse-replica", instance="c"}', values: 1x30}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", instance="a"}', values: _x10 1x20}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", instance="b"}', values: 1x30}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", instance="c"}', values: 1x30}
+      - {series: 'tallyhouse_ready{job="tallyhouse-follower", instance="x"}', values: 1x19 stale}
+      - {series: 'tallyhouse_replicas{job="tallyhouse-replica", instance="b"}', values: 3x30}
+      - {series: 'tallyhouse_build_info{job="tallyhouse-replica", instance="a", kind="follower"}', values: _x10 1x20}
+      - {series: 'tallyhouse_build_info{job="tallyhouse-follower", instance="x", kind="follower"}', values: 1x4 stale}
+    promql_expr_test:
+      - {expr: &margin sum(tallyhouse:spare_voters), eval_time: 4m, exp_samples: [{labels: '{}', value: 0}]}
+      - {expr: *margin, eval_time: 9m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *margin, eval_time: 19m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *margin, eval_time: 29m, exp_samples: [{labels: '{}', value: 0}]}
+
   - name: a follower falls behind
     interval: 1m
     input_series:

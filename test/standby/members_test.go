@@ -150,6 +150,44 @@ func TestAnUnsafeOrUnreadyChangeIsRefusedWithItsReason(t *testing.T) {
 	f.must(barred.client.Incr(t.Context(), "n").Err())
 }
 
+func TestAMoveThatWouldCutAnEdgeOffNeedsForce(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	f := newFleet(t, 1, 1, "")
+	old, next, edge := f.machines[0], f.machines[1], f.hosts("stranger")[0]
+	users, err := os.ReadFile(f.path("users.yaml"))
+	f.must(err)
+	f.must(os.WriteFile(f.path("more.yaml"), append(users, "  - {name: edge, role: admin, secret_file: ops.secret}\n"...), 0o600))
+	old.kill()
+	f.flags[old] += " --users more.yaml"
+	f.start(old)
+	f.startEdge(edge, old.listen, "--user edge")
+	awaitReady(old, next, edge)
+
+	move := fmt.Sprintf("members set %s --http %s"+asOps, next.peer, old.http)
+	f.await("the move is refused for the edge's sake", func() bool {
+		out, err := f.command(move).CombinedOutput()
+		if err == nil {
+			t.Fatalf("the move was made: %s", out)
+		}
+		return strings.Contains(string(out), `of user "edge"`) && strings.Contains(string(out), "does not reach "+next.listen)
+	})
+	f.run("%s --force", move)
+}
+
+func TestAnOperatorSeesWhoVotesAfterAMove(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 1, "")
+	old, next := f.machines[0], f.machines[1]
+	f.set(old, f.machines[1:])
+	f.await("a load balancer drops the old voter", func() bool { return strings.HasPrefix(old.get("/readyz"), "not ready: following") })
+	f.await("it is ready as a follower", func() bool { return old.get("/readyz?follower=ok") == "ready\n" })
+	f.await("a load balancer takes the new voter", func() bool { return next.get("/readyz") == "ready\n" })
+	if table := f.run("status --wait 60s --http %s"+asOps, next.http); !strings.Contains(table, "\n0   "+next.peer) {
+		t.Errorf("status does not say which machine replica 0 is:\n%s", table)
+	}
+}
+
 func TestAClusterThatHasMovedIsBackedUpAndItsRetiredVotersArePromoted(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3, 3, "")

@@ -52,12 +52,16 @@ func newFleet(t *testing.T, voters, followers int, followersFlags string) *fleet
 		f.start(h)
 	}
 	for _, h := range f.edges {
-		line := fmt.Sprintf("edge --replicas %s --listen %s --http %s --users users.yaml --tls-cert certs/edge.crt --tls-key certs/edge.key --deadline 10s --exit-with-parent",
-			strings.Join(replicas, ","), h.listen, h.http)
-		f.must(h.process.Start(h.command(line+asOps+" --replicas-http "+f.machines[0].http), h.path(h.name+".log"), nil))
+		f.startEdge(h, strings.Join(replicas, ","), "")
 	}
 	awaitReady(slices.Concat(f.machines, f.edges)...)
 	return f
+}
+
+func (f *fleet) startEdge(h *host, replicas, flags string) {
+	line := fmt.Sprintf("edge --replicas %s --listen %s --http %s --users users.yaml --tls-cert certs/edge.crt --tls-key certs/edge.key --deadline 10s --exit-with-parent",
+		replicas, h.listen, h.http)
+	f.must(h.process.Start(h.command(line+asOps+" --replicas-http "+f.machines[0].http+" "+flags), h.path(h.name+".log"), nil))
 }
 
 func (f *fleet) start(hosts ...*host) {

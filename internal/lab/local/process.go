@@ -118,7 +118,7 @@ func (p *Process) Wipe() error {
 	return os.RemoveAll(p.Dir)
 }
 
-// WaitReady waits until the process can answer commands, or has ended.
+// WaitReady waits until the process can answer commands, is a ready follower, or has ended.
 func (p *Process) WaitReady(ctx context.Context) error {
 	if err := poll(ctx, func() bool { return !p.Running() || p.ready(ctx) }); err != nil {
 		return fmt.Errorf("%s is not ready (%w):\n%s", p.Name, err, p.LogTail(10))
@@ -132,7 +132,7 @@ func (p *Process) WaitReady(ctx context.Context) error {
 func (p *Process) ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	body, err := p.Client.Do(ctx, http.MethodGet, p.HTTP, "/readyz")
+	body, err := p.Client.Do(ctx, http.MethodGet, p.HTTP, "/readyz?follower=ok")
 	if err == nil {
 		body.Close()
 	}

@@ -1,7 +1,7 @@
 // Package admin serves the operator's side of the --http port.
 //
 //	anyone      GET  /healthz            the process is alive
-//	            GET  /readyz             ordinary writes succeed; if not, why
+//	            GET  /readyz             ordinary writes succeed; if not, why. With ?follower=ok, a ready follower passes too
 //	any user    GET  /                   the status page
 //	            GET  /status             the cluster, as a status.View
 //	            GET  /status/self        this replica, as a status.Report
@@ -9,7 +9,7 @@
 //	admins      POST /admin/checkpoint   take a checkpoint and wait for it
 //	            POST /admin/backup       take a checkpoint and stream it
 //	            POST /admin/activate     put the ?format= in force, if every replica has it
-//	            POST /admin/members    make the ?peers= the voters, and wait until they serve
+//	            POST /admin/members      make the ?peers= the voters, and wait until they serve; ?force=true overlooks clients that are cut off
 //	                 /admin/split/..     the steps of the split command
 //	            POST /admin/vouch        say that the folder is not an old copy
 //	            GET  /debug/pprof/       profiles
@@ -35,6 +35,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
@@ -46,7 +47,7 @@ type Replica interface {
 	Checkpoint(ctx context.Context) error
 	Backup(ctx context.Context, w io.Writer) error
 	Activate(ctx context.Context, f format.Number) error
-	SetMembers(ctx context.Context, peers []string) error
+	SetMembers(ctx context.Context, peers []string, approve func(next roster.Roster) error) error
 	Vouch() (needed bool, err error)
 }
 
@@ -120,13 +121,20 @@ func New(ctx context.Context, config Config) http.Handler {
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
-func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if reason := s.NotReady(); reason != health.None {
+func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
+	reason := s.NotReady()
+	// A load balancer must drop a voter that has been left out, however sound its copy is.
+	if reason == health.None && s.follows() && r.URL.Query().Get("follower") != "ok" {
+		reason = health.Following
+	}
+	if reason != health.None {
 		http.Error(w, "not ready: "+reason.Explain(), http.StatusServiceUnavailable)
 		return
 	}
 	io.WriteString(w, "ready\n")
 }
+
+func (s *server) follows() bool { return s.Follows != nil && s.Follows() }
 
 func servePage(w http.ResponseWriter, r *http.Request, _ *auth.User) {
 	// Key names reach the page, and anyone who can spend can choose one.

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
@@ -44,7 +45,9 @@ func (f *fakeReplica) Status() replica.Status {
 
 func (f *fakeReplica) Checkpoint(context.Context) error { return nil }
 
-func (f *fakeReplica) SetMembers(context.Context, []string) error    { return nil }
+func (f *fakeReplica) SetMembers(context.Context, []string, func(roster.Roster) error) error {
+	return nil
+}
 func (f *fakeReplica) Vouch() (bool, error)                          { return false, nil }
 func (f *fakeReplica) Activate(context.Context, format.Number) error { return nil }
 

@@ -2,9 +2,13 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
@@ -14,7 +18,11 @@ func (s *server) serveMembers(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "name the voters as in ?peers=host0:7000,host1:7000,host2:7000: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	if err := s.Replica.SetMembers(r.Context(), peers); err != nil {
+	approve := s.clientsMustFollow(r)
+	if r.URL.Query().Get("force") == "true" {
+		approve = func(roster.Roster) error { return nil }
+	}
+	if err := s.Replica.SetMembers(r.Context(), peers, approve); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
@@ -29,4 +37,35 @@ func (s *server) replicasToAsk() []string {
 		}
 	}
 	return s.ReplicasHTTP
+}
+
+// clientsMustFollow objects to voters while an edge or a Go client of this replica is not connected to most of them.
+// It asks them in the operator's name. One whose HTTP port is out of this replica's reach is given the benefit of the doubt.
+func (s *server) clientsMustFollow(r *http.Request) func(roster.Roster) error {
+	client := s.Client
+	client.Authorization = r.Header.Get("Authorization")
+	var objection error
+	var askedAt time.Time
+	return func(next roster.Roster) error {
+		if s.Callers == nil || objection != nil && time.Since(askedAt) < timeouts.StatusRetry {
+			return objection
+		}
+		listening, addrs := next.OtherPorts()
+		ours := s.Callers()
+		answers := client.Gather(r.Context(), addrs, 0)
+		objection, askedAt = r.Context().Err(), time.Now()
+		for _, c := range ours {
+			var unreached []string
+			for id, a := range answers {
+				if a.Report != nil && !a.Report.Serves(c) {
+					unreached = append(unreached, listening[id])
+				}
+			}
+			if len(unreached) > len(answers)/2 {
+				objection = fmt.Errorf("%s does not reach %s: upgrade it, or check their --listen and --users, the firewalls and the certificates, "+
+					"or give --force", status.DescribeCaller(c), strings.Join(unreached, ","))
+			}
+		}
+		return objection
+	}
 }

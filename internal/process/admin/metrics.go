@@ -37,14 +37,14 @@ func (s *server) metrics() userHandler {
 
 func (s *server) scrapeProcess(m Scrape) {
 	kind, reasons := "edge", health.EdgeReasons
-	if s.Follows != nil && s.Follows() {
+	if s.follows() {
 		kind, reasons = "follower", health.FollowerReasons
 	} else if s.Replica != nil {
 		kind, reasons = "replica", health.ReplicaReasons
 	}
 	m.Gauge("build_info", "Always 1; the labels say what this process is.", 1, "version", s.Version, "kind", kind)
 	notReady := s.NotReady()
-	m.Flag("ready", "Whether ordinary writes can succeed through this process.", notReady == health.None)
+	m.Flag("ready", "Whether ordinary writes can succeed through this process, or a follower could take a voter's place.", notReady == health.None)
 	for _, reason := range reasons {
 		m.Flag("not_ready", "Whether this is the reason why the process is not ready.", reason == notReady, "reason", string(reason))
 	}

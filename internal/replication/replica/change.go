@@ -19,6 +19,10 @@ type Change struct {
 	// proposer is the Node that has proposed the Stop, if one has, at that position of its lane.
 	proposer *Node
 	position uint64
+	// With needsApproval, Advance leaves the roster that is ready in planned, and proposes it only once approved is its key.
+	needsApproval bool
+	planned       roster.Roster
+	approved      uint64
 }
 
 // NewChange refuses a list that no cluster could have.
@@ -56,7 +60,10 @@ func (c *Change) Advance(n *Node) error {
 	return c.propose(n)
 }
 
-var errProposed = errors.New("the change has been proposed, and may yet take effect")
+var (
+	errProposed   = errors.New("the change has been proposed, and may yet take effect")
+	errUnapproved = errors.New("the next voters are ready, and have not been approved")
+)
 
 func (c *Change) propose(n *Node) error {
 	if c.proposer == n && n.paxos.Settled() >= c.position {
@@ -72,6 +79,9 @@ func (c *Change) propose(n *Node) error {
 	next, obstacle := c.muster.advance(n)
 	if obstacle != nil {
 		return obstacle
+	}
+	if c.planned = next; c.needsApproval && c.approved != next.Key() {
+		return errUnapproved
 	}
 	if c.position = 0; n.room.forBatch() {
 		c.position = n.paxos.ProposeStop(next, int64(n.beacons.Stamp(n.executor.Summary().Clock)))

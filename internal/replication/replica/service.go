@@ -173,13 +173,25 @@ func (s *Server) VotersHTTP() []string {
 }
 
 // SetMembers makes the processes at some peer ports the voters, and returns once they all serve. It waits a while for them to get ready.
-func (s *Server) SetMembers(ctx context.Context, addresses []string) error {
+// Once they are ready, and their addresses have gone out to the clients, it asks approve until that has no objection.
+func (s *Server) SetMembers(ctx context.Context, addresses []string, approve func(next roster.Roster) error) error {
 	change, obstacle := NewChange(addresses)
+	if obstacle != nil {
+		return obstacle
+	}
+	change.needsApproval = true
 	for began := time.Now(); !errors.Is(obstacle, ErrUnchanged); time.Sleep(timeouts.LookEvery) {
-		obstacle = s.advance(change)
+		if obstacle = s.advance(change); obstacle == errUnapproved {
+			if obstacle = approve(change.planned); obstacle == nil {
+				change.approved = change.planned.Key()
+				continue
+			}
+		}
 		switch waited := time.Since(began); {
-		case obstacle == nil || obstacle == ErrFollower:
-			return obstacle
+		case obstacle == nil:
+			return nil
+		case obstacle == ErrFollower:
+			return fmt.Errorf("the process that was asked does not vote, so %w: ask another", ErrUnchanged)
 		case change.InDoubt() && waited < 2*timeouts.Muster && ctx.Err() == nil, waited < timeouts.Muster && ctx.Err() == nil:
 		case errors.Is(obstacle, errInForce):
 			return obstacle

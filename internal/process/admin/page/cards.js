@@ -87,7 +87,7 @@ export function replicaCard(member, causes) {
   if (member.report) name.href = `//${member.http}/`;
   const tone = member.state.replace(" ", "-");
   const heading = element("h2", "", name, element("span", "state", member.state));
-  return element("article", slowParts.length ? `${tone} slow` : tone, heading, ...details(member, slowParts));
+  return element("article", slowParts.length ? `${tone} slow` : tone, heading, element("small", "", member.peer ?? ""), ...details(member, slowParts));
 }
 
 export function hotKeyRows(hotKeys) {

@@ -59,7 +59,8 @@ func newestOf(answers []Answer) (newest *Report) {
 }
 
 // SetMembers has one voter make the processes at some peer ports the voters. It finds that one through any of the addresses.
-func (c Client) SetMembers(ctx context.Context, addrs, peers []string) error {
+// With force, it does so even if edges or Go clients cannot reach them.
+func (c Client) SetMembers(ctx context.Context, addrs, peers []string, force bool) error {
 	if slices.ContainsFunc(addrs, func(addr string) bool { return strings.Contains(addr, "/") }) {
 		return errors.New("each group has members of its own, so give --http the addresses of one")
 	}
@@ -69,22 +70,22 @@ func (c Client) SetMembers(ctx context.Context, addrs, peers []string) error {
 		case a.Err != nil:
 			problems = append(problems, c.Explain(fmt.Errorf("%s: %w", a.HTTP, a.Err)))
 		case isFollowers(a):
-			problems = append(problems, fmt.Errorf("%s is a follower", a.HTTP))
+			problems = append(problems, fmt.Errorf("%s is a follower: give --http a voter's address", a.HTTP))
 		case a.Report.NewestFormat < format.Eight:
 			problems = append(problems, fmt.Errorf("%s cannot change members: upgrade it, and run 'tallyhouse activate'", a.HTTP))
 		case !a.Report.Ready:
 			problems = append(problems, fmt.Errorf("%s is not ready (%s)", a.HTTP, a.Report.NotReady.Explain()))
 		default:
-			return c.askForMembers(ctx, a.HTTP, peers)
+			return c.askForMembers(ctx, a.HTTP, url.Values{"peers": {strings.Join(peers, ",")}, "force": {fmt.Sprint(force)}})
 		}
 	}
 	return errors.Join(problems...)
 }
 
-func (c Client) askForMembers(ctx context.Context, addr string, peers []string) error {
+func (c Client) askForMembers(ctx context.Context, addr string, query url.Values) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.HTTPResponse)
 	defer cancel()
-	body, err := c.Do(ctx, http.MethodPost, addr, "/admin/members?peers="+url.QueryEscape(strings.Join(peers, ",")))
+	body, err := c.Do(ctx, http.MethodPost, addr, "/admin/members?"+query.Encode())
 	switch answer, answered := errors.AsType[*answerError](err); {
 	case err == nil:
 		return body.Close()

@@ -1,8 +1,10 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -18,11 +20,7 @@ func (v View) WriteTable(w io.Writer) error {
 		return v.writeGroups(w)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ID\tSTATE\tLAG\tKEYS\tFULL\tCMD/S\tFAST\tCHECKPOINT\tUNSAVED\tDISK\tMEMORY\tVERSION")
-	for _, m := range v.Replicas {
-		fmt.Fprintln(table, strings.Join(m.cells(), "\t"))
-	}
-	fmt.Fprintln(table)
+	writeVoters(table, v.Replicas)
 	writeFollowers(table, v.Followers)
 	v.Tenants.writeTables(table)
 	for _, m := range v.Replicas {
@@ -37,6 +35,22 @@ func (v View) WriteTable(w io.Writer) error {
 	}
 	fmt.Fprintf(table, "%s: %s\n", v.Health, v.Summary)
 	return table.Flush()
+}
+
+// writeVoters adds their addresses once they have been changed, since no file of settings then says which machine has an id.
+func writeVoters(table io.Writer, voters []Member) {
+	changed := slices.ContainsFunc(voters, func(m Member) bool { return m.Report != nil && m.Report.Epoch > 0 })
+	row := func(address string, cells []string) {
+		if changed {
+			cells = slices.Insert(cells, 1, cmp.Or(address, "-"))
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	row("PEER", strings.Fields("ID STATE LAG KEYS FULL CMD/S FAST CHECKPOINT UNSAVED DISK MEMORY VERSION"))
+	for _, m := range voters {
+		row(m.Peer, m.cells())
+	}
+	fmt.Fprintln(table)
 }
 
 func (m Member) cells() []string {

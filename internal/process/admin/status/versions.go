@@ -57,6 +57,22 @@ func versionsOf(members []Member) (v Versions) {
 	return v
 }
 
+// Serves reports whether a caller of another replica is connected to this one too. It overlooks a tenth of a kind of client, since those come and go.
+func (r *Report) Serves(want native.Caller) bool {
+	return slices.ContainsFunc(r.Callers, func(c native.Caller) bool {
+		return c.Compare(want) == 0 && c.Connections >= want.Connections-want.Connections/10
+	})
+}
+
+// DescribeCaller names one in a sentence.
+func DescribeCaller(c native.Caller) string {
+	who := "a Go client"
+	if c.Edge != "" {
+		who = fmt.Sprintf("the edge %q", c.Edge)
+	}
+	return fmt.Sprintf("%s of user %q and release %q", who, c.User, c.Version)
+}
+
 // mergeCallers counts each once, though it has a connection to every replica.
 func mergeCallers(all []native.Caller) (merged []native.Caller) {
 	slices.SortFunc(all, native.Caller.Compare)
