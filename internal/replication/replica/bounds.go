@@ -142,6 +142,14 @@ func planFollowersBounds(diskBytes, memoryBytes int64) (Bounds, error) {
 	return b, err
 }
 
+// roomToFollow is the most that voters may admit for a follower to be ready. The same flags give clusters of different sizes
+// slightly different rooms, and a voter that is left out keeps its own. It finds the difference in what it has for unsettled commands.
+func (b Bounds) roomToFollow() quota.Footprint {
+	room := b.Machine.Room()
+	room.MemoryBytes += b.Machine.UnsettledBytes / 2
+	return room
+}
+
 func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*kib - 1) }
 
 // peakMemoryBytes is the sum of all parts at their limits.
