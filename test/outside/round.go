@@ -29,9 +29,20 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 		return err
 	}
 	stage := episodes.NewStage(c, ld, l, r.seed)
-	r.playEpisodes(stage, l)
+	var faults, changes []episodes.Episode
+	for _, e := range r.episodes {
+		if e.ChangesVoters() {
+			changes = append(changes, e)
+		} else {
+			faults = append(faults, e)
+		}
+	}
+	r.playEpisodes(faults, stage, l)
 	if ld.Format7() && c.Mixed() && stage.Play(episodes.Activation) {
-		r.playEpisodes(stage, l)
+		r.playEpisodes(faults, stage, l)
+	}
+	if !ld.Format7() && !r.hasFailed(c, l) {
+		r.playEpisodes(changes, stage, l)
 	}
 	if r.hasFailed(c, l) {
 		ld.Stop()
@@ -49,13 +60,14 @@ func (r round) hasFailed(c *cluster.Cluster, l *ledger.Ledger) bool {
 	return len(l.Broken()) > 0
 }
 
-func (r round) playEpisodes(stage *episodes.Stage, l *ledger.Ledger) {
-	end := ledger.Now() + r.length
-	if !stage.Heal() {
+// playEpisodes gives some of the round's episodes their part of its length.
+func (r round) playEpisodes(some []episodes.Episode, stage *episodes.Stage, l *ledger.Ledger) {
+	if len(some) == 0 || !stage.Heal() {
 		return
 	}
+	end := ledger.Now() + r.length*time.Duration(len(some))/time.Duration(len(r.episodes))
 	for pass := 0; pass == 0 || ledger.Now() < end; pass++ {
-		for _, e := range stage.Shuffled(r.episodes) {
+		for _, e := range stage.Shuffled(some) {
 			if pass > 0 && ledger.Now() > end || !stage.Play(e) || r.hasFailed(stage.Cluster, l) {
 				return
 			}

@@ -25,7 +25,7 @@ var (
 	Replicas  = []int{0, 1, 2, 3, 4}
 	Edges     = []int{5, 6}
 	Everybody = slices.Concat(Replicas, Edges)
-	// Spares run other clusters, such as those that are restored from a backup.
+	// Spares run other clusters, such as those that are restored from a backup, or follow this one.
 	Spares = []int{8, 9, 10}
 )
 

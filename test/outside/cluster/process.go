@@ -43,10 +43,14 @@ func (c *Cluster) StartWith(id int, flags ...string) {
 		c.StartEdge(id, c.Routes(id), flags...)
 		return
 	}
+	c.serve(id, c.placeFlags(id, Replicas, func(to int) string { return c.route(id, to) }), flags)
+}
+
+func (c *Cluster) serve(id int, place, flags []string) {
 	c.spawn(id, slices.Concat([]string{
 		"serve", "--peer-listen", c.PeerAddress(id), "--clock-offset-file", c.Path("clock", id),
 		"--max-disk", fmt.Sprint(c.MaxDisk, "MiB"), "--max-memory", fmt.Sprint(c.MaxMemory, "MiB"),
-	}, c.placeFlags(id, Replicas, func(to int) string { return c.route(id, to) }), c.Flags, flags))
+	}, place, c.Flags, flags))
 }
 
 // StartEdge starts an edge with these addresses for the replicas.
