@@ -142,13 +142,18 @@ func planFollowersBounds(diskBytes, memoryBytes int64) (Bounds, error) {
 	return b, err
 }
 
-// roomToFollow is the most that voters may admit for a follower to be ready. The same flags give clusters of different sizes
-// slightly different rooms, and a voter that is left out keeps its own. It finds the difference in what it has for unsettled commands.
-func (b Bounds) roomToFollow() quota.Footprint {
-	room := b.Machine.Room()
-	room.MemoryBytes += b.Machine.UnsettledBytes / 2
-	return room
+// roomIn is the room for keys that a voter offers in an epoch. The same flags leave larger clusters slightly less, and a process keeps what it
+// started with. So after a change all offer only what the largest has, and a voter that is left out can follow any others with its flags.
+func (b Bounds) roomIn(epoch uint64) quota.Footprint {
+	if epoch == 0 || !b.arePlanned() {
+		return b.Machine.Room()
+	}
+	largest, _ := planBounds(b.DiskBytes, b.MemoryBytes, paxos.MaxReplicas)
+	return b.Machine.Room().AtMost(largest.Machine.Room())
 }
+
+// isOwn reports whether a room is what these bounds offer, before a change of members or after one.
+func (b Bounds) isOwn(room quota.Footprint) bool { return room == b.roomIn(0) || room == b.roomIn(1) }
 
 func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*kib - 1) }
 
@@ -201,7 +206,7 @@ func (b Bounds) laneChangeBytes(replicas int) int { return int(b.ChangesBytes) /
 // laneBytesWithin is no more than the LaneBytes of any replica that has that room for keys, since its bounds
 // are larger than its room. It is zero if that room is this replica's own.
 func (b Bounds) laneBytesWithin(room quota.Footprint, replicas int) int {
-	if room == b.Machine.Room() {
+	if b.isOwn(room) {
 		return 0
 	}
 	return max(shareOut(room.SnapshotBytes, room.MemoryBytes+programBytes, replicas).LaneBytes, 1)
@@ -209,7 +214,7 @@ func (b Bounds) laneBytesWithin(room quota.Footprint, replicas int) int {
 
 // laneAddedBytesWithin is the LaneAddedBytes of the least bounds that have that room for keys.
 func (b Bounds) laneAddedBytesWithin(room quota.Footprint, replicas int) int {
-	if room == b.Machine.Room() {
+	if b.isOwn(room) {
 		return b.LaneAddedBytes
 	}
 	roomOf := func(diskBytes, memoryBytes int64) quota.Footprint {

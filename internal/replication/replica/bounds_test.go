@@ -227,12 +227,12 @@ func TestTheSavedStateFollowsTheKeysDown(t *testing.T) {
 }
 
 func TestAVoterThatIsLeftOutCanFollowOthersWithItsFlags(t *testing.T) {
-	for memory := int64(288 * mib); memory < 64<<30; memory += memory / 16 {
+	for memory := int64(minMemoryBytes); memory < 64<<30; memory += memory / 16 {
 		successor, _ := planFollowersBounds(4<<30, memory)
 		for replicas := 1; replicas <= 7; replicas += 2 {
 			retired, _ := planBounds(4<<30, memory, replicas)
-			if admitted := successor.Machine.Room(); admitted.AtMost(retired.roomToFollow()) != admitted {
-				t.Errorf("with %d bytes, one of %d has room for %v and needs %v", memory, replicas, retired.roomToFollow(), admitted)
+			if admitted := successor.roomIn(1); admitted.AtMost(retired.Machine.Room()) != admitted {
+				t.Errorf("with %d bytes, one of %d has room for %v and needs %v", memory, replicas, retired.Machine.Room(), admitted)
 			}
 		}
 	}

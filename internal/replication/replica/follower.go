@@ -122,7 +122,7 @@ func (f *follower) notReady() health.Reason {
 	switch {
 	case f.scout.watch.Serving(f.now) == 0:
 		return health.NoMajority
-	case !f.scout.watch.Fits(f.Bounds.roomToFollow()):
+	case !f.scout.watch.Fits(f.Bounds.Machine.Room()):
 		return health.TooSmall
 	case f.standing != whole || f.scout.isBehind() || !f.scout.watch.KeepsUp(f.now):
 		return health.Behind

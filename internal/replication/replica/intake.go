@@ -427,7 +427,7 @@ func (in *intake) countRefusal(refusal command.Reply) {
 
 // confine keeps new keys, and unsettled batches, within the room that every replica has.
 func (in *intake) confine() {
-	room := in.beacons.LeastRoom(in.Bounds.Machine.Room())
+	room := in.beacons.LeastRoom(in.Bounds.roomIn(in.seat.voters.Epoch))
 	in.admission.Confine(room)
 	in.paxos.NarrowLane(in.Bounds.laneBytesWithin(room, in.Protocol.Replicas))
 	if in.Bounds.arePlanned() {

@@ -251,7 +251,7 @@ func (n voter) sendBeacons() {
 	}
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.offer(),
-		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
+		Room: n.Bounds.roomIn(n.seat.voters.Epoch), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
 		Bidding: n.intake.bidding(n.obstacle()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.rememberTime()
