@@ -142,14 +142,18 @@ func planFollowersBounds(diskBytes, memoryBytes int64) (Bounds, error) {
 	return b, err
 }
 
-// roomIn is the room for keys that a voter offers in an epoch. The same flags leave larger clusters slightly less, and a process keeps what it
-// started with. So after a change all offer only what the largest has, and a voter that is left out can follow any others with its flags.
+// roomIn is the room for keys that a voter offers in an epoch. The same flags give each size of cluster a slightly different one, and a process keeps what it
+// started with. So after a change all offer the least, and a voter that is left out can follow any others with its flags.
 func (b Bounds) roomIn(epoch uint64) quota.Footprint {
+	room := b.Machine.Room()
 	if epoch == 0 || !b.arePlanned() {
-		return b.Machine.Room()
+		return room
 	}
-	largest, _ := planBounds(b.DiskBytes, b.MemoryBytes, paxos.MaxReplicas)
-	return b.Machine.Room().AtMost(largest.Machine.Room())
+	for replicas := 1; replicas <= paxos.MaxReplicas; replicas += 2 {
+		other, _ := planBounds(b.DiskBytes, b.MemoryBytes, replicas)
+		room = room.AtMost(other.Machine.Room())
+	}
+	return room
 }
 
 // isOwn reports whether a room is what these bounds offer, before a change of members or after one.
