@@ -27,6 +27,7 @@ With a million keys at 100,000 commands a second, on shared cores, the command t
 - **A founder that had not logged its barrier remembered the child's voters** (the simulator, one seed in a thousand). It opened its folder again, fetched the parent's state, and stayed behind for ever. The label and the process now forget the child unless the log founds it.
 - **After a power cut, the only founder that had passed the barrier exited** (real processes). Its fellows still bore the parent's name, so it took itself for a stranger. The simulator has no handshakes in which names are refused.
 - **The catalog grew tenfold** (the simulator). Each listed cut repeated the slots, unless it shared them with the head.
+- **A child with one member dead never got its checkpoint confirmed** (real processes). A follower that had fetched its state still counted as a mere copy, though the voters had confirmed it.
 - **A new voter said for a moment that it was stalled** (read in a log). Its clocks of progress had stood still while it followed.
 
 ## Wrong guesses, in the simulator

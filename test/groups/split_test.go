@@ -223,13 +223,17 @@ func TestVotersChangeBeforeAndAfterASplit(t *testing.T) {
 		return to
 	}
 	edge.expect("INCR {a}", "1", "INCR {b}", "1")
-	parent := move(c.Replicas)
-	tool(t, true, "now belong to "+c.Replicas[0].Peer, splitOf(parent)...)
+	child := move(c.Replicas)
+	edge.expect("GET {a}", "1")
+	c.Replicas[0].Kill()
+	c.Replicas = nil
+	parent := move(child)
+	tool(t, true, "now belong to "+child[0].Peer, splitOf(parent)...)
 	edge.expect("INCR {a}", "2", "INCR {b}", "2")
 	move(parent)
-	move(c.Replicas)
+	move(child)
 	edge.expect("INCR {a}", "3", "INCR {b}", "3")
-	all(slices.Concat(parent, c.Replicas), (*local.Process).Kill)
+	all(slices.Concat(parent, child), (*local.Process).Kill)
 	edge.expect("INCR {a}", "4", "INCR {b}", "4")
 }
 

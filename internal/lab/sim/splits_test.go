@@ -20,3 +20,16 @@ func TestSplitSeeds(t *testing.T) {
 		}
 	}
 }
+
+// A child's checkpoint could otherwise be confirmed only while all its members run.
+func TestAFollowerThatHasFetchedItsStateBecomesAWitness(t *testing.T) {
+	err := withFollower(t, plainShape(3), func(w *world, _ *machine) {
+		w.saveCheckpoint()
+		if w.healFollowers(); w.reached["installed a snapshot"] != 1 || w.reached["became a witness"] != 1 {
+			t.Errorf("the paths: %v", w.reached)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

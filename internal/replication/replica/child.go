@@ -65,10 +65,15 @@ func (n voter) saveFounding() {
 
 // forgetChild follows the loading of a state. If that is a parent's, the label or an earlier Node may know
 // of a child's voters. But only the log says whether this disk has founded it.
-func (n *Node) forgetChild() {
-	if l := &n.label.label; n.Name().Foreign(l.name) || n.Name().Foreign(n.Handover.child) {
-		n.Handover.newest, n.Handover.child, l.voters, l.address = roster.Roster{}, lineage.Name{}, "", ""
+func (n *Node) forgetChild() error {
+	if !n.Name().Foreign(n.label.label.name) && !n.Name().Foreign(n.Handover.child) {
+		return nil
 	}
+	n.Handover.newest, n.Handover.child = roster.Roster{}, lineage.Name{}
+	if n.label.label.voters == "" {
+		return nil
+	}
+	return n.label.saveVoters(roster.Roster{}, n.Self.Address)
 }
 
 // isChildOf reports a name that a fellow voter may still bear, because it has yet to reach the barrier.

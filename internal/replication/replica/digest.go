@@ -39,8 +39,6 @@ type referee struct {
 	agreed []uint64
 	// outvoted means that the state is known to be wrong, so that no peer may fetch it.
 	outvoted bool
-	// confirming means that the store is being told that its state is no longer a mere copy.
-	confirming bool
 	// writes are the machine's sums at the ends of its last few eras, oldest first.
 	writes []quota.WriteSum
 	// suspicious means that those have differed from a peer's, and no checkpoint has been asked for yet.
@@ -53,14 +51,14 @@ type referee struct {
 
 // testimony is what the peers are told.
 func (r *referee) testimony() beacon.Testimony {
-	t := beacon.Testimony{Checkpoints: r.saved.merged, Copy: r.isCopy(), Merging: r.saved.manager.Status().Active, Awaited: r.awaited}
+	t := beacon.Testimony{Checkpoints: r.saved.merged, Copy: r.saved.isCopy(), Merging: r.saved.manager.Status().Active, Awaited: r.awaited}
 	if r.standing == whole {
 		t.Writes = r.executor.Summary().Writes
 	}
 	return t
 }
 
-func (r *referee) isCopy() bool { return r.saved.store.View().Unconfirmed || r.saved.hollow() }
+func (s *savedState) isCopy() bool { return s.store.View().Unconfirmed || s.hollow() }
 
 // disputed reports that this replica's state differs from another's, and nobody can tell yet whose is right.
 func (r *referee) disputed() bool { return r.disputedAt > r.confirmedAt }
@@ -89,7 +87,7 @@ func (r *referee) compare() {
 
 func (r *referee) judge(ours checkpoint.Name) {
 	const agreedKept = 8
-	verdict, theirs := r.beacons.Judge(r.now, ours, r.isCopy())
+	verdict, theirs := r.beacons.Judge(r.now, ours, r.saved.isCopy())
 	if (verdict == beacon.Seconded || verdict == beacon.Confirmed) && !slices.Contains(r.agreed, ours.ID) {
 		r.agreed = append(r.agreed[max(len(r.agreed)-agreedKept, 0):], ours.ID)
 	}
@@ -127,9 +125,14 @@ func (r *referee) confirm(ours checkpoint.Name) {
 		r.Log.Info("most replicas have this one's state, so it answers again", "checkpoint", ours.ID)
 	}
 	r.confirmedAt, r.outvoted = ours.ID, r.outvoted && ours.ID < r.disputedAt
-	if r.isCopy() && !r.confirming {
-		r.confirming = true
-		r.background(StateWorker, r.saved.store.Confirm, func() { r.trace.Print("became a witness") })
+	r.saved.becomeWitness()
+}
+
+// becomeWitness is for a state that most witnesses have confirmed.
+func (s *savedState) becomeWitness() {
+	if s.isCopy() && !s.confirming {
+		s.confirming = true
+		s.background(StateWorker, s.store.Confirm, func() { s.trace.Print("became a witness") })
 	}
 }
 

@@ -104,6 +104,7 @@ func (f *follower) compare() {
 		switch verdict, theirs := f.scout.watch.Judge(ours, f.Handover.newest); {
 		case verdict == beacon.Confirmed:
 			f.confirmed = ours.ID
+			f.saved.becomeWitness() // for when it votes
 		case verdict == beacon.Outvoted && f.scout.watch.Offers(f.now, theirs, f.paxos.Base()):
 			f.saved.giveUp(ours, theirs)
 		case theirs.ID != 0:

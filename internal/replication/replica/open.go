@@ -124,7 +124,7 @@ func (n *Node) load(kept *keptLabel) error {
 	err := f.load(&n.Settings, n.env, &kept.durable)
 	if cluster := f.cover.Identity.Cluster; cluster != 0 {
 		n.beacons.Adopt(lineage.Name{Founding: l.name.Founding, Cluster: cluster})
-		n.forgetChild()
+		err = cmp.Or(err, n.forgetChild())
 	}
 	if err != nil {
 		f.close()

@@ -30,6 +30,8 @@ type savedState struct {
 	cutBytes, mostBytes int64
 	// parting asks for one more cut, because the process is about to stop: see lastSave.
 	parting bool
+	// confirming means that the store is being told that its state is no longer a mere copy.
+	confirming bool
 	// foundedAt is the base at which this Node, or its replay, has left its parent. See child.go.
 	foundedAt uint64
 }
