@@ -70,7 +70,7 @@ Use rediss:// for TLS. Redis's password is in the URL, or in TALLYHOUSE_REDIS_PA
 
 func (c *callerFlags) overRESP(addr string) (*redis.Options, error) {
 	certs, err := auth.LoadCerts(auth.CertFiles{CA: c.CA})
-	options := &redis.Options{Addr: addr, TLSConfig: certs.Client()}
+	options := &redis.Options{Addr: addr, TLSConfig: certs.Gateway()}
 	if err == nil && c.SecretFile != "" {
 		options.Username = c.User
 		options.Password, err = auth.ReadSecret(c.SecretFile)

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 )
 
 func dial(t *testing.T, addr string, database int) *redis.Client {
@@ -161,4 +164,24 @@ func TestTheCommandSaysWhatWentWrong(t *testing.T) {
 			t.Errorf("%s: %v: %s", c.args, err, out)
 		}
 	}
+}
+
+func TestTheCommandReachesAnEdgeOverTLS(t *testing.T) {
+	t.Parallel()
+	source, dir := localtest.Redis(t), t.TempDir()
+	do(t, dial(t, source, 0), "SET", "budget", 1)
+	tool := func(args ...string) {
+		if out, err := exec.Command(localtest.Binary(t), args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v: %s", args, err, out)
+		}
+	}
+	tool("certs", "--dir", dir, "--replica-hosts", "a", "--edge-hosts", "127.0.0.1")
+	certs, err := auth.LoadCerts(auth.CertFiles{CA: dir + "/ca.crt"})
+	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1}).Edges[0]
+	edge.Kill()
+	edge.Flags, edge.Client = []string{"--tls-cert", dir + "/edge.crt", "--tls-key", dir + "/edge.key"}, status.NewClient(certs.Gateway())
+	if err := errors.Join(err, edge.Start(), edge.WaitReady(localtest.Context(t))); err != nil {
+		t.Fatal(err)
+	}
+	tool("import", "redis://"+source, "--to", edge.Addr, "--tls-ca", dir+"/ca.crt")
 }
