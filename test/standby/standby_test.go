@@ -314,3 +314,11 @@ func TestWrongFlagsAreRefused(t *testing.T) {
 		s.refuses(reason, "serve --data x %s", own.Replace(flags))
 	}
 }
+
+func TestAFollowerNamesTheAddressThatItCannotReach(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	f, nobody := s.hosts("x")[0], s.address()
+	f.start(f.following(nobody), "follower0")
+	s.await("it logs that address", func() bool { return strings.Contains(f.log(), "addr="+nobody) })
+}

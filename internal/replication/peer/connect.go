@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -44,6 +45,8 @@ type dialler struct {
 	linked sync.Mutex
 	// timedOut wakes the patient calls.
 	timedOut chan struct{}
+	// dialled is set once a call has got through, or has failed to.
+	dialled atomic.Bool
 }
 
 func (t *Transport) startDialling(r *route) {
@@ -86,10 +89,14 @@ func isTimeout(err error) bool {
 func (d *dialler) dial(p patience) error {
 	d.awaitUnlinked()
 	socket, err := d.connect(d.addr, p.connect)
+	// Being unreachable is the normal state of a peer that is down, and was logged when the link
+	// was lost. A wrong address has never had a link, so the first failure is its only sign.
+	level := slog.LevelDebug
+	if first := !d.dialled.Swap(true); first && d.route.class == live {
+		level = slog.LevelInfo
+	}
 	if err != nil {
-		// Being unreachable is the normal state of a peer that is down, and was
-		// logged when the link was lost.
-		d.log.Debug("cannot reach peer", "error", err)
+		d.log.Log(d.ctx, level, "cannot reach peer", "error", err)
 		return err
 	}
 	conn := d.config.Loop.AdoptLink(socket)
