@@ -58,18 +58,18 @@ func report(l *ledger.Ledger) string {
 }
 
 func TestAShortRound(t *testing.T) {
-	r := shortRound(t, true, "^(kill-all|cut|bare-majorities|lost-replies|wipe|old-disk-after-reboots|lost-tail|restore-on-one)$")
+	r := shortRound(t, true, "^(kill-all|cut|bare-majorities|lost-replies|wipe|old-disk-after-reboots|lost-tail|restore-on-one|members-power-cut)$")
 	l := ledger.New(t.Output())
 	if err := r.play(t.TempDir(), l); err != nil {
 		t.Fatal(err)
 	}
-	if len(l.Broken()) > 0 || l.Counted("episodes") != 8 {
+	if len(l.Broken()) > 0 || l.Counted("episodes") != 9 {
 		t.Fatal(report(l))
 	}
 	if l.Counted("groups held") <= l.Counted("groups undecided") { // the tallies alone would count for P7
 		t.Errorf("the search decided too few groups:\n%s", report(l))
 	}
-	for _, promise := range []int{1, 2, 3, 7, 35, 47, 48, 65, 67, 86} {
+	for _, promise := range []int{1, 2, 3, 7, 35, 47, 48, 65, 67, 86, 130} {
 		if l.Checks(promise) == 0 {
 			t.Errorf("P%d was not checked:\n%s", promise, report(l))
 		}
