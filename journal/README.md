@@ -594,6 +594,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1972: [Four of five after a power cut](1972-four-of-five-after-a-power-cut.md)
 - 1973: [Import, and the release](1973-import-and-the-release.md)
 - 1974: [The new log on separate machines](1974-the-new-log-on-separate-machines.md)
+- 1980: [What a change of members left behind](1980-what-a-change-of-members-left-behind.md)
 - 1985: [A spender could raise its budget](1985-a-spender-could-raise-its-budget.md)
 - 1910: [The split](1910-the-split.md)
 - 1911: [What a split costs, and what its tests found](1911-what-a-split-costs.md)
