@@ -11,6 +11,7 @@ import (
 type numbered struct{ asKeys bool }
 
 func (n numbered) Describe(cmd []byte, keys *Keys) (weight int, err error) {
+	keys.Use(nil, Read) // as every real command has a key too
 	for u := range slices.Chunk(cmd, 4) {
 		if n.asKeys {
 			keys.Use(u[1:], Mode(u[0]))
@@ -54,5 +55,29 @@ func TestNumbersConflictAsKeysDo(t *testing.T) {
 		if left := len(sets[1].numbers.blocks); left > 0 {
 			t.Errorf("%d numbers: %d blocks outlast their batches", numbers, left)
 		}
+	}
+}
+
+// BenchmarkNumbers gives the time to describe, admit and release one number, in runs of 32, with 16,384 pending.
+func BenchmarkNumbers(b *testing.B) {
+	const batchCommands, pending = 128, 128
+	for name, commands := range map[string]numbered{"as keys": {asKeys: true}, "as bits": {}} {
+		b.Run(name, func(b *testing.B) {
+			decoder := Decoder{Commands: commands}
+			var set pendingSet
+			var builder BatchBuilder
+			var held [pending]*Batch
+			for i := 0; b.Loop(); i++ {
+				for j := range batchCommands {
+					builder.Add(binary.LittleEndian.AppendUint16(append(make([]byte, 0, 4), byte(Write), byte(j/32)), uint16(32*i+j%32)))
+				}
+				if old := held[i%pending]; old != nil {
+					set.release(old)
+				}
+				held[i%pending] = builder.finish(Batch{Lane: LaneID{0, 1}, Position: 2}, &decoder)
+				set.admit(held[i%pending])
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchCommands), "ns/op")
+		})
 	}
 }
