@@ -19,18 +19,23 @@ const (
 	longestLine, loopsLongestLine = 4 * time.Millisecond, time.Millisecond
 )
 
-// meter measures the share of its time for which a thread does not sleep.
+// passCost is about what each pass over the lines costs in system calls, however little they hold. A thread
+// with more to do makes fewer passes, so that time is to spare. Otherwise a replica would seem full under any steady load.
+const passCost = 50 * time.Microsecond
+
+// meter measures the share of its time that a thread could not spare.
 type meter struct{ began, idle time.Duration }
 
 func (m *meter) idledSince(began time.Duration) { m.idle += now() - began }
 
-// read returns the share once in each period.
+// read is called for each pass, and returns the share once in each period.
 func (m *meter) read(at time.Duration) (share percent, isKnown bool) {
 	period := at - m.began
 	if period < meterPeriod {
+		m.idle += passCost
 		return 0, false
 	}
-	share, *m = percent(100*(period-m.idle)/period), meter{began: at}
+	share, *m = percent(100*max(period-m.idle, 0)/period), meter{began: at}
 	return share, true
 }
 

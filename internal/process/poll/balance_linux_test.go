@@ -47,3 +47,16 @@ func TestAFullLoopPassesAllItsClientsToOneThreadAndGetsThemBack(t *testing.T) {
 	}
 	expect(0, "when the loop has time again")
 }
+
+func TestAThreadThatNeverSleepsIsFullOnlyIfItsPassesAreLong(t *testing.T) {
+	for pass, isFull := range map[time.Duration]bool{passCost / 2: false, 2 * passCost: false, slice: true} {
+		var m meter
+		share, isKnown := m.read(0)
+		for at := pass; !isKnown; at += pass {
+			share, isKnown = m.read(at)
+		}
+		if share < 0 || share > fullShare != isFull || share < roomyShare == isFull {
+			t.Errorf("with passes of %v, its share is %d%%", pass, share)
+		}
+	}
+}
