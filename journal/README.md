@@ -602,3 +602,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1987: [An export across a split](1987-an-export-across-a-split.md)
 - 1812: [Sessions' numbers as bits](1812-numbers-as-bits.md)
 - 1813: [Steps that follow the log](1813-steps-that-follow-the-log.md)
+- 1810: [Where a slow request waits](1810-where-a-slow-request-waits.md)
+- 1811: [Hand-offs, pacing and spinning](1811-hand-offs-and-pacing.md)
