@@ -1,0 +1,39 @@
+# Changing the voters
+
+[The design](../docs/internals/members.md) is one Stop barrier. These are the choices behind it.
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| How do two sets of voters overlap? | They do not. A Stop ends one epoch, and the next begins from its cover. | Joint quorums would add a second set to every fast quorum, and to the rules for old disks. |
+| What is rebuilt? | The protocol's roles, in place (`paxos.Node.begin`). | A new `Node` would have to be handed to every part of the replica. A base of its own type was not needed, since a cover already rebuilds it. |
+| What of commands in flight? | A voter that stays proposes them again in the same places. | Queueing them anew loses a connection's order, and the accounts of claims and room. |
+| What is a retired voter? | A follower, which serves history. | One that exits may be the only holder of the Stop. |
+| What of a voter that hears of a later epoch? | It keeps its role, and reads history besides. | If it turned follower at once, the old epoch might lack the majority to choose the Stop again. |
+| How do new voters begin? | The named process is a member at once, in a ballot that all have promised. | A Join each and an election are several syncs more. |
+| A follower's certificate? | It is refused by name, and can be swapped while the process runs. | If a roster let it vote, any standby's key could forge votes. |
+
+`spec/epochs.pml` holds in two settings, of 5.2 million states each. Each of eight weakenings breaks it.
+
+## What the simulator found
+
+| seed | fault |
+|---|---|
+| several | A follower that had once been found stale stayed untrusted after it was named. |
+| 673 | An old disk, replaying history, founded a lone voter's epoch a second time. |
+| 1257 | A laggard had accepted the Stop, so it lacked nothing to fetch, and nobody was left to say that it was chosen. Bulletins now name the last extension. |
+| 211, 835 | Catalogs passed the disk's bound, since cuts on either side of a Stop shared no bytes. |
+| 524 | Seven followers shared one donor evenly, and none outran the changes. Time slices did not mend it. Serving one at a time did. |
+
+2,500 seeds then passed.
+
+## What it did not find
+
+It puts back only a minority of disks, and took a lone voter's for a majority even after there were three. Somebody who followed the runbook put back just that one disk.
+It served alone for ever beside the three, and edges used both. Three guards came of that: it listens before it serves, it stops if it hears too late, and edges use no replica of an earlier epoch.
+What is left is in [the assumptions](../docs/assumptions.md).
+
+## Waits
+
+The first move to five other machines kept commands waiting for 225 to 262 ms, though the new voters began within 35 ms of the Stop. The protocol was suspected, and the edge was the cause.
+The old voters refused its commands a moment before any new one was ready, so those waited for the budget of retries. They now go free to the first link that becomes ready.
+A new voter also judged its progress from before it was one, and called itself stalled until its first answer.
