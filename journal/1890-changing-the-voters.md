@@ -22,9 +22,16 @@
 | 673 | An old disk, replaying history, founded a lone voter's epoch a second time. |
 | 1257 | A laggard had accepted the Stop, so it lacked nothing to fetch, and nobody was left to say that it was chosen. Bulletins now name the last extension. |
 | 211, 835 | Catalogs passed the disk's bound, since cuts on either side of a Stop shared no bytes. |
-| 524 | Seven followers shared one donor evenly, and none outran the changes. Time slices did not mend it. Serving one at a time did. |
+| 524 | Seven followers shared one donor evenly, and none outran the changes. See below. |
 
-2,500 seeds then passed.
+Serving followers' transfers one at a time made seed 524 pass, but only by luck: it failed again after other changes. So its shape was run twelve times for each cure.
+
+| while a follower fetches a state, the donor also | median time to settle | runs that did not, in 20 s |
+|---|---|---|
+| does nothing | 17 s | 5 |
+| reads others' history less often | 15 s | 1 |
+| keeps all the log that it may | 8 s | 1 |
+| **does both** | 3 s | 0 |
 
 ## What it did not find
 

@@ -585,6 +585,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1800: [The main job after the first rebuild](1800-the-main-job-after-the-first-rebuild.md)
 - 1830: [A leaner executor](1830-a-leaner-executor.md)
 - 1831: [More threads for the executor](1831-more-threads-for-the-executor.md)
+- 1890: [Changing the voters](1890-changing-the-voters.md)
+- 1891: [Spares](1891-spares.md)
 - 1930: [Where plans and books live](1930-where-plans-and-books-live.md)
 - 1931: [Credits in order, and books that close](1931-credits-in-order.md)
 - 1950: [A sliding window](1950-a-sliding-window.md)

@@ -56,7 +56,8 @@ type recipient struct {
 // outflow is the sending end of a stream.
 type outflow struct {
 	Request
-	number uint64
+	number     uint64
+	toFollower bool
 	// granted is the room that the peer has given for history, from the start of the stream.
 	granted uint64
 	// asked means that the peer is waiting to hear how far the stream has got.
@@ -94,7 +95,7 @@ func (d *Donor) Hear(peer int, m *Request, index Index, newest Newest) {
 		s.granted, s.asked = max(s.granted, m.Bytes), !m.IsHistory()
 	case m.Bytes > 0:
 		d.opened++
-		s = &outflow{Request: *m, number: d.opened, granted: m.Bytes, asked: true, at: m.From, start: m.From}
+		s = &outflow{Request: *m, number: d.opened, toFollower: peer >= d.Replicas, granted: m.Bytes, asked: true, at: m.From, start: m.From}
 		if m.IsHistory() && m.From == (Cursor{}) {
 			from, ok := index.Start(m.Base, newest)
 			s.start.Unit, s.ended, s.newest = from, !ok, newest
@@ -194,9 +195,13 @@ func (d *Donor) Done(now time.Duration, peer int, step Step, took time.Duration)
 func (d *Donor) RestUntil() time.Duration { return d.restUntil }
 
 // historyDue lets a stream that has reached the end of the log gather a little before each piece.
+// A follower's gathers for longer while bundles are being made, since many such streams would leave the worker little time for those.
 func (d *Donor) historyDue(now time.Duration, s *outflow, logEnd wal.Position) bool {
-	at := s.place().position()
-	gathered := at+uint64(min(d.PieceBytes, leastStepBytes)) <= logEnd || at < logEnd && now-s.readAt >= d.Stall/2
+	at, wait := s.place().position(), d.Stall/2
+	if s.toFollower && d.foldedAt != 0 && now-d.foldedAt < d.Timeout {
+		wait = 2 * d.Stall
+	}
+	gathered := at+uint64(min(d.PieceBytes, leastStepBytes)) <= logEnd || at < logEnd && now-s.readAt >= wait
 	return s.asked || !s.ended && s.sentBytes < s.granted && gathered
 }
 

@@ -116,6 +116,9 @@ func (d *donor) donate(to int, step catchup.Step) {
 		return nil
 	}, func() {
 		d.streams.Done(d.env.Now(), to, step, took)
+		if step.Bundle && to >= roster.FirstSeat {
+			d.saved.keepsLogUntil = d.now + d.Protocol.Timeouts.Stuck()
+		}
 		if step.Bundle {
 			d.saved.manager.RestScrub(d.now + d.streams.LongestSilence())
 		}

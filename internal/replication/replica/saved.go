@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
@@ -16,6 +17,9 @@ import (
 // it is told to, and releases the log behind each cut that has been saved.
 type savedState struct {
 	*life
+	// Until keepsLogUntil it keeps all the log that it may. A follower that has fetched a state may wait long for its turn at the history.
+	keepsLogUntil time.Duration
+
 	paxos    *paxos.Node
 	executor *executor.Executor
 	beacons  *beacon.Exchange
@@ -157,7 +161,13 @@ func (s *savedState) noteSaved(v *checkpoint.View) {
 	}
 }
 
-func (s *savedState) releaseLog() { s.log.release(s.keptLogBytes()) }
+func (s *savedState) releaseLog() {
+	if s.now < s.keepsLogUntil {
+		s.log.release(s.Bounds.LogBytes)
+	} else {
+		s.log.release(s.keptLogBytes())
+	}
+}
 
 func (s *savedState) keptLogBytes() int64 {
 	return min(4*s.manager.CheckpointEvery(), s.Bounds.LogBytes)
