@@ -74,30 +74,40 @@ func (e *Edge) list(ctx context.Context, l command.Listing) (next uint64, items 
 	})
 }
 
-// turnPage asks the group that a cursor has reached.
-func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask func(context.Context, *upstream.Client, uint64) (uint64, [][]byte, error)) (next uint64, items [][]byte, err error) {
-	groups, err := e.inOrder(ctx)
-	if err != nil {
-		return 0, nil, err
+// A pager asks one replica for the page at a cursor of its own.
+type pager func(ctx context.Context, c *upstream.Client, cursor uint64) (next uint64, items [][]byte, err error)
+
+// turnPage asks again if news of a split comes meanwhile, since the page may lack the keys that have moved, or the cursor be for the new group.
+func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask pager) (next uint64, items [][]byte, err error) {
+	var p page
+	for known := 0; p.err == nil; {
+		groups, err := e.inOrder(ctx)
+		if err != nil || len(groups) == known {
+			return p.number, p.items, err
+		}
+		known, p = len(groups), e.pageOf(ctx, groups, cursor, ask)
 	}
+	return 0, nil, p.err
+}
+
+// pageOf asks the group that a cursor has reached.
+func (e *Edge) pageOf(ctx context.Context, groups []*group, cursor uint64, ask pager) page {
 	number, inner := 0, cursor
 	if len(groups) > 1 {
-		number, inner = route.SplitCursor(e.view.Load().StoreCursor(cursor))
+		cursor = e.view.Load().StoreCursor(cursor)
+		number, inner = route.SplitCursor(cursor)
 	}
 	if number >= len(groups) {
-		return 0, nil, nil // as for any cursor beyond the end
+		return page{err: route.BeyondLast(number)}
 	}
 	p := e.browse(ctx, groups[number], func(ctx context.Context, c *upstream.Client) (p page) {
 		p.number, p.items, p.err = ask(ctx, c, inner)
 		return p
 	})
-	if p.err == nil {
-		groups, p.err = e.inOrder(ctx) // the page may lack the keys of one that is new
+	if len(groups) > 1 {
+		p.number = route.NextCursor(cursor, p.number, len(groups))
 	}
-	if len(groups) > 1 && p.err == nil {
-		p.number = route.NextCursor(e.view.Load().StoreCursor(cursor), p.number, len(groups))
-	}
-	return p.number, p.items, p.err
+	return p
 }
 
 // inOrder returns the groups by their numbers, if they are known to make a whole store.

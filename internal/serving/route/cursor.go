@@ -1,6 +1,10 @@
 package route
 
-import "github.com/tallyhouse/tallyhouse/internal/state/command"
+import (
+	"errors"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
 
 // A listing goes through the groups in the order of their numbers, so the store's cursor is a group's number
 // and that group's cursor. A fresh one has bits to spare. Any other must stay small enough for a float.
@@ -23,6 +27,8 @@ func WithGroupCount(cursor uint64, groups int) uint64 {
 func CutGroupCount(counted uint64) (cursor uint64, groups int) {
 	return counted % (1 << countAt), int(counted>>countAt) + 1
 }
+
+var errGroupsUnknown = errors.New("the cursor is from a store of more groups than are known here")
 
 // SplitCursor returns a group's number, and the cursor to give it.
 func SplitCursor(cursor uint64) (group int, inner uint64) {
@@ -62,4 +68,13 @@ func (v *View) StoreCursor(cursor uint64) uint64 {
 		return command.ShortenCursor(cursor)
 	}
 	return cursor
+}
+
+// BeyondLast judges a cursor whose group is not known. It may be from an edge that has heard of a split sooner, and
+// then the listing must not seem to have ended. One that is as large as a cluster's is simply beyond the end.
+func BeyondLast(group int) error {
+	if group>>(groupBits-1) == 0 {
+		return errGroupsUnknown
+	}
+	return nil
 }

@@ -27,9 +27,13 @@ func (g *Group) Dropped() bool { return g.dropped && g.client.Idle() }
 
 func (g *Group) isKnown() bool { return g.claim.Heard || g.claim.Given != nil }
 
+// IsChild reports that the addresses which a parent has named lead to its child, and no longer to followers of its own.
+func (g *Group) IsChild() bool {
+	return g.parent != nil && g.claim.Ownership != nil && g.claim.Ownership.Born == g.claim.Born
+}
+
 func (g *Group) inUse() bool {
-	isChild := g.claim.Ownership != nil && g.claim.Ownership.Born == g.claim.Born
-	return g.parent == nil || !g.dropped && (g.claim.Given != nil || isChild)
+	return g.parent == nil || !g.dropped && (g.claim.Given != nil || g.IsChild())
 }
 
 // followSplits brings the groups into line with what they say of their children.
