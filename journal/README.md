@@ -606,3 +606,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1813: [Steps that follow the log](1813-steps-that-follow-the-log.md)
 - 1810: [Where a slow request waits](1810-where-a-slow-request-waits.md)
 - 1811: [Hand-offs, pacing and spinning](1811-hand-offs-and-pacing.md)
+- 1990: [An operator splits a store](1990-an-operator-splits-a-store.md)

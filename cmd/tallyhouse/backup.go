@@ -26,6 +26,7 @@ func backupCommand() *cobra.Command {
 		addrs          []string
 		salvage        string
 		verify, asJSON bool
+		alone          bool
 	)
 	cmd := &cobra.Command{
 		Use:   "backup FILE --http ADDR,..",
@@ -59,7 +60,7 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 			}
 			save := func(ctx context.Context, path string) ([]backup.Part, error) {
 				if salvage == "" {
-					return backup.SaveAll(ctx, client, addrs, path)
+					return backup.SaveAll(ctx, client, addrs, path, alone)
 				}
 				summary, err := backup.Salvage(salvage, path, backup.Bar("salvaging"))
 				return []backup.Part{{Path: path, Summary: summary}}, err
@@ -89,6 +90,9 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 	// This gets a state out of one folder. It is off because that may lack acknowledged commands; turn it on only when the
 	// majority is lost. The gain was not measured (journal/272).
 	flags.StringVar(&salvage, "salvage", "", "when the majority is lost: save the newest state in this stopped replica's `folder`")
+	// This lets one group be saved, as for a resize. It is off so that a schedule from before a split does not go on with a part
+	// of the keys. There is no gain to measure; journal/1990 has the reasons.
+	flags.BoolVar(&alone, "alone", false, "save one group of a store, without the others")
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	caller.declare(flags)

@@ -193,6 +193,7 @@ func TestASplitWithTLSAndUsers(t *testing.T) {
 
 	restart(child[0], append(as("follower0", users), config.ServeFlags...)...)
 	tool(t, false, "needs an admin", split("app")...)
+	tool(t, true, "lacks the prefixes of the tenants acme,", splitOf(c.Replicas, "--check", "--user", "ops", "--secret-file", secretFile, "--tls-ca", ca)...)
 	tool(t, false, "follower's certificate", split("ops")...)
 	restart(child[0], append(as("replica1", write("few.yaml", ops)), config.ServeFlags...)...)
 	tool(t, false, `of user "edge"`, split("ops")...)

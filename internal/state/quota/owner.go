@@ -67,6 +67,15 @@ func keyOfRecord(space table.Space, name []byte) (key []byte, has bool) {
 	return name, space == spaceKeys
 }
 
+// HasLeft reports an entry of another group's slot. A parent keeps those, as they were, until its split has ended.
+func (e *Entry) HasLeft(o *slot.Ownership) bool {
+	key, has := e.Key, e.Key != nil && e.Kind != EntryEvents
+	if e.Kind == EntryOnce {
+		key, has = command.BooksOf(key)
+	}
+	return has && o.IsGroup() && !o.Owns(o.OfKey(key))
+}
+
 // misplacement returns why the group may not run a job, if it may not.
 func (m *Machine) misplacement(j *job) command.Reply {
 	p := &m.place

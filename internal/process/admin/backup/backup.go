@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Summary describes a backup that was read to its end and found whole.
@@ -62,7 +63,7 @@ type Progress func(done, total int)
 // those that were sent; the digests, computed afresh from the entries, show
 // that they are the state that the replicas compared.
 func Verify(r io.Reader, progress Progress) (Summary, error) {
-	_, summary, err := read(r, progress, func(*quota.Entry) error { return nil })
+	_, summary, err := read(r, progress, func(*quota.Entry, bool) error { return nil })
 	return summary, err
 }
 
@@ -91,8 +92,11 @@ func readMagic(r io.Reader) (string, error) {
 	return string(magic), nil
 }
 
+// A visitor is shown an entry, and whether a split has given that to another group, which has the newer value.
+type visitor func(e *quota.Entry, hasLeft bool) error
+
 // read is open, and then its read.
-func read(source io.Reader, progress Progress, each func(*quota.Entry) error) (checkpoint.Cut, Summary, error) {
+func read(source io.Reader, progress Progress, each visitor) (checkpoint.Cut, Summary, error) {
 	b, err := open(source)
 	if err != nil {
 		return checkpoint.Cut{}, Summary{}, err
@@ -101,15 +105,20 @@ func read(source io.Reader, progress Progress, each func(*quota.Entry) error) (c
 }
 
 // read shows each entry of a backup, all keys before the holds unless it is of format 1.
-func (b opened) read(progress Progress, each func(*quota.Entry) error) (cut checkpoint.Cut, s Summary, err error) {
+func (b opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Summary, err error) {
+	var ownership *slot.Ownership
+	begin := func(c checkpoint.Cut) { ownership, _ = ownershipAt(c) }
 	counting := func(e *quota.Entry) error {
-		s.count(e)
-		return each(e)
+		hasLeft := e.HasLeft(ownership)
+		if !hasLeft {
+			s.count(e)
+		}
+		return each(e, hasLeft)
 	}
 	var digest uint64
 	switch r, line := b.rest, b.magic; {
 	case line == checkpoint.BackupMagic:
-		cut, digest, err = readChunks(r, progress, counting)
+		cut, digest, err = readChunks(r, progress, begin, counting)
 	case line == format1Magic:
 		cut, digest, err = readFormat1(r, progress, counting)
 	case strings.HasPrefix(line, "tallyhouse backup "):
@@ -120,15 +129,15 @@ func (b opened) read(progress Progress, each func(*quota.Entry) error) (cut chec
 	s.CheckpointID, s.Digest, s.Taken = cut.ID, fmt.Sprintf("%016x", digest), utc(cut.Clock)
 	cover, _ := paxos.ParseCover(cut.Cover) // only a restore needs all of it
 	s.Format, s.LagMs = cover.Format, b.lag.Milliseconds()
-	ownership, _ := ownershipAt(cut)
 	s.Group = replica.DescribeGroup(ownership)
 	return cut, s, err
 }
 
-func readChunks(r io.Reader, progress Progress, each func(*quota.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
+func readChunks(r io.Reader, progress Progress, begin func(checkpoint.Cut), each func(*quota.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
 	done, total := 0, 0
 	digest, err = checkpoint.ReadBackup(r, func(c checkpoint.Cut, chunks int) error {
 		cut, total = c, chunks
+		begin(c)
 		// A later format may have entries that would pass for damage.
 		if cover, _ := paxos.ParseCover(c.Cover); cover.Format > format.Supported.Newest {
 			return format.Supported.Check("the backup", cover.Format)

@@ -35,6 +35,8 @@ func IsStream(path string) bool {
 // A pipe or a device gets the bytes as they come, so it allows no second try once any have gone.
 type destination struct {
 	path string
+	// wantsWholeStore refuses the backup of one group.
+	wantsWholeStore bool
 	// Just one of these is set.
 	file   *durable.File
 	stream *os.File
@@ -111,7 +113,10 @@ func (d *destination) store(backup io.Reader, progress Progress) (Summary, error
 		}
 	}
 	summary, err := Verify(io.TeeReader(backup, d), progress)
-	if err == nil {
+	if err == nil && d.wantsWholeStore && d.failure == nil {
+		d.failure = requireWhole(saveAll, summary.Group)
+	}
+	if err == nil && d.failure == nil {
 		d.blame(d.finish())
 	}
 	switch {

@@ -67,9 +67,9 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 		return writeBooks(e, write)
 	}
 	held := heldCounters{write: writeEntry, waiting: map[string]*quota.Entry{}}
-	cut, summary, err := read(backup, progress, func(e *quota.Entry) error {
+	cut, summary, err := read(backup, progress, func(e *quota.Entry, hasLeft bool) error {
 		held.noteJointHold(e)
-		if _, name := command.SplitKey(e.Key); !bytes.HasPrefix(name, []byte(x.Prefix)) {
+		if _, name := command.SplitKey(e.Key); hasLeft || !bytes.HasPrefix(name, []byte(x.Prefix)) {
 			return nil
 		}
 		return held.add(e)

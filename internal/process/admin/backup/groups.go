@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -30,10 +31,11 @@ type Part struct {
 }
 
 // SaveAll is Save for a cluster. For a store it asks every group at once, and path is a folder.
-func SaveAll(ctx context.Context, client status.Client, addrs []string, path string) ([]Part, error) {
+// Unless one group is wanted alone, it fails rather than save a part of a store, as the addresses from before a split would.
+func SaveAll(ctx context.Context, client status.Client, addrs []string, path string, alone bool) ([]Part, error) {
 	view := look(ctx, client, addrs)
 	if len(view.Groups) == 0 {
-		summary, err := saveSeen(ctx, client, addrs, view, path, Bar("saving"))
+		summary, err := saveSeen(ctx, client, addrs, view, path, alone, Bar("saving"))
 		return []Part{{path, summary}}, err
 	}
 	if view.Health == status.Unavailable {
@@ -51,7 +53,7 @@ func SaveAll(ctx context.Context, client status.Client, addrs []string, path str
 		parts[i].Path = filepath.Join(path, fmt.Sprint("group-", i, groupSuffix))
 		defer os.Remove(parts[i].Path + newSuffix)
 		saving.Go(func() (err error) {
-			parts[i].Summary, err = saveSeen(ctx, client, g.Addresses(), g.View, parts[i].Path+newSuffix, func(int, int) {})
+			parts[i].Summary, err = saveSeen(ctx, client, g.Addresses(), g.View, parts[i].Path+newSuffix, true, func(int, int) {})
 			return err
 		})
 	}
@@ -62,6 +64,13 @@ func SaveAll(ctx context.Context, client status.Client, addrs []string, path str
 }
 
 func publish(folder string, parts []Part) error {
+	var groups []*replica.Group
+	for _, part := range parts {
+		groups = append(groups, part.Group)
+	}
+	if err := requireWhole(saveAll, groups...); err != nil { // one may have been split meanwhile
+		return err
+	}
 	for _, part := range parts {
 		if err := os.Rename(part.Path+newSuffix, part.Path); err != nil {
 			return err
@@ -166,13 +175,22 @@ func (r Restore) fileOf(path string) (file string, inFolder bool, err error) {
 	return paths[*r.Group], paths[0] != path, nil
 }
 
-// requireWhole refuses the backup of one group without those of the others.
-func requireWhole(s Summary) error {
-	if s.Group == nil {
-		return nil
+// These are remedies for requireWhole.
+const (
+	restoreAll = "give the folder that has a backup of each group, and --group. To restore just this group, give --alone"
+	saveAll    = "give --http the addresses of every group, with a slash between groups, and name a folder. To save just one group, give --alone"
+)
+
+// requireWhole refuses some groups of a store without the others. A cluster that is no group has nil, and is whole.
+func requireWhole(remedy string, groups ...*replica.Group) error {
+	var claims []slot.Claim
+	for _, g := range groups {
+		if g != nil {
+			claims = append(claims, g.Claim("the backup of slots "+g.Slots))
+		}
 	}
-	if _, err := slot.NewMap([]slot.Claim{s.Group.Claim("the backup")}); err != nil {
-		return fmt.Errorf("%w; give the folder that has a backup of each group, and --group. To restore just this group, give --alone", err)
+	if _, err := slot.NewMap(claims); err != nil {
+		return fmt.Errorf("%w; %s", err, remedy)
 	}
 	return nil
 }

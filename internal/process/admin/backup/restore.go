@@ -52,14 +52,14 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		by = *r.Rewind
 	}
 	s := restored{rewound: by > 0}
-	cut, summary, err := b.read(progress, func(e *quota.Entry) error {
+	cut, summary, err := b.read(progress, func(e *quota.Entry, _ bool) error {
 		if by == 0 || rewind(e, by) {
 			s.add(e)
 		}
 		return nil
 	})
 	if err == nil && !r.Alone {
-		err = requireWhole(summary)
+		err = requireWhole(restoreAll, summary.Group)
 	}
 	if err != nil {
 		return summary, err

@@ -72,6 +72,19 @@ func (s *run) choose() (c choice, err error) {
 	return c, cmp.Or(err, c.CheckGift(c.gift))
 }
 
+// noteScattered names the tenants that a first split would spread over the slots for good.
+func (s *run) noteScattered(c choice) {
+	var names []string
+	for name, prefixes := range s.parent.state.Tenants {
+		if slices.ContainsFunc(prefixes, func(prefix string) bool { return !c.KeepsTogether([]byte(prefix)) }) {
+			names = append(names, name)
+		}
+	}
+	if slices.Sort(names); len(names) > 0 && !s.parent.ownership.IsGroup() {
+		s.say("--together lacks the prefixes of the tenants %s, so each group will grant their whole shares, and they can never be moved by themselves", strings.Join(names, ", "))
+	}
+}
+
 // awaitFollowers returns those that are to be the child, once they are ready.
 func (s *run) awaitFollowers(ctx context.Context, named []string) (followers []string, err error) {
 	if err = s.parent.await(ctx, timeouts.SplitNews, func() error {

@@ -15,6 +15,9 @@ import (
 // finish takes a split on from where the slots have been ceded.
 func (s *run) finish(ctx context.Context) error {
 	if s.ChildLost {
+		if child, _ := s.child(); child.look(ctx) == nil && s.isChild(child) {
+			return fmt.Errorf("the new group is not lost, since it serves at %s: run this without --child-lost, which would lose what it has answered", child.speaker)
+		}
 		if err := s.replace(ctx, s.To); err != nil {
 			return err
 		}
@@ -39,10 +42,10 @@ func (s *run) finish(ctx context.Context) error {
 		s.say("in the new group, %v: start it, or replace it as any lost machine", err)
 	}
 	s.say(`The split is done, and edges and Go clients use the new group.
-A backup of the old group alone now lacks those slots. Add to the --http of backup and status:
+Backups fail until you add this to their --http. Add it to that of status too:
   /%s
 Before a machine is replaced, also give
-  the new group's replicas  --follow %s
+  the new group's replicas  --id N --peers %s in place of --follow, with N from 0
   the edges                 --replicas ../%s`,
 		child.list(func(c roster.Contact) string { return c.HTTP }),
 		child.list(func(c roster.Contact) string { return c.Address }),
@@ -50,17 +53,26 @@ Before a machine is replaced, also give
 	return nil
 }
 
+// child returns the group that has the ceded slots, which has yet to be looked at, and its first members.
+func (s *run) child() (*group, roster.Roster) {
+	members, _ := roster.Parse([]byte(s.parent.ownership.Leaving().Members))
+	child := &group{client: s.parent.client, addrs: s.ChildHTTP}
+	for _, m := range members.Members {
+		child.addrs = append(child.addrs, m.HTTP)
+	}
+	return child, members
+}
+
+func (s *run) isChild(g *group) bool {
+	return g.ownership != nil && g.ownership.Born == s.parent.ownership.Leaving().Born
+}
+
 // saveChild founds the child anew if all its members have missed their barrier, and are still followers.
 func (s *run) saveChild(ctx context.Context) (*group, error) {
 	if s.parent.ownership.Stage() != slot.StageCeded {
 		return nil, errRival
 	}
-	leaving := s.parent.ownership.Leaving()
-	members, _ := roster.Parse([]byte(leaving.Members))
-	child := &group{client: s.parent.client, addrs: s.ChildHTTP}
-	for _, m := range members.Members {
-		child.addrs = append(child.addrs, m.HTTP)
-	}
+	child, members := s.child()
 	switch err := child.look(ctx); {
 	case len(child.addrs) == 0:
 		return nil, lasting{errors.New("name its replicas in --child-http")}
@@ -68,7 +80,7 @@ func (s *run) saveChild(ctx context.Context) (*group, error) {
 		return nil, errors.Join(err, s.replace(ctx, members.Addresses()))
 	case err != nil:
 		return nil, err
-	case child.ownership == nil || child.ownership.Born != leaving.Born:
+	case !s.isChild(child):
 		return nil, fmt.Errorf("%s is of another group", child.speaker)
 	}
 	return child, child.save(ctx, s.Wait)

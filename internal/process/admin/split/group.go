@@ -1,6 +1,7 @@
 package split
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -175,6 +176,9 @@ func (g *group) surveyOnce(ctx context.Context, d time.Duration) (*slot.Survey, 
 			return total, nil
 		}
 	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	for id, v := range g.state.Voters {
 		if missing := fmt.Errorf("the commands of the voter %s were not seen: give --http the addresses of all", v.Address); heard[id] || !v.AtWork {
 		} else if problems == nil {
@@ -203,7 +207,7 @@ func (g *group) whoIsAway() error {
 func (g *group) list(field func(roster.Contact) string) string {
 	var addresses []string
 	for _, v := range g.state.Voters {
-		addresses = append(addresses, field(v.Contact))
+		addresses = append(addresses, cmp.Or(field(v.Contact), "HOST:PORT")) // a restored group knows only its peer addresses
 	}
 	return strings.Join(addresses, ",")
 }

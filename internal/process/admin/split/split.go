@@ -98,6 +98,7 @@ func (s *run) cede(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.noteScattered(choice)
 	var followers []string
 	if !s.Check {
 		if followers, err = s.awaitFollowers(ctx, s.To); err != nil {
