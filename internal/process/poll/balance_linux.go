@@ -15,8 +15,8 @@ const (
 	meterPeriod = 20 * time.Millisecond
 	// A thread is full beyond fullShare, and takes on sets as long as it stays below roomyShare.
 	roomyShare, fullShare percent = 55, 75
-	// It is also full at once, if so much waits. Every command waits for the loop, so that may have less.
-	longestLine, loopsLongestLine = 4 * time.Millisecond, time.Millisecond
+	// It is also full at once, if so much waits.
+	longestLine = 4 * time.Millisecond
 )
 
 // passCost is about what each pass over the lines costs in system calls, however little they hold. A thread
@@ -45,7 +45,7 @@ func (e *epoll) balance(t *thread, at, cost time.Duration) (goesOn bool) {
 	if isKnown {
 		t.wasFull = share > fullShare
 	}
-	isFull := t.wasFull && (isKnown || cost > 0) || cost > longestLine || cost > loopsLongestLine && t.isLoop()
+	isFull := t.wasFull && (isKnown || cost > 0) || cost > longestLine
 	if !isKnown && !isFull {
 		return true
 	}
