@@ -607,3 +607,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1810: [Where a slow request waits](1810-where-a-slow-request-waits.md)
 - 1811: [Hand-offs, pacing and spinning](1811-hand-offs-and-pacing.md)
 - 1990: [An operator splits a store](1990-an-operator-splits-a-store.md)
+- 1870: [A crowd on one machine](1870-a-crowd-on-one-machine.md)
+- 1871: [Asking for memory ahead](1871-asking-for-memory-ahead.md)
+- 1872: [HTTP on the loop](1872-http-on-the-loop.md)
+- 1873: [Loaders make way](1873-loaders-make-way.md)
+- 1874: [Refusing dials](1874-refusing-dials.md)

@@ -65,7 +65,7 @@ func declareBench(f *pflag.FlagSet, b *bench.Bench) {
 	// A tick gathers requests into fewer writes. It is off because gateways send each at once; turn it on to imitate clients
 	// that batch, or to reach a million commands a second. The gain was not measured alone; journal/81 has such runs.
 	f.DurationVar(&c.Tick, "tick", 0, "write only this often, as a batching client does")
-	// Rounds save the generator a third of its time on thousands of connections. They are off because they add half a tick
+	// Rounds save the generator up to a quarter of its time on thousands of connections. They are off because they add half a tick
 	// to each wait; turn them on where the generator shares its cores with the store (journal/1870).
 	f.BoolVar(&c.Rounds, "rounds", false, "read replies only once in a tick too; their wait counts")
 	f.DurationVar(&c.Timeout, "timeout", 10*time.Second, "drop a connection that owes a reply for this long")

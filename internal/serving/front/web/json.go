@@ -8,7 +8,7 @@ import (
 	"strconv"
 )
 
-// encoding/json goes through a map by reflection, which took a fifth of a request's time. So objects are
+// encoding/json goes through a map by reflection, which took a tenth of a request's time. So objects are
 // taken apart and put together here. It still says what is valid, and reads and writes all that is not plain.
 
 var errNoObject = errors.New("not a JSON object")

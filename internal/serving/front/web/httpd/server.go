@@ -1,7 +1,7 @@
 // Package httpd serves HTTP/1 on a poll.Loop, as package resp does Redis's protocol.
 //
-// net/http's server gives each request two goroutines and wakes several threads for it, which costs three
-// times as much as all the rest. So this package takes its place. net/http still parses the requests, and
+// net/http's server gives each request two goroutines and wakes several threads for it, which costs more
+// than the handlers do. So this package takes its place. net/http still parses the requests, and
 // handlers are its ordinary ones. The quick ones run on the loop, and any other gets a goroutine (handler.go).
 //
 // A connection takes a place in one room, and every byte of its request is held in another until it has been
