@@ -42,6 +42,31 @@ func (p *period) decode(r *command.Reader) {
 	p.end, p.allowance, p.balance, p.others = p.start+int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
 }
 
+// slowerPeriod is the last one that a key had before it moved to a calendar with shorter periods. Without it, a day
+// under a daily plan would hide a month's use from the next monthly calendar.
+type slowerPeriod struct {
+	// No period of its length reaches back to its end from until on. It is forgotten then, and all three are zero.
+	until, end, drawn int64
+}
+
+func (s *slowerPeriod) append(dst []byte) []byte {
+	if dst = binary.AppendUvarint(dst, uint64(s.until)); s.until == 0 {
+		return dst
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.end)), uint64(s.drawn))
+}
+
+func (s *slowerPeriod) decode(r *command.Reader) {
+	if *s = (slowerPeriod{until: int64(r.Uvarint())}); s.until != 0 {
+		s.end, s.drawn = int64(r.Uvarint()), int64(r.Uvarint())
+	}
+}
+
+// carriedInto is what counts against a calendar's present period, given its start.
+func (s *slowerPeriod) carriedInto(start, nowMs int64) int64 {
+	return s.drawn * oneIf(start < s.end && s.end <= nowMs)
+}
+
 // books are the contents of that record.
 type books struct {
 	open period // the latest, which may have ended
@@ -49,23 +74,25 @@ type books struct {
 	carried int64
 	// longestMs is that of the calendar with the longest periods under which the open one has been used. See lengthen.
 	longestMs int64
+	slower    slowerPeriod
 	// closed are the periods before it in which anything was used, encoded, the latest first.
 	closed []byte
 }
 
-const maxBooksBytes = markedHeadBytes + 9 + 7 + (1+keptPeriods)*(2*7+3*9)
+const maxBooksBytes = markedHeadBytes + 9 + 7 + (9 + 2*7) + (1+keptPeriods)*(2*7+3*9)
 
 // decode takes no bytes as empty books. It copies what it keeps.
 func (b *books) decode(contents []byte) {
 	r := command.NewReader(contents)
 	b.carried, b.longestMs = int64(r.Uvarint()), int64(r.Uvarint())
+	b.slower.decode(&r)
 	b.open.decode(&r)
 	b.closed = append(b.closed[:0], r.Rest()...)
 }
 
 func (b *books) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.carried)), uint64(b.longestMs))
-	return append(b.open.append(dst), b.closed...)
+	return append(b.open.append(b.slower.append(dst)), b.closed...)
 }
 
 // periods yields those in which anything was used, the latest first.
@@ -88,10 +115,15 @@ func (b *books) drawn() int64 { return sumOrMost(b.carried, b.open.allowance) }
 func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 	var next period
 	next.start, next.end = calendar.Period(nowMs)
-	if b.carried = b.drawn(); next.start < b.open.end && b.open.end <= nowMs {
-		next.start = b.open.end
-	} else {
-		b.carried = 0
+	if until := b.open.end + b.longestMs; calendar.LongestMs() < b.longestMs && until > b.slower.until {
+		b.slower = slowerPeriod{until, b.open.end, b.drawn()}
+	}
+	if b.slower.until <= nowMs {
+		b.slower = slowerPeriod{}
+	}
+	carried := b.slower.carriedInto(next.start, nowMs)
+	if next.start < b.open.end && b.open.end <= nowMs {
+		next.start, carried = b.open.end, max(carried, b.drawn())
 	}
 	closed, count := make([]byte, 0, maxBooksBytes), 0
 	for p := range b.periods {
@@ -99,13 +131,14 @@ func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 			closed = p.append(closed)
 		}
 	}
-	b.open, b.longestMs, b.closed = next, calendar.LongestMs(), append(b.closed[:0], closed...)
+	b.open, b.carried, b.longestMs, b.closed = next, carried, calendar.LongestMs(), append(b.closed[:0], closed...)
 }
 
 // lengthen makes the open period last as long as that of a slower calendar. Otherwise a key whose
 // periods were opened under a daily plan would get a monthly plan's allowance every day.
 func (b *books) lengthen(calendar *command.Calendar, nowMs int64) {
-	_, end := calendar.Period(nowMs)
+	start, end := calendar.Period(nowMs)
+	b.carried = max(b.carried, b.slower.carriedInto(start, nowMs))
 	b.open.end, b.longestMs = max(b.open.end, end), calendar.LongestMs()
 }
 
@@ -115,6 +148,8 @@ type account struct {
 	record *table.Key // nil until it is loaded
 	// found is the record's deadline, or zero if there is none.
 	found command.Time
+	// hadPeriod is false if the record is missing or empty.
+	hadPeriod bool
 	// allowance and alerts are the plan's, and drawnBefore is what the command found gone of that.
 	allowance, drawnBefore int64
 	alerts                 []byte
@@ -132,7 +167,7 @@ func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
 		record = remembered{}
 	}
 	a.decode(record.contents(command.TypeBooks))
-	a.found = record.deadline
+	a.found, a.hadPeriod = record.deadline, a.open.end != 0
 	// Only a restore that puts the time back can make it earlier than the open period.
 	now := c.nowMs()
 	if a.turned = now >= a.open.end || now < a.open.start; a.turned {
@@ -150,16 +185,32 @@ func (a *account) enter(figure *int64, n int64) {
 
 // save writes the books, if they have changed.
 func (a *account) save(rec *recorder, c *cell) {
-	if a.turned && (a.changed || a.found != 0) {
+	if a.turned && (a.changed || a.hadPeriod) {
 		c.change() // even a missing key then remembers the time, so no later command falls in the period before
 	}
 	if !a.changed {
 		return
 	}
-	contents := a.append(a.encoded[:0])
+	a.write(rec, a.append(a.encoded[:0]), max(a.found, command.Time(0).PlusMs(a.open.end+keptPeriods*a.longestMs)))
+}
+
+// keepUntil sees that the record is there until a time, if only as empty books, which choose no calendar.
+// So a hold takes the room that its close will need.
+func (a *account) keepUntil(rec *recorder, deadline command.Time) {
+	if a.found >= deadline {
+		return
+	}
+	var contents []byte
+	if a.found != 0 {
+		contents = decodeRemembered(rec.table.Get(a.record)).contents(command.TypeBooks)
+	}
+	a.write(rec, append(a.encoded[:0], contents...), deadline)
+}
+
+// write takes contents that lie at the start of a.encoded.
+func (a *account) write(rec *recorder, contents []byte, deadline command.Time) {
 	a.encoded = command.AppendBytes(append(contents, byte(command.TypeBooks)), contents)
-	kept := max(a.found, command.Time(0).PlusMs(a.open.end+keptPeriods*a.longestMs))
-	record := remembered{deadline: kept, reply: a.encoded[len(contents):]}
+	record := remembered{deadline: deadline, reply: a.encoded[len(contents):]}
 	rec.putRemembered(a.record, record)
 	rec.changedOnce(a.record, record)
 }
@@ -190,7 +241,9 @@ func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most nee
 	record, ofBooks := ks.booksKeyOf(op), needNew
 	f.paidBytes = max(f.paidBytes-int32(booksFootprint(op).MemoryBytes), 0)
 	if b := ks.table.Get(record); decodeRemembered(b).deadline > ks.clock {
-		ofBooks = needSmallGrowth
+		if ofBooks = needSmallGrowth; most == needSmallGrowth {
+			ofBooks = needRenewal // the hold is open, and its close frees room
+		}
 		f.paidBytes += int32(recordFootprint(spaceOnce, len(record.Name), len(b)).MemoryBytes)
 	}
 	f.need = max(f.need, ks.orCrowded(min(most, ofBooks), record, op.Key, rememberedBytes+maxBooksBytes))

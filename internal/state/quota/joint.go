@@ -240,6 +240,9 @@ func (j *jointHold) raise(end command.Time) {
 			j.raiseBudget(i, end)
 		}
 	}
+	if j.hasSpend {
+		j.spending.keepBooksUntil(end + lapsedLife)
+	}
 	j.end = end
 	j.saveDraws()
 }

@@ -287,6 +287,15 @@ func (s *spending) save() {
 	}
 }
 
+// keepBooksUntil is for a hold that has been granted.
+func (s *spending) keepBooksUntil(deadline command.Time) {
+	for i := range s.all.cells {
+		if a := &s.accounts[i]; a.record != nil {
+			a.keepUntil(&s.e.recorder, deadline)
+		}
+	}
+}
+
 // report appends [granted, available, amount, renews_after_ms, each source's share ...].
 func (s *spending) report(dst command.Reply, first int) command.Reply {
 	sources := s.sources[first:s.sources[first].end]
