@@ -22,7 +22,7 @@ func TestEstimatesAreUpperBounds(t *testing.T) {
 			e, before := w.event(), m.Footprint()
 			if e.command == nil {
 				e.applyTo(m)
-				if bytes := snapshotBytes(m); bytes > before.SnapshotBytes+feedEntryBytes(m) {
+				if bytes := snapshotBytes(m); bytes > before.SnapshotBytes+min(feedEntryBytes(m), worldConfig.FeedBytes) {
 					t.Fatalf("seed %d: the snapshot has %d bytes, more than %+v", seed, bytes, before)
 				}
 				m.Sweep()

@@ -154,7 +154,7 @@ func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 			t.Fatalf("seed %d: %v changed the version of a %v", seed, read, c.kind)
 		}
 	}
-	for _, kind := range []EntryKind{EntryNothing, EntryCounter, EntryBucket, EntryWindow} {
+	for _, kind := range []EntryKind{EntryNothing, EntryCounter, EntryBucket, EntryWindow, EntrySliding} {
 		if watchedKinds[kind] == 0 {
 			t.Errorf("no %v was watched", kind)
 		}
