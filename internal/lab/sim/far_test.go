@@ -66,6 +66,22 @@ func TestADistantMajorityAnswersAndOutlivesItsCoordinator(t *testing.T) {
 	}
 }
 
+// After an outage, commands wait for a barrier that agrees on the time.
+func TestADistantMajorityAnswersAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	const oneWay = 1500 * ms
+	s := farApart(3, oneWay)
+	s.runFor(20 * oneWay)
+	s.do("cut * <> *")
+	s.runFor(3 * time.Second)
+	s.do("mend * <> *")
+	s.do("lag * <> * " + oneWay.String())
+	s.runFor(20 * oneWay)
+	if err := s.answersFromAfar(oneWay); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAnEmptyReplicaCatchesUpFromAfar(t *testing.T) {
 	t.Parallel()
 	const oneWay = 900 * ms
