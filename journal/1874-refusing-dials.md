@@ -25,4 +25,7 @@ We had guessed that this would be enough. The edge then spent three quarters of 
 **The cost.** In a storm, probes and operators are refused too, where they used to wait for a quarter of a second or more. So strangers alone cannot set it off, and beyond five seconds the port is open half of the time.
 A user who abandons 8,000 dials a second can. The RESP port is not affected.
 
+**So we took it out again,** and kept the sweep. It let one user shut out all the others, and a replica's liveness probe, which P61 forbids; and it did not end every storm.
+It is [a patch](../experiments/storms/refusing-dials.patch). It could return if it refused only the storm's own addresses.
+
 **Next.** A new connection takes some twenty system calls, so near the capacity one late millisecond brings enough dials to make the next one later. That is probably how the surge began again. The loop could adopt a bare descriptor with three.

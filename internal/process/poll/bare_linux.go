@@ -38,7 +38,7 @@ func (b Bare) Info() *unix.TCPInfo {
 }
 
 // Close leaves its input unread.
-func (b Bare) Close() { unix.RawSyscall(unix.SYS_CLOSE, uintptr(b.fd), 0, 0) }
+func (b Bare) Close() { unix.Close(b.fd) }
 
 // Census asks about many connections in one system call. Its zero value is ready for use.
 type Census struct {

@@ -18,8 +18,6 @@ const (
 	narrowest = 16
 	// A narrow queue doubles in each widenEvery that finds it under half full. From widest on it is the system's again.
 	widenEvery, widest = 50 * time.Millisecond, 4096
-	// systemsWidth is lowered by the kernel to its limit.
-	systemsWidth = math.MaxInt32
 	// inARound new connections are about half a millisecond's work.
 	inARound = 4
 	// leastPatienceMs is more than passes between a request and the close of a client that has only finished writing.
@@ -152,7 +150,7 @@ func (d *door) widen() {
 // setWidth leaves in the queue what is there already.
 func (d *door) setWidth(width int) {
 	if d.width = width; width == 0 {
-		width = systemsWidth
+		width = math.MaxInt32 // which the kernel lowers to its limit
 	}
 	if raw, err := d.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.Listen(int(fd), width) })

@@ -5,13 +5,12 @@ package limit
 import (
 	"net"
 	"runtime"
-	"time"
 )
 
 // Door needs Linux, which tells of a port's queue.
 func Door(port net.Listener) net.Listener { return port }
 
 // Lobby does too.
-func Lobby(port net.Listener, _ int, _ func() time.Time) net.Listener { return port }
+func Lobby(port net.Listener, _ int) net.Listener { return port }
 
 func giveWay(net.Listener) { runtime.Gosched() }

@@ -26,10 +26,9 @@ const (
 // A Door gets there by leaving most dials unanswered. That does not suit HTTP's clients: short of connections, they give
 // each to the request that has waited longest, and lose it when that gives up a moment later.
 // So the lobby empties the kernel's queue before it lets anybody in, and spends as little as it can on those who leave.
-// If thousands do, and lastGivenUp says that users are among them, it refuses dials (shutter_linux.go).
-func Lobby(port net.Listener, size int, lastGivenUp func() time.Time) net.Listener {
+func Lobby(port net.Listener, size int) net.Listener {
 	if watched, ok := port.(barePort); ok {
-		return &lobby{barePort: watched, size: size, shutter: shutter{port: watched, lastGivenUp: lastGivenUp}}
+		return &lobby{barePort: watched, size: size}
 	}
 	return port
 }
@@ -52,7 +51,6 @@ type lobby struct {
 	sweptAt time.Time
 	bares   []poll.Bare // room for a sweep
 	census  poll.Census
-	shutter shutter
 }
 
 type guest struct {
@@ -72,9 +70,6 @@ func (l *lobby) Accept() (net.Conn, error) {
 	for {
 		g, ok := l.next()
 		if !ok {
-			if err := l.shutter.open(time.Now()); err != nil {
-				return nil, err
-			}
 			return l.barePort.Accept()
 		}
 		if conn, err := g.Conn(); err == nil {
@@ -108,20 +103,12 @@ func (l *lobby) fill() {
 	if len(l.guests) > narrowest && time.Since(l.sweptAt) >= sweepEvery {
 		l.sweep()
 	}
-	if l.shutter.isShut {
-		return
-	}
 	for len(l.guests) < l.size {
 		bare, ok := l.AcceptBare()
 		if !ok {
-			break
+			return
 		}
 		l.guests = append(l.guests, guest{bare, time.Now()})
-	}
-	if width, isLimited := l.shutter.width(time.Now()); isLimited && len(l.guests) >= min(width, l.size) {
-		for l.shutter.shut(time.Now()); len(l.guests) > 2*width; { // the others would not get in in time
-			l.take(true).Close()
-		}
 	}
 }
 
@@ -139,7 +126,6 @@ func (l *lobby) sweep() {
 			staying = append(staying, l.guests[i])
 		}
 	}
-	l.shutter.count(l.sweptAt, len(l.guests)-len(staying))
 	l.guests = staying
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 func newLobby(t *testing.T, size int) *lobby {
-	l := Lobby(newDoor(t).kernelPort, size, time.Now).(*lobby)
+	l := Lobby(newDoor(t).kernelPort, size).(*lobby)
 	t.Cleanup(func() { l.Close() })
 	return l
 }

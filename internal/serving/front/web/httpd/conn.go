@@ -107,11 +107,7 @@ func (c *conn) exchange() (more bool) {
 	if c.server.config.IsQuick(request) {
 		handle = c.handleOnLoop
 	}
-	isHandled := handle(w, request)
-	if c.life.Err() != nil && c.user.Load() != nil {
-		c.server.givenUpAt.Store(time.Now())
-	}
-	if !isHandled || w.finish() != nil {
+	if !handle(w, request) || w.finish() != nil {
 		return false
 	}
 	if w.isLast {

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
@@ -38,10 +37,9 @@ type Config struct {
 
 // Server is safe for concurrent use.
 type Server struct {
-	config    Config
-	entrance  *limit.Entrance
-	refused   atomic.Uint64
-	givenUpAt atomic.Value // a time.Time
+	config   Config
+	entrance *limit.Entrance
+	refused  atomic.Uint64
 
 	// No connection is added once the entrance is closed.
 	mu    sync.Mutex
@@ -87,12 +85,6 @@ func (s *Server) Stats() (open int64, refused uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return int64(len(s.conns)), s.refused.Load()
-}
-
-// LastGivenUp is when a user's client last left before its answer, or zero.
-func (s *Server) LastGivenUp() time.Time {
-	at, _ := s.givenUpAt.Load().(time.Time)
-	return at
 }
 
 func (s *Server) stopAccepting() []*conn {
