@@ -40,9 +40,26 @@ The first five were timed together in the cluster, and are told apart by the pro
 
 With the first five the peaks went from 822, 887 and 954 thousand to 891, 940 and 1,001, and from 443, 464 and 519 to 492, 546 and 571.
 
-**The dealing is a trade.** The changes are cold by then, so it takes the checkpoints' worker 50 and 130 ns, which is a little more than it took the executor.
-We kept it because that worker has a low priority and time to spare. It leaves out 26% and 47% of the bytes.
+**The dealing is a trade.** The changes are cold by then, so it takes the checkpoints' worker 50 and 130 ns in the replay, and about 70 and 190 in the cluster.
+That is up to twice what it took the executor. We kept it because the executor limits the peak, and that worker has a low priority and time to spare. It leaves out 26% and 47% of the bytes.
 The room for changes still counts them all, so nothing depends on which were left out.
+
+## The whole
+
+813f9633 and 9e9172d9 in turn, in the cluster, one run for each row. The second also has the feed of events, plans, and changes to holds, the loop and the edges.
+No answer was wrong, and none failed.
+
+| | executor, ns | peak, thousands | p99 at 300,000/s, ms | missed, % | cores |
+|---|---|---|---|---|---|
+| `norrland` | 852 to 692 | 827 to 929 | 21 to 13 | 1.2 to 0.05 | 12.9 to 12.9 |
+| the same, with two cores a replica | 755 to 562 | 709 to 813 | 14 to 11 | 0.27 to 0.09 | 11.3 to 11.1 |
+| `metered` | 1,795 to 1,703 | 476 to 504 | 30 to 34 | 7.8 to 8.9 | 16.4 to 16.6 |
+| the same, while the host took 2 to 4% | 1,992 to 1,839 | 435 to 462 | 33 to 39 | 11 to 12 | 17.3 to 17.1 |
+| `sign-ins` | 1,512 to 1,311 | 594 to 639 | 20 to 74 | 1.1 to 6.0 | 15.1 to 15.8 |
+| `campaigns` | 2,429 to 2,103 | 362 to 413 | 46 to 33 | 22 to 8.4 | 16.2 to 16.1 |
+
+**Both targets are missed by about a factor of two.** `metered` gained 5 to 8%, where the rows above add up to a quarter. We have not found where the rest went.
+The new features are the first place to look. Nor do we know whether the p99 of `sign-ins` was a single stall.
 
 ## What did not
 
