@@ -44,3 +44,7 @@ What is left is in [the assumptions](../docs/assumptions.md).
 The first move to five other machines kept commands waiting for 225 to 262 ms, though the new voters began within 35 ms of the Stop. The protocol was suspected, and the edge was the cause.
 The old voters refused its commands a moment before any new one was ready, so those waited for the budget of retries. They now go free to the first link that becomes ready.
 A new voter also judged its progress from before it was one, and called itself stalled until its first answer.
+
+That mended less than was hoped. On one machine of 32 cores, with ten replicas, three edges and TLS, at 300,000 commands a second, five runs had no failure and exact counters.
+But the worst miss share was 3.3 to 6.4%, and [the waits](../docs/operating/members.md#what-changes) are far from the aim of 50 ms. `members set` took 70 to 280 ms.
+With two of five dead, spares and a rolling reboot, the longest wait was 77 ms, and the miss share 0.9%.

@@ -103,21 +103,35 @@ func TestCommandsInFlightAtAStopRunOnceAndInOrderOrAreRefused(t *testing.T) {
 	})
 }
 
+// moveUnderAnEdge reports a command that waited for longer than the limit.
+func (c *changes) moveUnderAnEdge(limit time.Duration) error {
+	e := c.newEdge()
+	e.loss = 0
+	var sent []*request
+	for o := c.set(c.all[0], time.Second, 3, 4, 5, 6, 7); !o.ended; c.runFor(5 * ms) {
+		s := add("p0", int64(len(sent)+1))
+		sent = append(sent, e.dial().send(s.args, s.command))
+	}
+	c.runFor(time.Second)
+	for _, r := range sent {
+		if !r.ran() || r.answeredAt-r.sentAt > limit {
+			return fmt.Errorf("%v got %v after %v", r.args, r.reply, r.answeredAt-r.sentAt)
+		}
+	}
+	return nil
+}
+
 func TestAMoveToOtherMachinesHoldsAnEdgeUpOnlyBriefly(t *testing.T) {
 	withPool(t, nil, func(c *changes) {
-		e := c.newEdge()
-		e.loss = 0
-		var sent []*request
-		for o := c.set(c.all[0], time.Second, 3, 4, 5, 6, 7); !o.ended; c.runFor(5 * ms) {
-			s := add("p0", int64(len(sent)+1))
-			sent = append(sent, e.dial().send(s.args, s.command))
+		if err := c.moveUnderAnEdge(50 * ms); err != nil {
+			t.Error(err)
 		}
-		c.runFor(time.Second)
-		for _, r := range sent {
-			if !r.ran() || r.answeredAt-r.sentAt > 50*ms {
-				t.Errorf("%v got %v after %v", r.args, r.reply, r.answeredAt-r.sentAt)
-			}
-		}
+	})
+}
+
+func TestAMoveBetweenMachinesWithSlowerDisks(t *testing.T) {
+	withPool(t, func(c *changes) { c.diskTime = 3 * ms }, func(c *changes) {
+		knownbug.Expect(t, "A change of voters makes commands late.", func() error { return c.moveUnderAnEdge(20 * ms) })
 	})
 }
 
