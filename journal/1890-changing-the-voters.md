@@ -48,3 +48,6 @@ A new voter also judged its progress from before it was one, and called itself s
 That mended less than was hoped. On one machine of 32 cores, with ten replicas, three edges and TLS, at 300,000 commands a second, five runs had no failure and exact counters.
 But the worst miss share was 3.3 to 6.4%, and [the waits](../docs/operating/members.md#what-changes) are far from the aim of 50 ms. `members set` took 70 to 280 ms.
 With two of five dead, spares and a rolling reboot, the longest wait was 77 ms, and the miss share 0.9%.
+
+In the simulator, with syncs of 3 ms and little load, a move keeps a command for about 33 ms: a sync at the old voter, the history's way to the new ones, and their first syncs.
+Why it is five times that under load has not been found. That machine was nearly full, so separate machines should be tried first.

@@ -17,6 +17,9 @@ import (
 
 // edge runs the production client logic over links that lose packs and replies.
 type edge struct {
+	// shunsFollowers is as a real one does. Otherwise it tries them too, which tests their refusals.
+	shunsFollowers bool
+
 	w         *world
 	cluster   *session.Client
 	links     []*edgeLink

@@ -106,7 +106,8 @@ func TestCommandsInFlightAtAStopRunOnceAndInOrderOrAreRefused(t *testing.T) {
 // moveUnderAnEdge reports a command that waited for longer than the limit.
 func (c *changes) moveUnderAnEdge(limit time.Duration) error {
 	e := c.newEdge()
-	e.loss = 0
+	e.loss, e.shunsFollowers = 0, true
+	c.runFor(2 * time.Second)
 	var sent []*request
 	for o := c.set(c.all[0], time.Second, 3, 4, 5, 6, 7); !o.ended; c.runFor(5 * ms) {
 		s := add("p0", int64(len(sent)+1))

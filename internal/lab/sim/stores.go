@@ -89,6 +89,7 @@ func (e *edge) pongOf(p *process) session.Pong {
 	if e.store != nil {
 		pong.Cluster, pong.Ready = p.node.Name().Cluster, pong.Ready && p.votes()
 	}
+	pong.Ready = pong.Ready && (p.votes() || !e.shunsFollowers)
 	return pong
 }
 
