@@ -28,3 +28,36 @@ In calm runs, nine in ten of the executor's long jobs had lost their core.
 ## Many switches in one run
 
 Runs differ by more than most changes do. So [knob](../experiments/waits/knob) throws each switch at random five times a second, and `effects` fits them all at once. The code is [switches.patch](../experiments/waits/switches.patch).
+
+Each column is one run of 20 to 35 s with a twentieth of the keys, on a host that took under 1%. A cell is the change in percent that the switch makes by itself.
+
+| | `norrland`: p50, p99, cores | `metered`: the same | peak of `norrland` | of `metered` |
+|---|---|---|---|---|
+| the standard error | 1, 3, 1 | 3, 5, 1 | 3 | 4 |
+| **short passes do not count as busy,** on replicas | -4, +2, -8 | -1, 0, -6 | 0 | -1 |
+| **and on edges** | -3, -1, -7 | -7, -7, -2 | +6 | 0 |
+| a replica's busy loop lingers for 300 µs, and yields meanwhile | -7, -13, +3 | -11, -4, +2 | | |
+| replies are written before the turn | -2, -9, +2 | -4, +1, +2 | +1 | -6 |
+| replicas ask for short time slices | +3, +8, 0 | -3, -3, +1 | | |
+| an edge's clients never leave its loop | | -7, -1, -8 | | |
+| peers' batches are always read and described on a second thread | | | +6 | -3 |
+| a turn proposes one batch at most | | | -3 | +2 |
+
+**Chosen: the first two.** A loop always seemed full, so its clients always left for another thread. This saves a tenth of the cores, and hardly moves p99.
+
+**Lingering is the next thing to try.** It is the only change that clearly shortened a p99. But when the host took 10% of the cores, it made that of `metered` 19% longer, and the suites have not run with it. Early replies gain on one load and lose on the other.
+Two more sets of runs were lost to a host that took 25 to 50%. So fresh pages of the heap, the filling of new log files and pinned threads are still untested.
+
+## What is left
+
+With the chosen change and that day's leaner executor. These are single runs of 6 s with a twentieth of the keys, beside a skeleton whose p99 was 3.8 ms. The peaks are the means of the runs above.
+
+| | p50, ms | p99 | missed | cores | peak |
+|---|---|---|---|---|---|
+| `norrland` | 5.4 | 11.3 | 0.008% | 10.4 | 1,122,000 |
+| `metered` | 9.5 | 26.6 | 3.6% | 13.3 | 503,000 |
+
+Longer runs miss more: 0.06% and 26% in those with the switches. By a profile on a busy machine the loop takes 0.56 µs for a command of `norrland`, of the 0.4 that it may. Taking in and proposing is 0.17, sending 0.09, and the pending set 0.09.
+
+**Faults.** We meant to run at 70% of the peak, but 420,000 commands of `metered` a second turned out to be 83%. In 4 s with the coordinator killed, stopped, frozen for a second or stuttering, or with two replicas killed, 61 to 89% were late. None failed, and no answer was wrong.
+There was no run without a fault at that rate. That aim cannot be met before the calm one is, and no design was built for it.

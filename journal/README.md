@@ -614,3 +614,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1872: [HTTP on the loop](1872-http-on-the-loop.md)
 - 1873: [Loaders make way](1873-loaders-make-way.md)
 - 1874: [Refusing dials](1874-refusing-dials.md)
+- 1814: [A restart, timed again](1814-a-restart-timed-again.md)
