@@ -33,6 +33,8 @@ var (
 
 // load is a recorded workload through the edges, and Go clients that count, straight and through the edges.
 type load struct {
+	// Without sendsAll, the generator itself fails requests in any stall, which leaves the checker few that were lost.
+	sendsAll      bool
 	rate, seconds float64
 	// tick, if set, gathers requests, and nothing is recorded.
 	tick time.Duration
@@ -52,7 +54,9 @@ func (l load) run(t *testing.T, c *local.Cluster, act func()) *workload.Report {
 	if l.tick == 0 {
 		recorder, err := check.CreateRecord(record, 0)
 		must(t, err)
-		config.Recorder, config.Backlog = recorder, 8
+		if config.Recorder = recorder; !l.sendsAll {
+			config.Backlog = 8
+		}
 		defer func() {
 			must(t, recorder.Close())
 			t.Log(tool(t, true, "", "check", record))
@@ -114,10 +118,10 @@ func countByScript(g gateway, key string, over *atomic.Bool) {
 //	go test -v ./test/groups -run UnderLoad -rate 300000 -workload norrland -key-scale 0.1
 func TestASplitUnderLoadFailsNoRequest(t *testing.T) {
 	longtest.Mark(t)
-	config, l := oneCluster(3), load{rate: 1500, seconds: 8}
+	config, l := oneCluster(3), load{sendsAll: true, rate: 1500, seconds: 8}
 	config.Edges, config.Binary = 2, localtest.PlainBinary(t)
 	if *rate > 0 {
-		config.Edges, config.ServeFlags, l = 4, []string{"--max-disk", "4GiB", "--max-memory", "4GiB"}, load{float64(*rate), 20, time.Millisecond}
+		config.Edges, config.ServeFlags, l = 4, []string{"--max-disk", "4GiB", "--max-memory", "4GiB"}, load{sendsAll: true, rate: float64(*rate), seconds: 20, tick: time.Millisecond}
 	}
 	c := localtest.Start(t, config)
 	child := follow(t, c, c.Replicas)
