@@ -50,7 +50,7 @@ func (p *process) observe(message string, values []any) {
 		p.learner.belongTo(values[1].(uint64))
 		p.observer.resumed(values[0].(uint64))
 	case tracelog.Proposed:
-		p.w.oracle.times.proposed(p.w, values[0].(*paxos.Batch))
+		p.w.oracle.times.proposed(p, values[0].(*paxos.Batch))
 	case tracelog.Guessed:
 		p.w.oracle.times.guessed(values[0].(*paxos.Batch))
 		p.reach(message)

@@ -42,6 +42,9 @@ type shape struct {
 	leastSilence              time.Duration
 	strictStart, resumeEarly  bool
 
+	// moreCatalogBytes is added to the room for small files.
+	moreCatalogBytes int64
+
 	// queueBytes and deadline, if set, are in place of the usual ones.
 	queueBytes int
 	deadline   time.Duration
@@ -108,7 +111,7 @@ func randomShape(r *rand.Rand) shape {
 func (s shape) bounds() replica.Bounds {
 	snapshotBytes, stateBytes := cmp.Or(s.keysBytes, 32<<10), cmp.Or(s.stateBytes, 52<<10)
 	logTailBytes := min(s.logBytes/32, disk.PhysicalSectorBytes)
-	smallFilesBytes := stateBytes/52*12 + logTailBytes
+	smallFilesBytes := stateBytes/52*12 + s.moreCatalogBytes + logTailBytes
 	return replica.Bounds{
 		DiskBytes: s.logBytes + stateBytes + smallFilesBytes, StateBytes: stateBytes,
 		Machine: quota.Config{

@@ -23,7 +23,7 @@ func RunSplits(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape, calm := randomShape(rng), seed%4 == 0
 	shape.replicas, shape.logBytes = pick(rng, 1, 3, 3, 3, 5), max(shape.logBytes, 64<<10)
-	shape.stateBytes = 104 << 10 // and so twice the room for the catalog, whose covers have slots of their real size
+	shape.moreCatalogBytes = 6 << 10 // its covers have slots of their real size
 	if calm {
 		shape.loss, shape.deadline, shape.sessionHorizon, shape.changesBytes = 0, time.Second, time.Hour, 1<<20
 		shape.keysBytes, shape.stateBytes, shape.logBytes, shape.checkpointBytes = 1<<20, 2<<20, 1<<20, 0

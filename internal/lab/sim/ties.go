@@ -61,12 +61,14 @@ func (p *process) Connect(t replica.Ties) {
 }
 
 // voters returns the machines of the newest roster that any has had.
-func (w *world) voters() []*machine {
-	if w.roster.Epoch == 0 {
+func (w *world) voters() []*machine { return w.machinesOf(w.roster) }
+
+func (w *world) machinesOf(r roster.Roster) []*machine {
+	if r.Epoch == 0 {
 		return w.machines
 	}
 	var voters []*machine
-	for _, m := range w.roster.Members {
+	for _, m := range r.Members {
 		voters = append(voters, w.addressee(machineAt(m.Address)))
 	}
 	return voters

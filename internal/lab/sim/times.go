@@ -52,8 +52,12 @@ func (t times) clone() times { return times{maps.Clone(t.batches), maps.Clone(t.
 
 func placeOf(b *paxos.Batch) place { return place{lane: b.Lane, position: b.Position} }
 
-func (t times) proposed(w *world, b *paxos.Batch) {
-	t.batches[placeOf(b)] = origin{reached: w.majorityTime(), distance: w.distance()}
+func (t times) proposed(by *process, b *paxos.Batch) {
+	w, voters := by.w, by.w.voters()
+	if w.children != nil { // each group keeps its own time
+		voters = w.machinesOf(by.ties.Voters)
+	}
+	t.batches[placeOf(b)] = origin{reached: majorityTimeOf(voters), distance: w.distance()}
 }
 
 func (t times) guessed(b *paxos.Batch) {
@@ -63,8 +67,9 @@ func (t times) guessed(b *paxos.Batch) {
 }
 
 // majorityTime is the latest time that a majority of all the replicas would give to a command.
-func (w *world) majorityTime() command.Time {
-	voters := w.voters()
+func (w *world) majorityTime() command.Time { return majorityTimeOf(w.voters()) }
+
+func majorityTimeOf(voters []*machine) command.Time {
 	stamps := make([]command.Time, len(voters))
 	for id, m := range voters {
 		if p := m.process; p != nil && p.node != nil && p.node.KeepsTime() {
