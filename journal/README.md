@@ -604,6 +604,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1987: [An export across a split](1987-an-export-across-a-split.md)
 - 1995: [A close needed room for its books](1995-a-close-needs-no-room-for-books.md)
 - 1996: [A day between two months](1996-a-day-between-two-months.md)
+- 1997: [Split seeds with the usual room](1997-split-seeds-with-the-usual-room.md)
 - 1812: [Sessions' numbers as bits](1812-numbers-as-bits.md)
 - 1813: [Steps that follow the log](1813-steps-that-follow-the-log.md)
 - 1810: [Where a slow request waits](1810-where-a-slow-request-waits.md)

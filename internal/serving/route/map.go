@@ -99,7 +99,8 @@ func (g *Group) weighWords() {
 	if claim.Heard != g.claim.Heard || claim.Ownership.Encode() != g.claim.Ownership.Encode() {
 		g.claim, g.changed = claim, true
 	}
-	if mixed := !claim.Heard && areOfSeveralGroups(g.said); mixed != g.mixed {
+	// Nobody has typed a child's addresses, and they may lead to its successor before the parent tells of that.
+	if mixed := g.parent == nil && !claim.Heard && areOfSeveralGroups(g.said); mixed != g.mixed {
 		g.mixed, g.changed = mixed, true
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -126,5 +127,21 @@ func TestAScanGoesOnThroughTheFirstSplit(t *testing.T) {
 	s.pass(slot.VerbCede)
 	if group, inner := SplitCursor(s.connect(1).router.View().StoreCursor(wholeCursor)); group != 0 || inner != command.LengthenCursor(place) {
 		t.Errorf("it goes on in group %d at %x", group, inner)
+	}
+}
+
+// That is so for a moment when a lost child is replaced at the same addresses.
+func TestAChildWhoseReplicasDisagreeDoesNotStopItsParent(t *testing.T) {
+	s := newSplitting(t)
+	s.plan()
+	s.pass(slot.VerbCede)
+	s.run(time.Millisecond)
+	successor := *s.child.ownership
+	successor.Born++
+	s.child.Repoint(1, "child:2")
+	s.child.Hear(0, session.Pong{Cluster: 8, Ready: true}, s.child.ownership)
+	s.child.HearSlots(1, &successor)
+	if s.run(time.Millisecond); s.router.View().Stage != Mapped {
+		t.Errorf("every command is refused: %v", s.router.View().Fault)
 	}
 }
