@@ -13,7 +13,7 @@ But after 1 under the daily plan, it gave 999, and would renew the next day. The
 | Carry a short period's use into the next | A customer who moves from a daily plan would get less than a new one. |
 | **Remember the last period before a move to shorter ones** | Chosen. It takes one byte in books that have had no such move. |
 
-Only the slowest is remembered. So for a month after a monthly period, a day can still hide one weekly calendar from another.
+We first remembered only the slowest. Then for a month after a monthly period, a day still hid one weekly calendar from another. So a second place stands for all later moves, with the most that any of them drew.
 
 ## What held
 

@@ -42,31 +42,6 @@ func (p *period) decode(r *command.Reader) {
 	p.end, p.allowance, p.balance, p.others = p.start+int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
 }
 
-// slowerPeriod is the last one that a key had before it moved to a calendar with shorter periods. Without it, a day
-// under a daily plan would hide a month's use from the next monthly calendar.
-type slowerPeriod struct {
-	// No period of its length reaches back to its end from until on. It is forgotten then, and all three are zero.
-	until, end, drawn int64
-}
-
-func (s *slowerPeriod) append(dst []byte) []byte {
-	if dst = binary.AppendUvarint(dst, uint64(s.until)); s.until == 0 {
-		return dst
-	}
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.end)), uint64(s.drawn))
-}
-
-func (s *slowerPeriod) decode(r *command.Reader) {
-	if *s = (slowerPeriod{until: int64(r.Uvarint())}); s.until != 0 {
-		s.end, s.drawn = int64(r.Uvarint()), int64(r.Uvarint())
-	}
-}
-
-// carriedInto is what counts against a calendar's present period, given its start.
-func (s *slowerPeriod) carriedInto(start, nowMs int64) int64 {
-	return s.drawn * oneIf(start < s.end && s.end <= nowMs)
-}
-
 // books are the contents of that record.
 type books struct {
 	open period // the latest, which may have ended
@@ -74,12 +49,12 @@ type books struct {
 	carried int64
 	// longestMs is that of the calendar with the longest periods under which the open one has been used. See lengthen.
 	longestMs int64
-	slower    slowerPeriod
+	slower    slowerPeriods
 	// closed are the periods before it in which anything was used, encoded, the latest first.
 	closed []byte
 }
 
-const maxBooksBytes = markedHeadBytes + 9 + 7 + (9 + 2*7) + (1+keptPeriods)*(2*7+3*9)
+const maxBooksBytes = markedHeadBytes + 9 + 7 + maxSlowerBytes + (1+keptPeriods)*(2*7+3*9)
 
 // decode takes no bytes as empty books. It copies what it keeps.
 func (b *books) decode(contents []byte) {
@@ -115,11 +90,8 @@ func (b *books) drawn() int64 { return sumOrMost(b.carried, b.open.allowance) }
 func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 	var next period
 	next.start, next.end = calendar.Period(nowMs)
-	if until := b.open.end + b.longestMs; calendar.LongestMs() < b.longestMs && until > b.slower.until {
-		b.slower = slowerPeriod{until, b.open.end, b.drawn()}
-	}
-	if b.slower.until <= nowMs {
-		b.slower = slowerPeriod{}
+	if b.slower.forget(nowMs); calendar.LongestMs() < b.longestMs {
+		b.slower.add(slowerPeriod{b.open.end + b.longestMs, b.open.end, b.drawn()})
 	}
 	carried := b.slower.carriedInto(next.start, nowMs)
 	if next.start < b.open.end && b.open.end <= nowMs {
