@@ -25,3 +25,5 @@ The check is made on the backup itself, just before it replaces the old one, sin
 | A scan ended, with no error, at an edge that knew of fewer groups than its cursor. | Such a cursor was taken to be beyond the end. | `TRYAGAIN`. |
 
 Groups are numbered by when they were planned, and appear when they are ceded. So two splits at once can renumber a group under a scan, which then got `TRYAGAIN` for 1.6 s. It misses no key, since it had passed both parents. We left that.
+
+A parent of three replicas stayed down after a power cut with one old disk. We blamed the split, but a plain cluster of three does the same, as does version 0.1: its quorum must be one more than a majority. The runbook gave only the rule for five. After `vouch`, nothing was lost.
