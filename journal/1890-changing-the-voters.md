@@ -50,4 +50,8 @@ But the worst miss share was 3.3 to 6.4%, and [the waits](../docs/operating/memb
 With two of five dead, spares and a rolling reboot, the longest wait was 77 ms, and the miss share 0.9%.
 
 In the simulator, with syncs of 3 ms and little load, a move keeps a command for about 33 ms: a sync at the old voter, the history's way to the new ones, and their first syncs.
-Why it is five times that under load has not been found. That machine was nearly full, so separate machines should be tried first.
+On the real machine it grew with the load: 57 and 69 ms at 100,000 a second, and 88 ms at 200,000. One run at 300,000, with 6% of its CPU time stolen, reached 425 ms.
+
+Traces of two runs show the new voters entering within 10 and 37 ms of the Stop, and the edge sending to them at once. Its queue then went on growing for 80 and 250 ms.
+In the worse run, thousands of commands were sent on a second time after all the new voters had joined, and so they were when three became five.
+So the new voters seem to start slowly or to refuse at first. Why has not been found. That machine was nearly full, so separate ones should be tried too.
