@@ -16,4 +16,4 @@ Since [entry 1985](1985-a-spender-could-raise-its-budget.md), books are written 
 
 The same store now takes 122,801 such holds, and no close gets `OOM`.
 
-A replica that has not applied a hold yet can still refuse its close. That is the known issue of a key that has taken the last room. We did not meet it in 1,560 closes that went at once to another replica.
+A replica that has not applied a hold yet can still refuse its close. That is the known issue of a key that has taken the last room. We met it once in 2,791 closes that went at once to another replica, and never at the same one. So that was most likely the first sighting.
