@@ -55,3 +55,9 @@ On the real machine it grew with the load: 57 and 69 ms at 100,000 a second, and
 Traces of two runs show the new voters entering within 10 and 37 ms of the Stop, and the edge sending to them at once. Its queue then went on growing for 80 and 250 ms.
 In the worse run, thousands of commands were sent on a second time after all the new voters had joined, and so they were when three became five.
 So the new voters seem to start slowly or to refuse at first. Why has not been found. That machine was nearly full, so separate ones should be tried too.
+
+## A relaxed check that hid a defect
+
+The simulator requires that a mere restart never makes a replica doubt its disk. We had switched that off after any change, for the sake of former followers, which have no marker.
+But a voter that passed a Stop by a snapshot doubted its disk too: its replay skipped the old epoch's records, and with them the incarnation that its marker names.
+The replay now notes that, and the check excuses only former followers.

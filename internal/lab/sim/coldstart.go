@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 )
@@ -188,12 +189,15 @@ func (m *machine) loseMarker() { m.marker, m.stopwatch, m.rebooted = marker.Memo
 
 // checkDoubt requires that a mere kill costs a replica nothing.
 func (p *process) checkDoubt() {
+	if p.ties.ID == roster.Nobody {
+		p.followed = true
+		return
+	}
 	switch p.node.NotReady() {
 	case health.None:
-		p.rebooted = false
+		p.rebooted, p.followed = false, false
 	case health.Unverified:
-		hadMarker := p.w.roster.Epoch == 0 // a follower has none when a Stop names it
-		if hadMarker && !p.rebooted && !p.damaged && !p.spoiled && !p.rivalled {
+		if !p.rebooted && !p.followed && !p.damaged && !p.spoiled && !p.rivalled {
 			p.w.failf("replica %d doubts its disk, and has only been killed", p.id)
 		}
 	}

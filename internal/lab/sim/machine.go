@@ -53,6 +53,8 @@ type machine struct {
 	loggedUntil time.Duration
 	// rebooted is set from when it loses its marker until it serves again.
 	rebooted bool
+	// followed is the same for a follower, which keeps no marker.
+	followed bool
 	// attended means that an operator vouches for its disk after every reboot. A power cut may still be due when a storm ends.
 	attended bool
 	// damaged is set from when its disk is harmed until it serves again.

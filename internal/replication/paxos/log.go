@@ -19,6 +19,8 @@ type logBuffer struct {
 	promiseChanged bool
 	stateAt        time.Duration
 	progress       rejoin.Progress
+	// lastVoted is the incarnation in the last record of progress, even if that is of an epoch that a snapshot has left behind.
+	lastVoted rejoin.Incarnation
 
 	// syncing means that the group before is sealed and not yet durable.
 	syncing   bool
@@ -96,7 +98,7 @@ func (r *recorder) Seal(spare []byte, after func(at uint64, groupBytes int) uint
 		log.progress = rejoin.Progress{Incarnation: r.self.Incarnation(), Syncs: log.progress.Syncs + 1}
 		log.record(&progress{log.progress})
 	}
-	log.acted = false
+	log.acted, log.lastVoted = false, log.progress.Incarnation
 	group := log.records
 	if len(group) == 0 {
 		return nil
@@ -176,4 +178,4 @@ func (r *recorder) HistoryStart() uint64 {
 }
 
 // LastVoted returns the last incarnation that has voted, in the log as far as it is sealed or replayed.
-func (r *recorder) LastVoted() rejoin.Incarnation { return r.log.progress.Incarnation }
+func (r *recorder) LastVoted() rejoin.Incarnation { return r.log.lastVoted }

@@ -33,6 +33,9 @@ func (n *Node) Replay(at uint64, group []byte) iter.Seq2[Replayed, error] {
 }
 
 func (n *Node) replay(m message) (*Replayed, error) {
+	if p, ok := m.(*progress); ok {
+		n.log.lastVoted = p.Incarnation
+	}
 	if _, ok := m.(*restatement); !ok && !n.log.restated {
 		return nil, nil // what precedes the first restatement is in the snapshot
 	}
