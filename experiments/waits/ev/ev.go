@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package ev records timed events in a mapped file, in the folder that EV names.
 package ev
 
