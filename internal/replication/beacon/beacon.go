@@ -3,17 +3,15 @@
 // A few times in each tenth of a second, every replica sends every other a beacon. It
 // carries what changes slowly, and what is needed even by a replica that cannot vote:
 //
-//   - its clocks, from which package clock makes the cluster's time;
-//   - the name of its cluster, and what it knows of the receiver (name.go);
-//   - the digests of its last checkpoints, so that a state that has diverged is noticed;
-//   - the room that its bounds leave for keys, since a new key must fit on every replica;
+//   - its clocks, from which a [clock.Keeper] makes the cluster's time;
+//   - the name of its cluster, for a [lineage.Census], and what it knows of the receiver;
+//   - the digests of its last checkpoints, in which a [digest.Jury] notices a state that has diverged;
+//   - the room that its bounds leave for keys, since a new key must fit in all [Rooms];
 //   - the newest format that its release has, since one is activated only when all have it;
 //   - what it can give to a peer that is catching up, and what it is waiting for itself.
 //
-// Between beacons, a replica may ask its peers for the time (question.go).
-//
-// A beacon may be lost, repeated or late. An [Exchange] keeps the last one from each
-// peer, and answers questions about them. It does no I/O of its own.
+// A beacon may be lost, repeated or late. An [Exchange] only carries them: it keeps the last one from each peer,
+// times their echoes, and hands each part to the type that judges it. It does no I/O of its own.
 package beacon
 
 import (
@@ -23,6 +21,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -35,7 +34,7 @@ type News struct {
 	Offer      catchup.Offer
 	// Room is what the sender's bounds leave for keys.
 	Room quota.Footprint
-	Testimony
+	digest.Testimony
 	// NewestFormat is the newest that the sender's release has.
 	NewestFormat format.Number
 	Bidding      Bidding
@@ -80,7 +79,7 @@ func (b *Beacon) Write(w *wire.Writer, f format.Number) {
 	b.Offer.Write(w)
 	w.Uint(uint64(b.Room.MemoryBytes))
 	w.Uint(uint64(b.Room.SnapshotBytes))
-	b.Testimony.write(w)
+	b.Testimony.Write(w)
 	b.You.write(w)
 	b.sent.write(w)
 	b.echo.write(w)
@@ -95,7 +94,7 @@ func Read(r *wire.Reader, f format.Number) *Beacon {
 	b.NewestFormat = format.Read(r)
 	b.Voting, b.AwaitedCut, b.Offer = r.Bool(), r.Uint(), catchup.ReadOffer(r)
 	b.Room = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
-	b.Testimony = readTestimony(r)
+	b.Testimony = digest.ReadTestimony(r)
 	b.You = readAcquaintance(r)
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
 	b.Bidding = readBidding(r, f)

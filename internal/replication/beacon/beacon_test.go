@@ -45,7 +45,7 @@ func newBeaconNet(t *testing.T) *beaconNet {
 	net := &beaconNet{T: t}
 	for id := range 3 {
 		c := &clocks{}
-		n := NewExchange(Config{ID: id, Replicas: 3, Timeouts: timeouts.Protocol{Heartbeat: 10 * time.Millisecond}, Clocks: c, Rand: rand.New(rand.NewPCG(uint64(id), 0))})
+		n := NewExchange(Config{ID: id, Replicas: 3, Timeouts: timeouts.Protocol{Heartbeat: 10 * time.Millisecond}, Clocks: c, Calendar: &clock.Calendar{}, Rand: rand.New(rand.NewPCG(uint64(id), 0))})
 		net.nodes, net.clocks = append(net.nodes, n), append(net.clocks, c)
 	}
 	return net
@@ -54,7 +54,7 @@ func newBeaconNet(t *testing.T) *beaconNet {
 // accept makes each replica believe its calendar anew, as a reboot that moved it would, but keeps what it has read of the others'.
 func (net *beaconNet) accept() {
 	for _, n := range net.nodes {
-		*n.calendar = clock.Calendar{}
+		*n.cfg.Calendar = clock.Calendar{}
 	}
 }
 
@@ -87,8 +87,8 @@ func (net *beaconNet) settle(skews ...time.Duration) {
 func (net *beaconNet) wantStampsOutBy(want ...time.Duration) {
 	net.Helper()
 	for id, n := range net.nodes {
-		if got := time.Duration(n.Stamp(0)-noon) - net.clocks[id].now; got != want[id] || !n.KnowsTime() {
-			net.Errorf("replica %d's stamp is out by %v, want %v; knows the time: %v", id, got, want[id], n.KnowsTime())
+		if got := time.Duration(n.Time.Stamp(0)-noon) - net.clocks[id].now; got != want[id] || !n.Time.KnowsTime() {
+			net.Errorf("replica %d's stamp is out by %v, want %v; knows the time: %v", id, got, want[id], n.Time.KnowsTime())
 		}
 	}
 }
@@ -121,7 +121,7 @@ func TestAJumpOfEveryClockIsNotFollowed(t *testing.T) {
 	net.settle(0, 0, 0)
 	net.settle(0, 0, 0)
 	for id, n := range net.nodes {
-		if lead := time.Duration(n.Stamp(0)-noon) - net.clocks[id].now; lead != 0 {
+		if lead := time.Duration(n.Time.Stamp(0)-noon) - net.clocks[id].now; lead != 0 {
 			t.Errorf("replica %d's time leads by %v", id, lead)
 		}
 	}
@@ -132,9 +132,9 @@ func TestSmallJumpsOfEveryClockDoNotAddUp(t *testing.T) {
 	net := newBeaconNet(t)
 	net.settle(0, 0, 0)
 	for skew := 900 * time.Millisecond; skew < 5*time.Second; skew += 900 * time.Millisecond {
-		before := net.nodes[0].Stamp(0)
+		before := net.nodes[0].Time.Stamp(0)
 		net.settle(skew, skew, skew)
-		if passed := time.Duration(net.nodes[0].Stamp(0) - before); passed > 3031*time.Millisecond {
+		if passed := time.Duration(net.nodes[0].Time.Stamp(0) - before); passed > 3031*time.Millisecond {
 			t.Errorf("in three seconds, %v passed", passed)
 		}
 	}
@@ -147,7 +147,7 @@ func TestBeaconsCarryTimeOnWhenClocksAreSetBack(t *testing.T) {
 	net.settle(0, 0, 0)
 	net.settle(0, 0, 0)
 	for id, n := range net.nodes {
-		if lost := h - (time.Duration(n.Stamp(0)-noon) - net.clocks[id].now); lost < 0 || lost > 3*beaconDelay {
+		if lost := h - (time.Duration(n.Time.Stamp(0)-noon) - net.clocks[id].now); lost < 0 || lost > 3*beaconDelay {
 			t.Errorf("replica %d's time has lost %v in six seconds", id, lost)
 		}
 	}
@@ -162,7 +162,7 @@ func TestMoreRoomCountsAtOnceAndLessOnlyFromAVoter(t *testing.T) {
 		room, want int64
 	}{{false, 100, 9000}, {true, 2000, 2000}, {false, 100, 2000}, {false, 4000, 4000}, {true, 3000, 3000}} {
 		if n.Hear(0, 1, &Beacon{News: News{Voting: step.voting, Room: quota.Footprint{MemoryBytes: step.room, SnapshotBytes: step.room}}}) {
-			least = n.LeastRoom(own)
+			least = n.Rooms.Least(own)
 		}
 		if got := least.SnapshotBytes; got != step.want {
 			t.Errorf("after beacon %d it goes by %d, not %d", i, got, step.want)
@@ -182,11 +182,11 @@ func TestLateBeaconsDoNotHoldAGoodClockBack(t *testing.T) {
 				n.Hear(c.now, peer, &Beacon{time: clock.Reading{Wall: noon + command.Time(out)}, echo: echo, echoWall: noon + command.Time(out)})
 			}
 		}
-		if hearThree(sending{name: 5}); n.KnowsTime() {
+		if hearThree(sending{name: 5}); n.Time.KnowsTime() {
 			t.Fatal("it took an echo of an earlier process for its own")
 		}
 		hearThree(sending{name: 7})
-		if got := time.Duration(n.Stamp(0)-noon) - c.now; got != want || !n.KnowsTime() {
+		if got := time.Duration(n.Time.Stamp(0)-noon) - c.now; got != want || !n.Time.KnowsTime() {
 			t.Errorf("with its clock out by %v, the stamp is out by %v, want %v", own, got, want)
 		}
 	}
@@ -200,7 +200,7 @@ func TestALateBeaconOfAReplacedProcessLeavesTheRoom(t *testing.T) {
 		room, want int64
 	}{{old, 10, 10}, {replacement, 50, 50}, {old, 10, 50}, {replacement, 20, 50}, {replacement, 20, 20}} {
 		e.Hear(0, 1, &Beacon{News: News{Voting: true, Room: quota.Footprint{MemoryBytes: step.room}}, sent: sending{name: step.process}})
-		if least := e.LeastRoom(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
+		if least := e.Rooms.Least(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
 			t.Errorf("after beacon %d the room is %d, and not %d", i, least.MemoryBytes, step.want)
 		}
 	}
@@ -219,7 +219,7 @@ func TestAnyNumberOfLateBeaconsLeaveTheRoom(t *testing.T) {
 	} {
 		news := News{Voting: true, Room: quota.Footprint{MemoryBytes: step.room}}
 		e.Hear(time.Duration(i), 1, &Beacon{News: news, sent: sending{name: step.process}, echo: sending{e.name, step.echoed}})
-		if least := e.LeastRoom(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
+		if least := e.Rooms.Least(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
 			t.Errorf("after beacon %d the room is %d, and not %d", i, least.MemoryBytes, step.want)
 		}
 	}

@@ -1,49 +1,42 @@
 package beacon
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // Config is what an Exchange works with.
 type Config struct {
 	ID, Replicas int
 	Timeouts     timeouts.Protocol
-	Clocks       Clocks
+	Clocks       clock.Source
 	// Calendar is for all Exchanges of one process. Nil means a new one.
 	Calendar *clock.Calendar
 	Rand     *rand.Rand
 	Log      *slog.Logger
 }
 
-// Clocks are a machine's two clocks.
-type Clocks interface {
-	// Now is the time since some fixed moment. It never jumps.
-	Now() time.Duration
-	// Wall is the calendar, which may be wrong.
-	Wall() command.Time
-}
-
 // Exchange is one replica's end of the beacons. It is not safe for concurrent use.
 type Exchange struct {
+	// These judge what the beacons bring. None knows of another, or of the Exchange.
+	Time    clock.Keeper
+	Names   lineage.Census
+	Digests digest.Jury
+	Rooms   Rooms
+
 	cfg Config
-	// cluster is as much as is known of the name of this replica's cluster.
-	cluster lineage.Name
-	// claims is by replica id.
-	claims []claims
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
-	timekeeper
 	dueAt time.Duration
 	// name is in each sending. It is zero until the first.
 	name uint64
@@ -54,10 +47,6 @@ type peer struct {
 	Beacon
 	heardAt   time.Duration
 	heardWall command.Time
-	// knownRoom is zero until it has been assumed, or seen to vote. It is kept while the peer
-	// is away, since that will need room for all that it misses.
-	knownRoom quota.Footprint
-	writeGap  writeGap
 	trips     trips
 	// former is the process that was heard before the last beacon's. returned means that
 	// the two have changed places, at changedAt, so that one of them is gone and only late.
@@ -71,15 +60,23 @@ type peer struct {
 
 // NewExchange returns an Exchange that has heard from nobody.
 func NewExchange(cfg Config) *Exchange {
-	return &Exchange{cfg: cfg, peers: make([]peer, cfg.Replicas), claims: make([]claims, cfg.Replicas), timekeeper: newTimekeeper(cfg)}
+	log := cmp.Or(cfg.Log, slog.Default())
+	return &Exchange{
+		Time:    clock.NewKeeper(cfg.Replicas, cfg.Timeouts.Beacon(), cfg.Clocks, cfg.Calendar, log),
+		Names:   lineage.NewCensus(cfg.Replicas, cfg.Timeouts.DeadWhenNoisy(), log),
+		Digests: digest.NewJury(cfg.ID, cfg.Replicas, cfg.Timeouts.Stuck()),
+		Rooms:   Rooms{id: cfg.ID, peers: make([]room, cfg.Replicas)},
+		cfg:     cfg,
+		peers:   make([]peer, cfg.Replicas),
+	}
 }
 
 // Among starts the Exchange again among other replicas. It keeps only the cluster's name, and returns the Lag that the disk has.
 func (e *Exchange) Among(id, replicas int) (saved clock.Lag) {
-	cfg, cluster, saved := e.cfg, e.cluster, e.saved
+	cfg, cluster, saved := e.cfg, e.Names.Own(), e.Time.LagOnDisk()
 	cfg.ID, cfg.Replicas = id, replicas
 	*e = *NewExchange(cfg)
-	e.cluster = cluster
+	e.Names.SetOwn(cluster)
 	return saved
 }
 
@@ -95,10 +92,7 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	if e.name == 0 {
 		e.name = e.cfg.Rand.Uint64() | 1
 	}
-	if e.clock.Known() && e.mostVote(now, false) {
-		e.unchecked = false
-	}
-	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
+	b := Beacon{News: news, time: e.Time.Advance(agreed, e.mostVote(now, news.Voting), e.mostVote(now, false))}
 	b.sent = sending{e.name, e.cfg.Clocks.Now()}
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {
@@ -119,7 +113,7 @@ func (e *Exchange) mostVote(now time.Duration, thisOne bool) bool {
 		voting++
 	}
 	for id := range e.peers {
-		if e.peers[id].Voting && e.clock.Reads(id, now) {
+		if e.peers[id].Voting && e.Time.Peers().Reads(id, now) {
 			voting++
 		}
 	}
@@ -128,13 +122,13 @@ func (e *Exchange) mostVote(now time.Duration, thisOne bool) bool {
 
 // Reject takes nothing from a beacon but what is needed to echo it. Its sender can then tell that a verdict is meant for it.
 func (e *Exchange) Reject(from int, b *Beacon) {
-	e.peers[from].rejected, e.peers[from].rejectedWall = b.sent, e.wall()
+	e.peers[from].rejected, e.peers[from].rejectedWall = b.sent, e.Time.Wall()
 }
 
 // Echoes reports that a beacon answers this process, and not another that has had its id.
 func (e *Exchange) Echoes(b *Beacon) bool { return b.echo.name != 0 && b.echo.name == e.name }
 
-// Hear takes in a beacon that bears this replica's own name. It reports whether LeastRoom may have changed.
+// Hear takes in a beacon that bears this replica's own name. It reports whether the least room may have changed.
 func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged bool) {
 	p := &e.peers[from]
 	p.rejected = sending{}
@@ -143,38 +137,26 @@ func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged boo
 	if !sameProcess {
 		p.former, p.returned, p.changedAt = p.sent.name, b.sent.name == p.former, now
 	}
-	p.Beacon, p.heardAt, p.heardWall = *b, now, e.wall()
+	p.Beacon, p.heardAt, p.heardWall = *b, now, e.Time.Wall()
+	e.Digests.Hear(now, from, b.sent.name, b.Testimony)
 	echoedSince := b.echo.name == e.name && b.echo.at >= p.changedAt
-	return p.takeRoom(sameProcess && (!p.returned || echoedSince))
+	return e.Rooms.hear(from, &b.News, sameProcess && (!p.returned || echoedSince))
 }
 
 func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
 	if last := e.peers[from].sent; b.sent.name == last.name && b.sent.at > last.at {
-		e.clock.HeardNewer(from, b.time, now)
+		e.Time.Peers().HeardNewer(from, b.time, now)
 	} else {
-		e.clock.Heard(from, b.time, now)
+		e.Time.Peers().Heard(from, b.time, now)
 	}
 	if e.Echoes(b) {
-		e.clock.Echoed(from, b.echoWall, b.echo.at, now)
+		e.Time.Peers().Echoed(from, b.echoWall, b.echo.at, now)
 		e.peers[from].trips.add(b.roundTrip(now), now)
-		e.consider()
+		e.Time.Consider()
 	}
 	if b.sent.name != e.peers[from].sent.name {
 		e.Hurry() // the peer has just started, and cannot serve until it has an echo
 	}
-}
-
-// takeRoom takes more room from any peer, so that it is there by the time that the peer
-// serves. It takes less only from a voter: one whose bounds are too small to join must hinder nobody.
-// And its process must be known to be running, since late beacons may be from one that has been replaced.
-func (p *peer) takeRoom(running bool) (changed bool) {
-	raised := p.knownRoom != (quota.Footprint{}) && p.Room.AtMost(p.knownRoom) == p.knownRoom
-	lowered := p.Voting && (running || p.knownRoom == quota.Footprint{})
-	changed = (lowered || raised) && p.Room != p.knownRoom
-	if changed {
-		p.knownRoom = p.Room
-	}
-	return changed
 }
 
 // Lost withdraws the offer of a peer whose connections have closed.
@@ -186,30 +168,4 @@ func (e *Exchange) News(peer int) *News { return &e.peers[peer].News }
 // Silence returns the time since a peer's last beacon.
 func (e *Exchange) Silence(now time.Duration, peer int) time.Duration {
 	return now - e.peers[peer].heardAt
-}
-
-// AssumeRoom sets a peer's room until its beacons say otherwise.
-func (e *Exchange) AssumeRoom(peer int, room quota.Footprint) {
-	if peer != e.cfg.ID {
-		e.peers[peer].knownRoom = room
-	}
-}
-
-// KnownRoom returns the room that a peer counts with in LeastRoom.
-func (e *Exchange) KnownRoom(peer int) quota.Footprint { return e.peers[peer].knownRoom }
-
-// AnyLargerRoom reports whether some peer has room, of either kind, for more than the given one.
-func (e *Exchange) AnyLargerRoom(own quota.Footprint) bool {
-	return slices.ContainsFunc(e.peers, func(p peer) bool { return p.Room.AtMost(own) != p.Room })
-}
-
-// LeastRoom returns the room for keys that every replica has, given this one's own.
-func (e *Exchange) LeastRoom(own quota.Footprint) quota.Footprint {
-	least := own
-	for id := range e.peers {
-		if room := e.peers[id].knownRoom; room != (quota.Footprint{}) {
-			least = least.AtMost(room)
-		}
-	}
-	return least
 }

@@ -32,19 +32,11 @@ func (e *Exchange) Ask(now time.Duration) Question { return Question{asked: send
 // HearQuestion takes in a Question, and reports whether it has become an answer that must be sent back.
 func (e *Exchange) HearQuestion(now time.Duration, from int, q *Question) (answered bool) {
 	if q.answer == 0 {
-		q.answer = e.OwnTime()
+		q.answer = e.Time.OwnTime()
 		return true
 	}
 	if q.asked.name == e.name {
-		e.clock.Answered(from, q.answer, q.asked.at, now)
+		e.Time.Peers().Answered(from, q.answer, q.asked.at, now)
 	}
 	return false
 }
-
-// Confirmed is as in package clock.
-func (e *Exchange) Confirmed(stamp command.Time, now time.Duration) time.Duration {
-	return e.clock.Confirmed(stamp, now)
-}
-
-// JumpedAt returns when the calendar was last seen to jump forward, or zero. It may have been set, or the machine may have slept.
-func (t *timekeeper) JumpedAt() time.Duration { return t.jumpedAt }

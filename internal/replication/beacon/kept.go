@@ -41,6 +41,6 @@ func ReadKeptTime(r *wire.Reader) KeptTime {
 // HearKeptTime takes an answer, unless it is meant for another process.
 func (e *Exchange) HearKeptTime(now time.Duration, from int, k KeptTime) {
 	if k.echo.name != 0 && k.echo.name == e.name {
-		e.clock.HeardKept(from, k.time, k.tentative, k.echo.at, now)
+		e.Time.Peers().HeardKept(from, k.time, k.tentative, k.echo.at, now)
 	}
 }

@@ -15,7 +15,7 @@ func TestAKeyFromWhileARightJumpIsHeldLivesItsTime(t *testing.T) {
 	net, m := newBeaconNet(t), quota.NewMachine(quota.Config{Chunks: 1})
 	apply := func(op command.Op) (reply string) {
 		op.Key = []byte("k")
-		m.Apply([]command.Command{op.Append(nil)}, net.nodes[0].Stamp(0), func(_ int, r command.Reply) { reply = r.String() })
+		m.Apply([]command.Command{op.Append(nil)}, net.nodes[0].Time.Stamp(0), func(_ int, r command.Reply) { reply = r.String() })
 		return reply
 	}
 	isThere := func() bool { return apply(command.Op{Kind: command.KindGet}) == `"1"` }
@@ -35,16 +35,23 @@ func TestAKeyFromWhileARightJumpIsHeldLivesItsTime(t *testing.T) {
 	}
 }
 
+// successor returns the Exchange of the next process on the same machine.
+func successor(e *Exchange) *Exchange {
+	cfg := e.cfg
+	cfg.Calendar = &clock.Calendar{}
+	return NewExchange(cfg)
+}
+
 // restart replaces every process, which finds what a replica would have left it.
 func (net *beaconNet) restart(rebooted bool) {
 	for id, n := range net.nodes {
-		lag, _ := n.LagToSave()
-		reckoning := n.Reckoning()
+		lag, _ := n.Time.LagToSave()
+		reckoning := n.Time.Reckoning()
 		if rebooted {
 			reckoning = clock.Reckoning{}
 		}
-		net.nodes[id] = NewExchange(n.cfg)
-		net.nodes[id].Recall(lag, reckoning)
+		net.nodes[id] = successor(n)
+		net.nodes[id].Time.Recall(lag, reckoning)
 	}
 }
 
@@ -53,7 +60,7 @@ func TestASuspensionOfEveryMachineIsNotConceded(t *testing.T) {
 	const h = time.Hour
 	net, slept := newBeaconNet(t), time.Duration(0)
 	for _, n := range net.nodes {
-		n.calendar.Slept = func() time.Duration { return slept }
+		n.cfg.Calendar.Slept = func() time.Duration { return slept }
 	}
 	net.voting = true
 	net.settle(0, 0, 0)
@@ -69,7 +76,7 @@ func TestAPauseAfterTheBeaconsTakesNothingFromTheNextProcess(t *testing.T) {
 	net := newBeaconNet(t)
 	net.settle(0, 0, 0)
 	net.clocks[0].now += time.Second
-	if behind := net.clocks[0].Wall() - net.nodes[0].Reckoning().Calendar; behind != 0 {
+	if behind := net.clocks[0].Wall() - net.nodes[0].Time.Reckoning().Calendar; behind != 0 {
 		t.Errorf("it would start %v behind", time.Duration(behind))
 	}
 }
@@ -79,10 +86,10 @@ func TestNothingIsConcededToAReplicaThatDoesNotVote(t *testing.T) {
 	net := newBeaconNet(t)
 	net.voting, net.agreed = true, noon
 	net.settle(0, 0, 0)
-	net.nodes[2] = NewExchange(net.nodes[2].cfg)
+	net.nodes[2] = successor(net.nodes[2])
 	net.mute, net.abstains = net.nodes[1], net.nodes[2]
 	net.settle(0, 0, -200*time.Millisecond)
-	if behind := net.clocks[0].Wall() - net.nodes[0].wall(); behind != 0 {
+	if behind := net.clocks[0].Wall() - net.nodes[0].Time.Wall(); behind != 0 {
 		t.Errorf("a right clock gave up %v", time.Duration(behind))
 	}
 }
@@ -91,23 +98,23 @@ func TestANewDiskJoinsOnlyOnceItHasReadMostVotersAndSavedItsLag(t *testing.T) {
 	net := newBeaconNet(t)
 	net.voting, net.agreed = true, noon
 	net.settle(0, 0, 0)
-	n := NewExchange(net.nodes[2].cfg)
-	n.Recall(clock.UnknownLag, clock.Reckoning{})
+	n := successor(net.nodes[2])
+	n.Time.Recall(clock.UnknownLag, clock.Reckoning{})
 	net.nodes[2], net.abstains, net.mute = n, n, net.nodes[1]
 	save := func() {
-		if lag, due := n.LagToSave(); due {
-			n.SavedLag(lag)
+		if lag, due := n.Time.LagToSave(); due {
+			n.Time.SavedLag(lag)
 		}
 	}
 	net.settle(0, 0, 0)
-	if save(); !n.KnowsTime() || n.MayJoin(noon) {
-		t.Errorf("having read one peer of two, it knows the time: %t, and may join: %t", n.KnowsTime(), n.MayJoin(noon))
+	if save(); !n.Time.KnowsTime() || n.Time.MayJoin(noon) {
+		t.Errorf("having read one peer of two, it knows the time: %t, and may join: %t", n.Time.KnowsTime(), n.Time.MayJoin(noon))
 	}
 	net.mute = nil
-	if net.settle(0, 0, 0); n.MayJoin(noon) {
+	if net.settle(0, 0, 0); n.Time.MayJoin(noon) {
 		t.Error("it may join, though a reboot would forget how its calendar stands")
 	}
-	if save(); !n.MayJoin(noon) {
+	if save(); !n.Time.MayJoin(noon) {
 		t.Error("it may not join, though it has read both and saved its lag")
 	}
 }

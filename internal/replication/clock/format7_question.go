@@ -60,3 +60,6 @@ func (c *Clock) Confirmed(stamp command.Time, now time.Duration) time.Duration {
 	slices.Sort(moments)
 	return moments[len(c.peers)-quorum.Others(len(c.peers))]
 }
+
+// JumpedAt returns when the calendar was last seen to jump forward, or zero. It may have been set, or the machine may have slept.
+func (t *Keeper) JumpedAt() time.Duration { return t.jumpedAt }

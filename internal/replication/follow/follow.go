@@ -114,7 +114,7 @@ type Bulletin struct {
 	Tip     paxos.Tip
 	// Room is what the cluster may fill with keys.
 	Room quota.Footprint
-	// These are as in a beacon.Testimony.
+	// These are as in a digest.Testimony.
 	Checkpoints   []checkpoint.Name
 	Copy, Merging bool
 	asked         asking

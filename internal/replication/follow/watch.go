@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -193,14 +193,14 @@ func (w *Watch) Room() quota.Footprint { return w.room }
 func (w *Watch) Fits(room quota.Footprint) bool { return w.room.AtMost(room) == w.room }
 
 // Judge compares one of the follower's checkpoints with those of a roster's voters. The follower is no witness.
-func (w *Watch) Judge(ours checkpoint.Name, by roster.Roster) (_ beacon.Verdict, theirs checkpoint.Name) {
-	said := make([]beacon.Testimony, len(by.Members))
+func (w *Watch) Judge(ours checkpoint.Name, by roster.Roster) (_ digest.Verdict, theirs checkpoint.Name) {
+	said := make([]digest.Testimony, len(by.Members))
 	for link := range w.voters {
 		if v := &w.voters[link]; v.Member && v.Epoch == by.Epoch && v.ID < len(said) {
-			said[v.ID] = beacon.Testimony{Checkpoints: v.Checkpoints, Copy: v.Copy}
+			said[v.ID] = digest.Testimony{Checkpoints: v.Checkpoints, Copy: v.Copy}
 		}
 	}
-	return beacon.Compare(said, ours)
+	return digest.Compare(said, ours)
 }
 
 // Offers reports whether a voter with some checkpoint has a state to give that is no older than a base.

@@ -58,7 +58,7 @@ func (b *barriers) mayAsk() bool { return (b.paxos.State().Led || b.paxos.Majori
 
 func (b *barriers) able() bool {
 	state := b.paxos.State()
-	return state.Member && state.CaughtUp && b.beacons.KnowsTime() && b.standing != fetching
+	return state.Member && state.CaughtUp && b.beacons.Time.KnowsTime() && b.standing != fetching
 }
 
 // proposeDue leaves the routine ones to the coordinator, so that none
@@ -89,7 +89,7 @@ func (b *barriers) proposeDue() {
 // timeAwaitsOne lets the barriers that are on their way pass first. One that follows another at once is late, and agrees on no time.
 func (b *barriers) timeAwaitsOne() bool {
 	onTheirWay := b.Protocol.Timeouts.Beacon() + classicTrips*b.paxos.Distance()
-	return b.now-b.passedAt >= onTheirWay && b.beacons.AwaitsBarrier(b.executor.Summary().Clock, b.now)
+	return b.now-b.passedAt >= onTheirWay && b.beacons.Time.AwaitsBarrier(b.executor.Summary().Clock, b.now)
 }
 
 // propose returns the barrier's position in this replica's lane, or zero if it must be tried again.
@@ -97,7 +97,7 @@ func (b *barriers) propose(kind paxos.BatchKind) uint64 {
 	if !b.room.forBatch() {
 		return 0
 	}
-	return b.paxos.ProposeBarrier(kind, int64(b.beacons.Stamp(b.executor.Summary().Clock)))
+	return b.paxos.ProposeBarrier(kind, int64(b.beacons.Time.Stamp(b.executor.Summary().Clock)))
 }
 
 // pass runs when the executor has been given exactly the barrier's cover.

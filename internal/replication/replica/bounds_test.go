@@ -162,7 +162,7 @@ func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
 	t.Parallel()
 	n, large := newLockstep(t, 3, nil).nodes[0], manyKeys(strings.Repeat("k", 50), 1000)
 	small, _ := planBounds(minDiskBytes, minMemoryBytes, 3)
-	n.beacons.AssumeRoom(2, small.Machine.Room())
+	n.beacons.Rooms.Assume(2, small.Machine.Room())
 	n.followRooms()
 	for u := &n.intake.unsettled; u.bytes <= small.LaneAddedBytes; u.bytes += quota.MaxAddedBytes(large.Decoded()) {
 		if _, held := u.holdBack(large.Decoded()); held {

@@ -38,7 +38,7 @@ func (h *runnerHost) Work(worker int, work, done func()) {
 
 // Stamp does not wait for the next beacons to undo a freeze, or a script would run again and again at the same old time.
 func (h *runnerHost) Stamp() command.Time {
-	return h.beacons.Stamp(max(h.executor.Summary().Clock, command.Time(h.paxos.LatestTime())))
+	return h.beacons.Time.Stamp(max(h.executor.Summary().Clock, command.Time(h.paxos.LatestTime())))
 }
 
 func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.now) }

@@ -84,7 +84,7 @@ func (c *Change) propose(n *Node) error {
 		return errUnapproved
 	}
 	if c.position = 0; n.room.forBatch() {
-		c.position = n.paxos.ProposeStop(next, int64(n.beacons.Stamp(n.executor.Summary().Clock)))
+		c.position = n.paxos.ProposeStop(next, int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
 	}
 	if c.position == 0 {
 		return errors.New("this replica's log is full, or another barrier of its own is still on its way")

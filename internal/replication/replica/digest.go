@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
@@ -50,8 +51,8 @@ type referee struct {
 }
 
 // testimony is what the peers are told.
-func (r *referee) testimony() beacon.Testimony {
-	t := beacon.Testimony{Checkpoints: r.saved.merged, Copy: r.saved.isCopy(), Merging: r.saved.manager.Status().Active, Awaited: r.awaited}
+func (r *referee) testimony() digest.Testimony {
+	t := digest.Testimony{Checkpoints: r.saved.merged, Copy: r.saved.isCopy(), Merging: r.saved.manager.Status().Active, Awaited: r.awaited}
 	if r.standing == whole {
 		t.Writes = r.executor.Summary().Writes
 	}
@@ -77,7 +78,7 @@ func (r *referee) compare() {
 			r.saved.manager.Await(awaited)
 		}
 	}
-	if r.saved.manager.Status().Active || r.beacons.AnyMerging(r.now) {
+	if r.saved.manager.Status().Active || r.beacons.Digests.AnyMerging(r.now) {
 		r.mergingAt = r.now
 	}
 	if r.disputed() {
@@ -87,19 +88,19 @@ func (r *referee) compare() {
 
 func (r *referee) judge(ours checkpoint.Name) {
 	const agreedKept = 8
-	verdict, theirs := r.beacons.Judge(r.now, ours, r.saved.isCopy())
-	if (verdict == beacon.Seconded || verdict == beacon.Confirmed) && !slices.Contains(r.agreed, ours.ID) {
+	verdict, theirs := r.beacons.Digests.Judge(r.now, ours, r.saved.isCopy())
+	if (verdict == digest.Seconded || verdict == digest.Confirmed) && !slices.Contains(r.agreed, ours.ID) {
 		r.agreed = append(r.agreed[max(len(r.agreed)-agreedKept, 0):], ours.ID)
 	}
 	if ours.ID <= r.confirmedAt || r.err != nil {
 		return
 	}
 	switch verdict {
-	case beacon.Confirmed:
+	case digest.Confirmed:
 		r.confirm(ours)
-	case beacon.Disputed:
+	case digest.Disputed:
 		r.dispute(ours, theirs)
-	case beacon.Outvoted:
+	case digest.Outvoted:
 		if r.outvoted = true; r.mayGiveUpFor(theirs) {
 			r.saved.giveUp(ours, theirs)
 		} else {
@@ -172,7 +173,7 @@ func (r *referee) compareWrites() {
 	if latest := r.executor.Summary().Writes; !slices.Contains(r.writes, latest) {
 		r.writes = append(r.writes[max(len(r.writes)-erasKept, 0):], latest)
 	}
-	if r.beacons.WritesDiffer(r.writes) {
+	if r.beacons.Digests.WritesDiffer(r.writes) {
 		r.trace.Print("saw a peer write something else")
 		r.suspicious = true
 	}

@@ -93,7 +93,7 @@ func (d *donor) donate(to int, step catchup.Step) {
 	var piece *catchup.Piece
 	var rot error
 	var took time.Duration
-	name, epoch := d.beacons.Name(), d.seat.voters.Epoch
+	name, epoch := d.beacons.Names.Own(), d.seat.voters.Epoch
 	read := func() error {
 		start := d.env.Now()
 		piece, rot = step.Read()

@@ -72,7 +72,7 @@ func (n *Node) enter(cover paxos.Cover, cut func()) {
 	trusted := seeded || n.namesDisk(next) && !knownToBeOld
 
 	if n.recallTime(n.take(next)); knowsTime {
-		n.beacons.GoOnFrom(clusterTime)
+		n.beacons.Time.GoOnFrom(clusterTime)
 	}
 	if n.paxos.Succeed(n.now, n.Protocol, cover); trusted {
 		n.paxos.Trust()
@@ -102,7 +102,7 @@ func (n *Node) namesDisk(s seat) bool {
 
 // reckon returns the cluster's time, if this Node has it from a majority.
 func (n *Node) reckon() (_ command.Time, known bool) {
-	if n.seat.votes() && n.beacons.KeepsTime(n.now) {
+	if n.seat.votes() && n.beacons.Time.KeepsTime(n.now) {
 		return n.Stamp(), true
 	}
 	return n.scout.watch.Reckon(n.env.Now(), n.env.Wall())

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
-	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
@@ -74,7 +74,7 @@ func (f *follower) chores() {
 	f.log.write(true)
 	f.recorder.record(f.Name(), f.paxos, f.scout.watch)
 	if now, known := f.reckon(); known && f.scout.watch.IsClose(f.now) {
-		f.beacons.Observe(now)
+		f.beacons.Time.Observe(now)
 		f.saveLag()
 	}
 	if !f.scout.watch.Fits(f.Bounds.Machine.Room()) {
@@ -102,10 +102,10 @@ func (f *follower) compare() {
 			return
 		}
 		switch verdict, theirs := f.scout.watch.Judge(ours, f.Handover.newest); {
-		case verdict == beacon.Confirmed:
+		case verdict == digest.Confirmed:
 			f.confirmed = ours.ID
 			f.saved.becomeWitness() // for when it votes
-		case verdict == beacon.Outvoted && f.scout.watch.Offers(f.now, theirs, f.paxos.Base()):
+		case verdict == digest.Outvoted && f.scout.watch.Offers(f.now, theirs, f.paxos.Base()):
 			f.saved.giveUp(ours, theirs)
 		case theirs.ID != 0:
 			f.differs = max(f.differs, ours.ID)

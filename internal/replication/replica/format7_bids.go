@@ -18,7 +18,7 @@ const bidSpan = time.Duration(quota.BidSpan)
 func (in *intake) putsOffToBid(d quota.Decision, c *admit.Command) bool {
 	switch {
 	case d.NeedsNews:
-		in.await(c, quota.Ticket{}).newsSince = in.beacons.Estimate(in.executor.Summary().Clock)
+		in.await(c, quota.Ticket{}).newsSince = in.beacons.Time.Estimate(in.executor.Summary().Clock)
 		return true
 	case !d.NeedsBid, in.now+bidSpan > in.waitsUntil(c):
 		return false
@@ -39,7 +39,7 @@ func (in *intake) hasStood(w *waitingCommand) bool {
 // hasBid reports that a command waits for no bid and no beacon.
 func (in *intake) hasBid(w *waitingCommand) bool {
 	machine := in.executor.Summary()
-	stamp := in.beacons.Estimate(machine.Clock)
+	stamp := in.beacons.Time.Estimate(machine.Clock)
 	if tender := w.ticket.Tender; tender != nil {
 		return in.hasStood(w) && !in.admission.IsContested(tender, stamp, machine)
 	}
@@ -58,7 +58,7 @@ func (in *intake) withoutEarlyBid(w *waitingCommand) quota.Ticket {
 // bidding is for the next beacon. One that proposes nothing needs no room kept for it, however far behind it is.
 func (in *intake) bidding(obstacle health.Reason) (b beacon.Bidding) {
 	machine := in.executor.Summary()
-	if b.Bids = in.admission.Bids(in.beacons.Estimate(machine.Clock)); obstacle == health.None && machine.Format < format.Eight {
+	if b.Bids = in.admission.Bids(in.beacons.Time.Estimate(machine.Clock)); obstacle == health.None && machine.Format < format.Eight {
 		b.Sight = machine.Sight()
 	}
 	return b
@@ -68,6 +68,6 @@ func (in *intake) bidding(obstacle health.Reason) (b beacon.Bidding) {
 // its replica has proposed before it restarted, which may still land. Nor does one of a later format.
 func (in *intake) hearBids(from int, news *beacon.News) {
 	if machine := in.executor.Summary(); news.Voting && in.Handover.format.Get() < format.Eight {
-		in.admission.Hear(from, news.Bidding.Sight, news.Bidding.Bids, in.beacons.Estimate(machine.Clock), machine)
+		in.admission.Hear(from, news.Bidding.Sight, news.Bidding.Bids, in.beacons.Time.Estimate(machine.Clock), machine)
 	}
 }

@@ -33,7 +33,7 @@ func (c *confirmation) update(stamp command.Time) {
 	if !c.needed() {
 		return
 	}
-	if confirmed := c.beacons.Confirmed(stamp, c.env.Now()); confirmed > c.confirmed {
+	if confirmed := c.beacons.Time.Peers().Confirmed(stamp, c.env.Now()); confirmed > c.confirmed {
 		c.confirmed, c.trip = confirmed, max(0, c.now-confirmed)
 	}
 }
@@ -49,7 +49,7 @@ func (c *confirmation) holdsBack(next *admit.Command, hasCall bool) bool {
 		return true
 	}
 	// A calendar that has jumped may tell of a suspension, and then even a read could find a key that has ended.
-	if jumpedAt := c.beacons.JumpedAt(); (jumpedAt == 0 || jumpedAt < c.confirmed) && !hasCall && !quota.GoesByTime(next.Body) {
+	if jumpedAt := c.beacons.Time.JumpedAt(); (jumpedAt == 0 || jumpedAt < c.confirmed) && !hasCall && !quota.GoesByTime(next.Body) {
 		return false
 	}
 	c.wantedUntil = c.now + c.Protocol.Timeouts.Beacon()

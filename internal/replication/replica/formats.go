@@ -132,7 +132,7 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)
 		}
 	}
-	position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Stamp(n.executor.Summary().Clock)))
+	position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
 	if position == 0 {
 		return errors.New("another barrier of this replica's is still on its way")
 	}

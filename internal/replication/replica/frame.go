@@ -84,7 +84,7 @@ type sender struct {
 }
 
 func (s *sender) begin(kind byte) wire.Writer {
-	return appendHeader(s.frame[:0], kind, s.beacons.Name(), s.Handover.format.Get(), s.seat.voters.Epoch)
+	return appendHeader(s.frame[:0], kind, s.beacons.Names.Own(), s.Handover.format.Get(), s.seat.voters.Epoch)
 }
 
 func (s *sender) sendProtocol(to int, p *paxos.Node) {
@@ -97,7 +97,7 @@ func (s *sender) sendProtocol(to int, p *paxos.Node) {
 
 func (s *sender) sendBeacon(to int, b beacon.Beacon) {
 	f := s.Handover.format.Get() // once, since it may rise meanwhile
-	w := appendHeader(s.frame[:0], kindBeacon, s.beacons.Name(), f, s.seat.voters.Epoch)
+	w := appendHeader(s.frame[:0], kindBeacon, s.beacons.Names.Own(), f, s.seat.voters.Epoch)
 	b.Write(&w, f)
 	s.env.Send(to, w, false)
 }
@@ -121,7 +121,7 @@ func (s *sender) sendRequest(to int, m *catchup.Request) {
 
 // sendReport is from a blank Node too, which knows no format yet.
 func (s *sender) sendReport(to int, m *follow.Report) {
-	w := appendHeader(s.frame[:0], kindReport, s.beacons.Name(), max(s.Handover.format.Get(), s.Formats.Oldest, follow.LeastFormat), 0)
+	w := appendHeader(s.frame[:0], kindReport, s.beacons.Names.Own(), max(s.Handover.format.Get(), s.Formats.Oldest, follow.LeastFormat), 0)
 	m.Write(&w)
 	s.env.Send(to, w, false)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -22,7 +23,7 @@ func sampleFrames() [][]byte {
 	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, name, format.First, 0), 1)
 
 	news := appendHeader(nil, kindBeacon, name, format.First, 0)
-	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: beacon.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news, format.First)
+	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: digest.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news, format.First)
 
 	request, piece := appendHeader(nil, kindStreamRequest, name, format.First, 0), appendHeader(nil, kindStreamPiece, name, format.First, 0)
 	(&catchup.Request{Slot: 1, StreamID: 42, Bytes: 99, Want: checkpoint.Want{First: 3, End: 4, Since: 10, Until: 20}}).Write(&request)

@@ -103,7 +103,7 @@ func (in *intake) batchDueAt() time.Duration {
 
 func (in *intake) sendLookups() {
 	if in.lookups.open != nil {
-		in.lookups.send(in.beacons.Stamp(in.executor.Summary().Clock))
+		in.lookups.send(in.beacons.Time.Stamp(in.executor.Summary().Clock))
 	}
 }
 
@@ -153,10 +153,10 @@ func (in *intake) regainedCredit() bool { return in.outOfCredit && in.credit() >
 
 // mayPropose reports whether there is room for another batch, and a time to give it.
 func (in *intake) mayPropose() bool {
-	if !in.beacons.KeepsTime(in.now) {
+	if !in.beacons.Time.KeepsTime(in.now) {
 		return false // as after a pause, until the next beacons are back
 	}
-	if in.beacons.AwaitsBarrier(in.executor.Summary().Clock, in.now) {
+	if in.beacons.Time.AwaitsBarrier(in.executor.Summary().Clock, in.now) {
 		return false
 	}
 	return in.room.forBatch() && in.paxos.CanPropose() && !in.log.full() && in.unsettled.mayBeginBatch()
@@ -165,7 +165,7 @@ func (in *intake) mayPropose() bool {
 // stamp returns the cluster's time, which this replica must be keeping, and notes whether it has leapt.
 func (in *intake) stamp() command.Time {
 	in.stamping.from = in.env.Now()
-	stamp := in.beacons.Stamp(in.executor.Summary().Clock)
+	stamp := in.beacons.Time.Stamp(in.executor.Summary().Clock)
 	in.stamping.to = in.env.Now()
 	in.Handover.leaps.Look(stamp, in.stamping.from, in.stamping.to)
 	return stamp
@@ -184,7 +184,7 @@ func (in *intake) date(cmd command.Command, arrivedAt time.Duration, stamp comma
 
 // watchTime sees a leap when it happens, so that it casts no doubt on a command that comes later.
 func (in *intake) watchTime() {
-	if in.beacons.KeepsTime(in.now) {
+	if in.beacons.Time.KeepsTime(in.now) {
 		in.stamp()
 	}
 }
@@ -427,7 +427,7 @@ func (in *intake) countRefusal(refusal command.Reply) {
 
 // confine keeps new keys, and unsettled batches, within the room that every replica has.
 func (in *intake) confine() {
-	room := in.beacons.LeastRoom(in.Bounds.roomIn(in.seat.voters.Epoch))
+	room := in.beacons.Rooms.Least(in.Bounds.roomIn(in.seat.voters.Epoch))
 	in.admission.Confine(room)
 	in.paxos.NarrowLane(in.Bounds.laneBytesWithin(room, in.Protocol.Replicas))
 	if in.Bounds.arePlanned() {

@@ -17,7 +17,7 @@ var ErrForeign = errors.New("the folder belongs to another cluster than the othe
 	"use this replica's own folder, or an empty one (to restore a backup, stop every replica and restore the same file on all, with the same release and flags)")
 
 // Name returns as much as is known of the name of the Node's cluster.
-func (n *Node) Name() lineage.Name { return n.beacons.Name() }
+func (n *Node) Name() lineage.Name { return n.beacons.Names.Own() }
 
 // Refused says that the process at a peer's address is of another cluster.
 func (n *Node) Refused(peer int, theirs lineage.Name) {
@@ -26,13 +26,13 @@ func (n *Node) Refused(peer int, theirs lineage.Name) {
 	case peer >= roster.FirstSource:
 		n.scout.foreignAt[peer-roster.FirstSource] = n.env.Now()
 	case peer < n.Protocol.Replicas:
-		n.beacons.HearName(n.env.Now(), peer, theirs, false)
+		n.beacons.Names.Hear(n.env.Now(), peer, theirs, false)
 	}
 }
 
 // hearBeacon takes no more than the name from a beacon that bears another.
 func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
-	n.beacons.HearName(n.now, from, name, b.Voting)
+	n.beacons.Names.Hear(n.now, from, name, b.Voting)
 	if n.standing == blank {
 		return
 	}
@@ -77,7 +77,7 @@ func (n *Node) tellOfCopy(peer int) {
 // considerName is for a founder that hears of a cluster which was founded from the same state.
 func (n *Node) considerName(name lineage.Name, known beacon.Acquaintance) {
 	vouched := known.VouchesFor(n.Protocol.Disk)
-	if voting, _ := n.beacons.VotingCluster(n.now); !vouched && voting != name {
+	if voting, _ := n.beacons.Names.VotingCluster(n.now); !vouched && voting != name {
 		return
 	}
 	if !vouched && known.Trusted {
@@ -91,7 +91,7 @@ func (n *Node) considerName(name lineage.Name, known beacon.Acquaintance) {
 			n.trace.Print(tracelog.Late)
 		}
 		// Or the peer is all that is left of an older cluster, and the other founders are about to start.
-		if n.cameLate = true; n.Protocol.StrictStart && !n.beacons.MostBear(n.now, name) {
+		if n.cameLate = true; n.Protocol.StrictStart && !n.beacons.Names.MostBear(n.now, name) {
 			return
 		}
 		n.paxos.Doubt()
@@ -109,7 +109,7 @@ func (n *Node) sendBeacon(to int, b beacon.Beacon) {
 // stopAmongForeigners tells the operator of a folder that is out of place. A process that
 // has joined is in the right one, whoever else turns up.
 func (n *Node) stopAmongForeigners() {
-	if n.Handover.joined || !n.beacons.AmongForeigners(n.now) {
+	if n.Handover.joined || !n.beacons.Names.AmongForeigners(n.now) {
 		return
 	}
 	if n.standing == blank || !n.paxos.State().Member {

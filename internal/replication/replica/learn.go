@@ -139,7 +139,7 @@ func (a *applier) apply(c paxos.Chosen, fast bool) {
 
 // adopt takes on what the cluster's first Join decided.
 func (a *applier) adopt(identity paxos.Identity) {
-	if name := (lineage.Name{Founding: a.beacons.Name().Founding, Cluster: identity.Cluster}); name.Complete() && !a.named {
+	if name := (lineage.Name{Founding: a.beacons.Names.Own().Founding, Cluster: identity.Cluster}); name.Complete() && !a.named {
 		a.named = true
 		a.beacons.Adopt(name)
 		a.label.rename(name)

@@ -88,7 +88,7 @@ func (n *Node) checkBatchesAtReplay(keys quota.Footprint) error {
 // can run over by. It can only be applied whole, since no cut falls inside one.
 func (a *applier) checkChanges(learned paxos.Learned) error {
 	b := &a.Bounds
-	if !b.arePlanned() || a.saved.hollow() || a.Handover.joined && !a.beacons.AnyLargerRoom(b.Machine.Room()) {
+	if !b.arePlanned() || a.saved.hollow() || a.Handover.joined && !a.beacons.Rooms.AnyLarger(b.Machine.Room()) {
 		return nil // the Join has settled all that was older, and the lanes' caps hold for the rest
 	}
 	bytes := int64(0)

@@ -159,7 +159,7 @@ func (n voter) work() (next time.Duration) {
 	// Votes and the sync go first, since other replicas wait for them.
 	n.barriers.cutBetween()
 	n.room.tellProtocol()
-	n.paxos.HoldJoin(!n.beacons.MayJoin(n.executor.Summary().Clock))
+	n.paxos.HoldJoin(!n.beacons.Time.MayJoin(n.executor.Summary().Clock))
 	if n.scout.isBehind() {
 		n.paxos.HearOfEnd(n.Handover.newest.Since)
 	}
@@ -261,13 +261,13 @@ func (n voter) sendBeacons() {
 // Stamp returns the cluster's time, as well as this replica knows it. It is not for proposals.
 func (n *Node) Stamp() command.Time {
 	if n.standing == blank {
-		return n.beacons.Estimate(0)
+		return n.beacons.Time.Estimate(0)
 	}
-	return n.beacons.Estimate(n.executor.Summary().Clock)
+	return n.beacons.Time.Estimate(n.executor.Summary().Clock)
 }
 
 // KeepsTime reports whether this replica would give commands that time.
-func (n *Node) KeepsTime() bool { return n.beacons.KeepsTime(n.env.Now()) }
+func (n *Node) KeepsTime() bool { return n.beacons.Time.KeepsTime(n.env.Now()) }
 
 // Receive takes in a frame that has come on a link.
 func (n *Node) Receive(from int, f *Frame) {
@@ -312,7 +312,7 @@ func (n voter) receive(from int, f *Frame) {
 	if n.standing == blank || f.name != n.Name() {
 		return
 	}
-	n.paxos.SetTime(paxos.Time{Own: int64(n.beacons.OwnTime())})
+	n.paxos.SetTime(paxos.Time{Own: int64(n.beacons.Time.OwnTime())})
 	switch m := f.body.(type) {
 	case *paxos.Frame:
 		n.room.tellProtocol()

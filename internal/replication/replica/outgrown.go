@@ -14,7 +14,7 @@ import (
 func (n *Node) assumeRooms(saved rooms, usual quota.Footprint) {
 	for id := range n.Protocol.Replicas {
 		if n.seat.votes() {
-			n.beacons.AssumeRoom(id, cmp.Or(saved[id], usual))
+			n.beacons.Rooms.Assume(id, cmp.Or(saved[id], usual))
 		}
 	}
 }
@@ -22,7 +22,7 @@ func (n *Node) assumeRooms(saved rooms, usual quota.Footprint) {
 func (n *Node) followRooms() {
 	var known rooms
 	for id := range n.Protocol.Replicas {
-		known[id] = n.beacons.KnownRoom(id)
+		known[id] = n.beacons.Rooms.Known(id)
 	}
 	n.label.noteRooms(known)
 	n.intake.confine()
@@ -31,7 +31,7 @@ func (n *Node) followRooms() {
 // stopIfOutgrown ends a replica that is given more keys than its bounds hold. Among equal bounds
 // it never does: any excess there is small and alike on all, and stopping would stop them all.
 func (a *applier) stopIfOutgrown() {
-	if a.beacons.AnyLargerRoom(a.Bounds.Machine.Room()) {
+	if a.beacons.Rooms.AnyLarger(a.Bounds.Machine.Room()) {
 		a.stopIfBeyondBounds()
 	}
 }

@@ -64,7 +64,7 @@ func (r *readiness) obstacle() health.Reason {
 		return reason
 	}
 	switch state := r.paxos.State(); {
-	case (!state.Member || !r.beacons.FellIn()) && r.now >= r.excusedUntil || r.saved.hollow():
+	case (!state.Member || !r.beacons.Time.FellIn()) && r.now >= r.excusedUntil || r.saved.hollow():
 		return health.Joining
 	case r.referee.disputed():
 		return health.StateDiffers
@@ -79,7 +79,7 @@ func (r *readiness) obstacle() health.Reason {
 // awaitsMore reports that only more replicas, or an operator's word, can let this one start.
 func (r *readiness) awaitsMore() bool { return r.paxos.AwaitsMore() || r.awaitsName() }
 
-func (r *readiness) awaitsName() bool { return r.cameLate && !r.beacons.Name().Complete() }
+func (r *readiness) awaitsName() bool { return r.cameLate && !r.beacons.Names.Own().Complete() }
 
 // notReady returns why an ordinary write cannot succeed here now, or health.None.
 func (r *readiness) notReady() health.Reason {

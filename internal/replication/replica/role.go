@@ -34,7 +34,7 @@ func (n voter) checkPlace() { n.stopAmongForeigners() }
 
 func (n voter) await() {
 	n.tellOfVacancy()
-	n.awaitCluster(n.beacons.VotingCluster(n.now))
+	n.awaitCluster(n.beacons.Names.VotingCluster(n.now))
 }
 
 func (n voter) windDown() {

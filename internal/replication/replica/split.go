@@ -82,7 +82,7 @@ func (a *Amendment) propose(n *Node) error {
 	if err != nil {
 		return fmt.Errorf("%w; %w", err, ErrNoStep)
 	}
-	a.proposer, a.position = n, n.paxos.ProposeAmendment(next.Encode(), int64(n.beacons.Stamp(n.executor.Summary().Clock)))
+	a.proposer, a.position = n, n.paxos.ProposeAmendment(next.Encode(), int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
 	n.trace.Print("proposed to " + string(a.Verb))
 	return errStepProposed
 }

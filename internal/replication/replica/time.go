@@ -15,9 +15,9 @@ import (
 
 // tellTime gives the protocol the time by which it votes, and gives late batches theirs.
 func (n *Node) tellTime() {
-	t := paxos.Time{Own: int64(n.beacons.OwnTime())}
-	if n.paxos.MayCoordinate() && n.beacons.KeepsTime(n.now) {
-		t.Cluster = int64(n.beacons.Stamp(n.executor.Summary().Clock))
+	t := paxos.Time{Own: int64(n.beacons.Time.OwnTime())}
+	if n.paxos.MayCoordinate() && n.beacons.Time.KeepsTime(n.now) {
+		t.Cluster = int64(n.beacons.Time.Stamp(n.executor.Summary().Clock))
 	}
 	n.paxos.SetTime(t)
 }
@@ -39,7 +39,7 @@ func (n *Node) recallTime(lag clock.Lag) {
 	if n.Stopwatch != nil && kept.Floor == 0 {
 		kept = n.Stopwatch.OfCluster(n.Name().Cluster)
 	}
-	n.beacons.Recall(lag, clock.Reckoning{
+	n.beacons.Time.Recall(lag, clock.Reckoning{
 		Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor), Anchor: kept.Cluster != 0, Tentative: kept.Tentative,
 	})
 }
@@ -57,7 +57,7 @@ func (n *Node) tellKeptTime(to int, cluster uint64, b *beacon.Beacon) {
 
 // rememberTime follows each round of beacons.
 func (n *Node) rememberTime() {
-	if r := n.beacons.Reckoning(); r.Floor != 0 && n.Stopwatch != nil {
+	if r := n.beacons.Time.Reckoning(); r.Floor != 0 && n.Stopwatch != nil {
 		times := marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor), Tentative: r.Tentative}
 		if r.Anchor {
 			times.Cluster = n.Name().Cluster
@@ -70,11 +70,11 @@ func (n *Node) rememberTime() {
 }
 
 func (n *Node) saveLag() {
-	if lag, due := n.beacons.LagToSave(); due && !n.savingLag {
+	if lag, due := n.beacons.Time.LagToSave(); due && !n.savingLag {
 		n.savingLag = true
 		n.background(SpareWorker, func() error { return n.label.saveLag(lag) }, func() {
 			n.savingLag = false
-			n.beacons.SavedLag(lag)
+			n.beacons.Time.SavedLag(lag)
 		})
 	}
 }

@@ -106,7 +106,7 @@ func (in *intake) tendWaiting(obstacle health.Reason) {
 		stays[source] = in.lookups.holdsBack(source)
 	}
 	machine := in.executor.Summary()
-	book := in.admission.Book(machine, in.beacons.Estimate(machine.Clock))
+	book := in.admission.Book(machine, in.beacons.Time.Estimate(machine.Clock))
 	longest := longestWait + waitingTrips*in.paxos.Distance()
 	isOver := func(w *waitingCommand) bool {
 		if w.ticket.Wait == nil {

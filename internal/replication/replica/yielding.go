@@ -97,7 +97,7 @@ func (in *intake) tendYielding(obstacle health.Reason) {
 
 func (in *intake) stillYields(w *yieldingWrite) bool {
 	machine := in.executor.Summary()
-	return in.now < yieldsUntil(&w.Command) && machine.Contests.Has(w.key, in.beacons.Estimate(machine.Clock))
+	return in.now < yieldsUntil(&w.Command) && machine.Contests.Has(w.key, in.beacons.Time.Estimate(machine.Clock))
 }
 
 // due is when to look at the writes that yield.

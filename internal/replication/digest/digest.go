@@ -1,4 +1,9 @@
-package beacon
+// Package digest decides whose state is right when replicas differ.
+//
+// A replica that fetched its state repeats whatever was wrong with its donor's. So such a copy
+// is no witness until its digest has matched that of most witnesses. Those who are silent, or
+// have not merged a checkpoint yet, count as witnesses that may still disagree.
+package digest
 
 import (
 	"slices"
@@ -9,12 +14,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
-
-// This file decides whose state is right when replicas differ.
-//
-// A replica that fetched its state repeats whatever was wrong with its donor's. So such a copy
-// is no witness until its digest has matched that of most witnesses. Those who are silent, or
-// have not merged a checkpoint yet, count as witnesses that may still disagree.
 
 // Testimony is what a replica says of its state.
 type Testimony struct {
@@ -30,7 +29,8 @@ type Testimony struct {
 	Writes quota.WriteSum
 }
 
-func (t *Testimony) write(w *wire.Writer) {
+// Write encodes it.
+func (t *Testimony) Write(w *wire.Writer) {
 	w.Int(len(t.Checkpoints))
 	for _, c := range t.Checkpoints {
 		w.Uint(c.ID)
@@ -43,7 +43,8 @@ func (t *Testimony) write(w *wire.Writer) {
 	w.Fixed(t.Writes.Sum)
 }
 
-func readTestimony(r *wire.Reader) (t Testimony) {
+// ReadTestimony reads what Write wrote.
+func ReadTestimony(r *wire.Reader) (t Testimony) {
 	t.Checkpoints = make([]checkpoint.Name, r.Below(3))
 	for i := range t.Checkpoints {
 		t.Checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
@@ -68,16 +69,43 @@ const (
 	Outvoted
 )
 
+// Jury keeps the last Testimony of each peer.
+type Jury struct {
+	id int
+	// peers is by replica id. The replica's own entry stays empty.
+	peers []peer
+	// patience is the silence after which a peer is out of reach.
+	patience time.Duration
+}
+
+type peer struct {
+	Testimony
+	process  uint64
+	heardAt  time.Duration
+	writeGap writeGap
+}
+
+// NewJury returns the Jury of a replica that has heard from nobody.
+func NewJury(id, replicas int, patience time.Duration) Jury {
+	return Jury{id: id, peers: make([]peer, replicas), patience: patience}
+}
+
+// Hear takes in a Testimony. process differs each time that its replica starts.
+func (j *Jury) Hear(now time.Duration, from int, process uint64, t Testimony) {
+	p := &j.peers[from]
+	p.Testimony, p.process, p.heardAt = t, process, now
+}
+
 // Judge compares one of this replica's checkpoints with what the peers said last. If
 // any differs, it also returns that one's, and the majority's if there is one.
-func (e *Exchange) Judge(now time.Duration, ours checkpoint.Name, isCopy bool) (_ Verdict, theirs checkpoint.Name) {
-	said := make([]Testimony, len(e.peers))
-	for id := range e.peers {
-		said[id] = e.peers[id].Testimony
+func (j *Jury) Judge(now time.Duration, ours checkpoint.Name, isCopy bool) (_ Verdict, theirs checkpoint.Name) {
+	said := make([]Testimony, len(j.peers))
+	for id := range j.peers {
+		said[id] = j.peers[id].Testimony
 	}
-	said[e.cfg.ID] = Testimony{Checkpoints: []checkpoint.Name{ours}, Copy: isCopy}
+	said[j.id] = Testimony{Checkpoints: []checkpoint.Name{ours}, Copy: isCopy}
 	verdict, theirs := Compare(said, ours)
-	if verdict == Undecided && e.allInReachHave(now, ours) {
+	if verdict == Undecided && j.allInReachHave(now, ours) {
 		return Seconded, theirs
 	}
 	return verdict, theirs
@@ -119,26 +147,26 @@ func mostWitnessesHave(said []Testimony, name checkpoint.Name) bool {
 	return have >= quorum.Majority(witnesses)
 }
 
-func (e *Exchange) allInReachHave(now time.Duration, name checkpoint.Name) bool {
+func (j *Jury) allInReachHave(now time.Duration, name checkpoint.Name) bool {
 	have := 1 // this replica
-	for id := range e.peers {
-		if p := &e.peers[id]; slices.Contains(p.Checkpoints, name) {
+	for id := range j.peers {
+		if p := &j.peers[id]; slices.Contains(p.Checkpoints, name) {
 			have++
-		} else if e.inReach(now, p) {
+		} else if j.inReach(now, p) {
 			return false
 		}
 	}
-	return have >= quorum.Majority(len(e.peers))
+	return have >= quorum.Majority(len(j.peers))
 }
 
 // inReach is patient, since a peer that is wrongly left out may be the only one that knows better.
-func (e *Exchange) inReach(now time.Duration, p *peer) bool {
-	return p.heardAt > 0 && now-p.heardAt < e.cfg.Timeouts.Stuck()
+func (j *Jury) inReach(now time.Duration, p *peer) bool {
+	return p.heardAt > 0 && now-p.heardAt < j.patience
 }
 
 // AnyMerging reports whether some peer is about to show another checkpoint.
-func (e *Exchange) AnyMerging(now time.Duration) bool {
-	return slices.ContainsFunc(e.peers, func(p peer) bool { return p.Merging && e.inReach(now, &p) })
+func (j *Jury) AnyMerging(now time.Duration) bool {
+	return slices.ContainsFunc(j.peers, func(p peer) bool { return p.Merging && j.inReach(now, &p) })
 }
 
 // writeGap is how far a peer's sum of writes was from ours, when they were last compared.
@@ -149,14 +177,14 @@ type writeGap struct {
 
 // WritesDiffer reports, once, that a peer has written something else than this replica since
 // they were last compared. ours holds this replica's sums at the ends of its last few eras.
-func (e *Exchange) WritesDiffer(ours []quota.WriteSum) (differ bool) {
-	for id := range e.peers {
-		p := &e.peers[id]
+func (j *Jury) WritesDiffer(ours []quota.WriteSum) (differ bool) {
+	for id := range j.peers {
+		p := &j.peers[id]
 		at := slices.IndexFunc(ours, func(s quota.WriteSum) bool { return s.Era == p.Writes.Era })
 		if at < 0 || p.Writes.Era == 0 {
 			continue
 		}
-		now := writeGap{p.sent.name, p.Writes.Sum - ours[at].Sum}
+		now := writeGap{p.process, p.Writes.Sum - ours[at].Sum}
 		differ = differ || now.process == p.writeGap.process && now.gap != p.writeGap.gap
 		p.writeGap = now
 	}
