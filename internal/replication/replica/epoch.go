@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -62,37 +63,46 @@ func (n *Node) take(s seat) (saved clock.Lag) {
 // either the old epoch with all that was promised there, or the new one.
 func (n *Node) enter(cover paxos.Cover, cut func()) {
 	n.trace.Print("passed a Stop")
-	left, was := n.paxos.Unsettled(), n.paxos.State()
+	left := n.paxos.Unsettled()
 	clusterTime, knowsTime := n.reckon()
 	next := n.seatUnder(cover.Roster)
-	seeded := n.namesDisk(next) && n.process != 0 && next.voters.Members[next.id].Process == n.process
-	knownToBeOld := !was.Member && (was.Stale || n.log.behindMarker)
-	// A lone voter has no peer to tell it so. But its epoch cannot have ended without it.
-	knownToBeOld = knownToBeOld || len(next.voters.Members) == 1 && n.Handover.newest.Epoch > next.voters.Epoch
-	trusted := seeded || n.namesDisk(next) && !knownToBeOld
+	verdict := rejoin.Judge(n.evidenceFor(next))
 
 	if n.recallTime(n.take(next)); knowsTime {
 		n.beacons.Time.GoOnFrom(clusterTime)
 	}
-	if n.paxos.Succeed(n.now, n.Protocol, cover); trusted {
+	if n.paxos.Succeed(n.now, n.Protocol, cover); verdict >= rejoin.Plausible {
 		n.paxos.Trust()
 	}
-	if seeded {
+	switch verdict {
+	case rejoin.Seeded:
 		n.trace.Print("was seeded")
 		n.paxos.Seed()
-	} else if trusted && was.Verified {
+	case rejoin.Verified:
 		n.paxos.Verify()
 	}
 	if n.standing != replaying {
 		n.log.restate()
 	}
 	cut()
-	if n.excusedUntil = 0; seeded {
+	if n.excusedUntil = 0; verdict == rejoin.Seeded {
 		n.flights.lane, n.excusedUntil = n.paxos.ProposeAgain(left), n.now+n.Protocol.Timeouts.Outage()
 	} else {
 		n.closeLane(left)
 	}
 	n.meetNewPeers()
+}
+
+// evidenceFor returns what is known of the folder just before it takes the next seat.
+func (n *Node) evidenceFor(next seat) rejoin.Evidence {
+	was := n.paxos.State()
+	seeded := n.namesDisk(next) && n.process != 0 && next.voters.Members[next.id].Process == n.process
+	// A lone voter has no peer to tell it that it is old. But its epoch cannot have ended without it.
+	outlived := len(next.voters.Members) == 1 && n.Handover.newest.Epoch > next.voters.Epoch
+	return rejoin.Evidence{
+		NamesProcess: seeded, Unnamed: !n.namesDisk(next), Current: was.Verified,
+		BehindMarker: !was.Member && n.log.behindMarker, ShownOld: !was.Member && was.Stale || outlived,
+	}
 }
 
 // namesDisk reports that a seat is this very folder's, and not one that it has only by its address.

@@ -9,17 +9,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 )
 
-// This file tells a restart from a rollback, with the help of a marker (see package marker).
-//
-//	the log ends                           the folder is
-//	at the marker, or one group after it   verified
-//	before the marker                      untrusted
-//	elsewhere, or there is no marker       unverified, until its Join
+// This file gathers the evidence by which [rejoin.Judge] tells a restart from a rollback. Most comes from a marker (see package marker).
 //
 // The marker follows each sync, before anything that rests on that sync is sent. So a kill
 // can leave the log one group ahead, and never behind.
@@ -43,12 +39,16 @@ func (w *logWriter) verify() error {
 	mark, found, vouched := w.Marker.Get(), w.markAt(w.end), w.Handover.vouched
 	w.Handover.vouched, w.vouched = false, vouched
 	w.behindMarker = mark.Folder == found.Folder && mark.LogEnd > found.LogEnd
-	switch lone := w.Protocol.Replicas == 1; {
-	case w.behindMarker && lone && w.Protocol.StrictStart:
+	atMarker := mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup)
+	evidence := rejoin.Evidence{
+		BehindMarker: w.behindMarker, Current: atMarker, Vouched: vouched, Lone: w.Protocol.Replicas == 1, Strict: w.Protocol.StrictStart,
+	}
+	switch rejoin.Judge(evidence) {
+	case rejoin.Refused:
 		return errLoneFolderIsOld
-	case w.behindMarker && !lone:
+	case rejoin.Distrusted:
 		w.paxos.Distrust()
-	case vouched || mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup):
+	case rejoin.Verified:
 		w.paxos.Verify()
 	}
 	// The replay has made the last group durable, and the protocol will now rely on it.
