@@ -24,12 +24,19 @@ type EdgeConfig struct {
 	User, SecretFile string
 	// GRPC is an address for Envoy, and Rules a folder of its rules. Both or neither.
 	GRPC, Rules string
-	Tuning      session.Config
+	// Announce and SentinelMasters are as resp.NewAnnouncement takes them.
+	Announce        string
+	SentinelMasters []string
+	Tuning          session.Config
 }
 
 // RunEdge serves until ctx ends.
 func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	if _, _, err := own.credentials(); err != nil {
+		return err
+	}
+	announcement, err := resp.NewAnnouncement(own.Announce, own.SentinelMasters)
+	if err != nil {
 		return err
 	}
 	n, err := open(config, math.MaxInt64)
@@ -65,6 +72,8 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		votersHTTP: e.VotersHTTP,
 		follows:    func() bool { return false },
 		info:       func() []resp.Field { return edgeInfo(e.Stats()) },
+
+		announcement: announcement,
 	}
 	stopGRPC, err := n.serveGRPC(b, e, own.GRPC, own.Rules)
 	if err != nil {

@@ -69,6 +69,8 @@ type backend struct {
 	replica    admin.Replica // nil on an edge
 	votersHTTP func() []string
 	splitter   admin.Splitter
+	// announcement is nil on a replica.
+	announcement *resp.Announcement
 	// follows reports that it takes no commands at present, even when it is ready.
 	follows func() bool
 }
@@ -180,6 +182,7 @@ func (n *node) serve(b backend) {
 		Usage:            n.usage,
 		TLS:              n.guard.Certs.Server(),
 		Info:             b.info,
+		Announcement:     b.announcement,
 		Native:           n.native.Serve,
 		Connections:      n.connections,
 		Buffers:          n.buffers,

@@ -30,6 +30,13 @@ const tour = `
 	COMMAND DOCS th.debit           → …Subtracts n…
 	INFO                            → …loading:0…
 	TIME                            → [[0-9]… [0-9]…]
+	ROLE                            → [master 0 []]
+	READONLY                        → OK
+	READWRITE                       → OK
+	CLUSTER FAILOVER                → ERR …
+	SENTINEL FAILOVER               → ERR …
+	UNSUBSCRIBE news                → ERR Tallyhouse publishes nothing…
+	PUNSUBSCRIBE news               → ERR Tallyhouse publishes nothing…
 	TH.ADD @b 100                   → OK
 	TH.DEBIT @b 30                  → [1 70]
 	TH.DEBIT @b 71                  → [0 70]
@@ -105,6 +112,8 @@ const tour = `
 	SCRIPT LOAD return(7)           → bc70ae583496ef68242126e5f723b4224435af02
 	EVALSHA bc70ae583496ef68242126e5f723b4224435af02 0 → 7
 	EVALSHA_RO bc70ae583496ef68242126e5f723b4224435af02 0 → 7
+	SUBSCRIBE news                  → …ERR Tallyhouse publishes nothing…
+	PSUBSCRIBE news                 → …ERR Tallyhouse publishes nothing…
 	QUIT                            → OK`
 
 func tourAs(name string) (lines, replies []string) {
@@ -214,10 +223,10 @@ func redisCLITour(t *testing.T, addr string, protocol int, name string) {
 		return strings.NewReplacer(`error:"`, "", `"`, "", ",", " ", "null", "nil").Replace(strings.TrimSpace(string(out)))
 	}
 	lines, replies := tourAs(name)
-	// redis-cli prints INFO as it is, and takes QUIT for itself unless it is an argument.
-	for _, alone := range []string{"INFO", "QUIT"} {
+	// redis-cli prints INFO as it is, and takes QUIT for itself unless it is an argument. It has a notice for a subscriber.
+	for _, alone := range []string{"INFO", "QUIT", "SUBSCRIBE news", "PSUBSCRIBE news"} {
 		i := slices.Index(lines, alone)
-		checkTour(t, alone, run("", alone), replies[i])
+		checkTour(t, alone, run("", strings.Fields(alone)...), replies[i])
 		lines, replies = slices.Delete(lines, i, i+1), slices.Delete(replies, i, i+1)
 	}
 	got := strings.Split(run(strings.Join(lines, "\n")+"\n"), "\n")

@@ -118,6 +118,16 @@ func init() {
 		answered("time", 1, 0, answerTime, "", "Gives the cluster's time."),
 		answered("th.deadline", 2, quick, answerDeadline, "ms", "Says how long this connection's callers wait for a reply."),
 		answered("th.native", 1, quick, answerNative, "", "Switches to the protocol of edges and the Go client."),
+
+		answered("cluster", -2, quick, answerCluster, "SLOTS|SHARDS|NODES|INFO|MYID|KEYSLOT [argument]", "Describes an edge as a Redis Cluster of one node."),
+		answered("readonly", 1, quick, answerReadMode, "", "Changes nothing: reads are always up to date."),
+		answered("readwrite", 1, quick, answerReadMode, "", "Changes nothing."),
+		answered("sentinel", -2, quick, answerSentinel, "GET-MASTER-ADDR-BY-NAME|MASTER|MASTERS|REPLICAS|SLAVES|SENTINELS [name]", "Names an edge as the master, as a Sentinel would."),
+		answered("role", 1, quick, answerRole, "", "Says that this is a master."),
+		subscribing("subscribe", channels, "channel [channel ...]"),
+		subscribing("psubscribe", patterns, "pattern [pattern ...]"),
+		unsubscribing("unsubscribe", channels, "[channel ...]"),
+		unsubscribing("punsubscribe", patterns, "[pattern ...]"),
 	)
 	for _, cmd := range commands {
 		cmd.upperName = strings.ToUpper(cmd.name)

@@ -43,6 +43,8 @@ type Config struct {
 	// Info gives the fields of INFO's Tallyhouse section. Every user can read
 	// them, so they must name no key.
 	Info func() []Field
+	// Announcement is for an edge. Without it, clients in Cluster mode and Sentinel mode are refused.
+	Announcement *Announcement
 	// Native takes over a connection that has sent TH.NATIVE and been answered
 	// OK. buffered is what the client had sent after that command. The
 	// connection is a poll.Conn, and is closed when Native returns.
@@ -75,7 +77,7 @@ type Limits struct {
 	// MaxBufferBytes is shared by all connections' buffers. Once a user has used up its
 	// portion, each of its connections is held to a small allowance and those that are stuck are closed.
 	MaxBufferBytes int64
-	// IdleTimeout closes a connection that sends no command. The default is
+	// IdleTimeout closes a connection that sends no command, unless it has subscribed. The default is
 	// never, as in Redis, because pooled clients fail a request on finding out.
 	IdleTimeout time.Duration
 	// StallTimeout closes a connection that does not read its replies, or that

@@ -71,13 +71,25 @@ func (cmd *commandSpec) describe(r *output) {
 	default:
 		r.status("loading")
 	}
-	first, last, step := syntax.KeyPositions(cmd.syntax)
+	first, last, step := cmd.keyPositions()
 	for _, n := range []int{first, last, step} {
 		r.integer(int64(n))
 	}
 	for range 4 { // ACL categories, tips, key specifications, subcommands
 		r.array(0)
 	}
+}
+
+// keyPositions names an argument even for those of our own commands that do not begin with a key. redis-py
+// in Cluster mode sends no command without one, and any will do, since one node has every slot.
+func (cmd *commandSpec) keyPositions() (first, last, step int) {
+	switch first, last, step = syntax.KeyPositions(cmd.syntax); {
+	case first > 0 || cmd.syntax == "" || !strings.HasPrefix(cmd.name, "th."):
+		return first, last, step
+	case strings.HasPrefix(cmd.syntax, "check"):
+		return 2, 2, 1
+	}
+	return 1, 1, 1
 }
 
 // syntaxPart is a word, or a part in brackets with what is nested in it.

@@ -1,5 +1,5 @@
 // Package resp serves the Redis protocol, RESP2 and RESP3, over a submit.Backend.
-// It is the same on a replica and on an edge.
+// It is the same on a replica and on an edge, but that only an edge serves Cluster mode and Sentinel mode (announce.go).
 //
 // # The parts of a connection
 //

@@ -12,6 +12,9 @@ import (
 var (
 	errNotInMulti = errors.New("ERR Command not allowed inside a transaction")
 	errHTTP       = errors.New("ERR this port speaks the Redis protocol, not HTTP")
+	// A key may change through any other edge, and nothing tells this one.
+	errNoCaching = errors.New("ERR Tallyhouse has no client-side caching, since a cached balance would be stale. " +
+		"In rueidis set DisableCache; leave out cache_config in redis-py, clientSideCache in node-redis, ClientSideCacheConfig in go-redis and cacheConfig in Jedis")
 )
 
 func errSubcommand(name string, sub []byte, supported string) error {

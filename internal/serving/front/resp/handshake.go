@@ -147,7 +147,18 @@ func answerClient(r *request, args [][]byte) error {
 		r.name = string(args[1])
 		return r.ok()
 	case syntax.Is(sub, "SETINFO") && len(args) == 3:
+		if syntax.Is(args[1], "LIB-NAME") {
+			r.probes = probesForCluster(args[2])
+		}
 		return r.ok()
+	case syntax.Is(sub, "TRACKING") && len(args) == 2 && syntax.Is(args[1], "OFF"):
+		return r.ok()
+	case syntax.Is(sub, "TRACKING") || syntax.Is(sub, "CACHING"):
+		// Some clients hide this error behind one of their own, or only try again.
+		r.server.cachingRefused.Do(func() {
+			r.server.config.Log.Warn("a client has asked for client-side caching", "client", r.socket.RemoteAddr(), "reply", errNoCaching)
+		})
+		return errNoCaching
 	default:
 		// This is also the answer to MAINT_NOTIFICATIONS, which clients probe for.
 		return errSubcommand("CLIENT", sub, "ID, INFO, LIST, KILL, GETNAME, SETNAME and SETINFO")
@@ -166,14 +177,17 @@ func checkName(name []byte) error {
 }
 
 func answerPing(r *request, args [][]byte) error {
-	switch len(args) {
-	case 0:
+	switch {
+	case len(args) > 1:
+		return syntax.ErrArity("ping")
+	case !r.resp3 && r.subscriptions.count() > 0:
+		r.reply.texts("pong", string(slices.Concat(args...)))
+	case len(args) == 1:
+		r.reply.bulk(args[0])
+	default:
 		r.reply.status("PONG")
-		return nil
-	case 1:
-		return answerEcho(r, args)
 	}
-	return syntax.ErrArity("ping")
+	return nil
 }
 
 func answerEcho(r *request, args [][]byte) error {

@@ -102,7 +102,7 @@ func (w *wire) send(lines ...string) {
 }
 
 // reply gives OK, -ERR text, 7, "text", nil (RESP2), null (RESP3), [array],
-// {map}, or closed.
+// {map}, >[push], or closed.
 func (w *wire) reply() string {
 	w.t.Helper()
 	line, err := w.in.ReadString('\n')
@@ -135,6 +135,8 @@ func (w *wire) reply() string {
 			return "nil"
 		}
 		return "[" + w.elements(n) + "]"
+	case '>':
+		return ">[" + w.elements(n) + "]"
 	case '%':
 		return "{" + w.elements(2*n) + "}"
 	}

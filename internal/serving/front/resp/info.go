@@ -21,7 +21,11 @@ func field(name string, value any) Field { return Field{name, fmt.Sprint(value)}
 
 func answerInfo(r *request, args [][]byte) error {
 	var sections []section
-	r.unlocked(func() { sections = r.server.sections() })
+	clusterEnabled := 0
+	if _, err := r.clusterNode(); err == nil {
+		clusterEnabled = 1
+	}
+	r.unlocked(func() { sections = r.server.sections(clusterEnabled) })
 	asked := func(name string) bool {
 		upper := strings.ToUpper(name)
 		return slices.ContainsFunc(args, func(arg []byte) bool { return syntax.Is(arg, upper) })
@@ -44,13 +48,13 @@ func answerInfo(r *request, args [][]byte) error {
 	return nil
 }
 
-func (s *Server) sections() []section {
+func (s *Server) sections(clusterEnabled int) []section {
 	stats := s.Stats()
 	var own []Field
 	if s.config.Info != nil {
 		own = s.config.Info()
 	}
-	return []section{
+	sections := []section{
 		{"Server", []Field{
 			field("redis_version", redisVersion),
 			field("redis_mode", "standalone"),
@@ -73,9 +77,14 @@ func (s *Server) sections() []section {
 			field("commands_held", stats.Held),
 			field("acl_access_denied_auth", stats.AuthFailures),
 		}},
-		{"Cluster", []Field{field("cluster_enabled", 0)}},
+		{"Cluster", []Field{field("cluster_enabled", clusterEnabled)}},
 		{"Tallyhouse", own},
 	}
+	if s.config.Announcement != nil {
+		// It comes last, since ioredis in Sentinel mode hangs up unless the last role that it reads is master.
+		sections = append(sections, section{"Replication", []Field{field("role", "master"), field("connected_slaves", 0)}})
+	}
+	return sections
 }
 
 // answerConfig answers with the Redis settings that would come closest to ours.

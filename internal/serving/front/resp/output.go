@@ -7,7 +7,7 @@ import (
 )
 
 // output builds replies. RESP3 differs from RESP2, in what we send, only in
-// having its own null, map, double and text types.
+// having its own null, map, double, text and push types.
 type output struct {
 	buf   []byte
 	resp3 bool
@@ -102,6 +102,15 @@ func (o *output) pairs(n int) {
 		o.header('%', int64(n))
 	} else {
 		o.array(2 * n)
+	}
+}
+
+// push starts a message of n values to a subscriber.
+func (o *output) push(n int) {
+	if o.resp3 {
+		o.header('>', int64(n))
+	} else {
+		o.array(n)
 	}
 }
 

@@ -23,12 +23,17 @@ type resends struct {
 	overwrites bool
 	// hangUp says that a reply has been left out, so that the connection must end.
 	hangUp bool
+	// clusterMode says that the client may be in that mode. Only one of its connections would show it.
+	clusterMode bool
 }
 
-const prefixLoading = "-LOADING "
+const (
+	prefixLoading     = "-LOADING "
+	prefixClusterDown = "-CLUSTERDOWN "
+)
 
 // retriedPrefixes are those for which a client may try again by itself.
-var retriedPrefixes = [][]byte{[]byte("-TRYAGAIN "), []byte(prefixLoading), []byte("-CLUSTERDOWN ")}
+var retriedPrefixes = [][]byte{[]byte("-TRYAGAIN "), []byte(prefixLoading), []byte(prefixClusterDown)}
 
 // beginInput comes before input is run. owed says that earlier commands are unanswered.
 func (r *resends) beginInput(owed bool) {
@@ -65,6 +70,9 @@ func (r *resends) guard(out []byte, start int) []byte {
 	case bytes.HasPrefix(out[start:], []byte(prefixLoading)):
 		// redis-py sends a pipeline again if any reply is LOADING, and it writes a long one
 		// in pieces. So even a command that came by itself may be one of many that run.
+		return slices.Insert(out, start+1, []byte("TRYAGAIN ")...)
+	case r.clusterMode && bytes.HasPrefix(out[start:], []byte(prefixClusterDown)):
+		// redis-py 5 would close all its connections, even those on which a command has run and awaits its reply.
 		return slices.Insert(out, start+1, []byte("TRYAGAIN ")...)
 	}
 	return out

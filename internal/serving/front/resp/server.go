@@ -46,6 +46,8 @@ type Server struct {
 	reserve *share.Pool
 
 	newcomers admit.Newcomers
+	// cachingRefused logs the first such refusal.
+	cachingRefused sync.Once
 
 	lender  lender
 	scripts *library.Library

@@ -69,7 +69,7 @@ func (c *conn) sweep(interval time.Duration) {
 		c.server.count.closedStalled.Add(1)
 		c.server.config.Log.Info("closing a stalled connection", "client", c.socket.RemoteAddr(), "buffer_bytes", c.account.charge, "authenticated", c.user != nil)
 		c.abort()
-	case idleTimeout > 0 && a.quietFor > idleTimeout:
+	case idleTimeout > 0 && a.quietFor > idleTimeout && c.subscriptions.count() == 0:
 		c.server.count.closedIdle.Add(1)
 		c.abort()
 	case a.quietFor > 0 && c.pipe == nil:
