@@ -86,11 +86,8 @@ func testPython(t *testing.T, edge *local.Process) {
 }
 
 func startNode(t *testing.T, edge *local.Process, script string) example {
-	node, modules := longtest.Need(t, "node", "install Node.js 20 or later"), longtest.Need(t, "../.tools/node/node_modules", runInstall)
-	script = copyFile(t, script)
-	must(t, os.Symlink(modules, filepath.Join(filepath.Dir(script), "node_modules")))
 	e := newExample(t)
-	e.run(e.env(edge), node, script)
+	e.runNode(e.env(edge), "node", script)
 	return e
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // example is a running example, and the way to send it requests.
@@ -77,6 +78,28 @@ func (e example) run(env []string, program string, args ...string) {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
+}
+
+// runNode and runGo take the folder in .tools that has the program's packages.
+func (e example) runNode(env []string, tools, path string) {
+	modules := longtest.Need(e.t, "../.tools/"+tools+"/node_modules", "make tools")
+	script := copyFile(e.t, path)
+	must(e.t, os.Symlink(modules, filepath.Join(filepath.Dir(script), "node_modules")))
+	e.run(env, longtest.Need(e.t, "node", "install Node.js 20 or later"), script)
+}
+
+func (e example) runGo(env []string, tools, folder string) {
+	longtest.Need(e.t, "../.tools/"+tools+"/installed", "make tools")
+	program := filepath.Join(e.t.TempDir(), "program")
+	if output, err := exec.Command("go", "build", "-C", folder, "-o", program).CombinedOutput(); err != nil {
+		e.t.Fatalf("%v: %s", err, output)
+	}
+	e.run(env, program)
+}
+
+func (e example) runJava(env []string, path string) {
+	jars := longtest.Need(e.t, "../.tools/limiters-java", "install a JDK and Maven, and make tools")
+	e.run(env, longtest.Need(e.t, "java", "install a JDK"), "-XX:TieredStopAtLevel=1", "-cp", jars+"/*", path)
 }
 
 // env points a script at an edge.

@@ -36,6 +36,7 @@ provide limiters-litellm pip_install limiters/litellm/requirements.txt & started
 provide limiters-node npm_install limiters/node/package.json & started+=($!)
 provide limiters-go go_download limiters/go/go.mod & started+=($!)
 provide limiters-java maven_install limiters/java/pom.xml & started+=($!)
+provide clients-go go_download clients/go/go.mod & started+=($!)
 
 status=0
 for job in "${started[@]}"; do wait "$job" || status=1; done

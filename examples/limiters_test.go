@@ -2,11 +2,8 @@ package examples
 
 import (
 	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,6 +29,13 @@ const (
 `
 )
 
+func limiterUsersFile(t *testing.T) string {
+	folder := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(folder, "secret"), []byte(limiterSecret), 0o600))
+	must(t, os.WriteFile(filepath.Join(folder, "users.yaml"), []byte(limiterUsers), 0o600))
+	return filepath.Join(folder, "users.yaml")
+}
+
 // library is one configuration that a program in limiters/ serves, and what it can do
 // besides limiting.
 type library struct {
@@ -53,22 +57,13 @@ var limiterPrograms = []struct {
 		startPython(e, append(env, "DJANGO_CACHE=django_redis.cache.RedisCache"))
 	}, []library{{"django-redis", true, false}}},
 	{"node", func(e example, env []string) {
-		modules := longtest.Need(e.t, "../.tools/limiters-node/node_modules", "make tools")
-		script := copyFile(e.t, "limiters/node/limiters.mjs")
-		must(e.t, os.Symlink(modules, filepath.Join(filepath.Dir(script), "node_modules")))
-		e.run(env, longtest.Need(e.t, "node", "install Node"), script)
+		e.runNode(env, "limiters-node", "limiters/node/limiters.mjs")
 	}, []library{{"flexible-ioredis", true, true}, {"flexible-node-redis", true, true}, {"express-rate-limit", true, true}}},
 	{"go", func(e example, env []string) {
-		longtest.Need(e.t, "../.tools/limiters-go/installed", "make tools")
-		program := filepath.Join(e.t.TempDir(), "limiters")
-		if output, err := exec.Command("go", "build", "-C", "limiters/go", "-o", program).CombinedOutput(); err != nil {
-			e.t.Fatalf("%v: %s", err, output)
-		}
-		e.run(env, program)
+		e.runGo(env, "limiters-go", "limiters/go")
 	}, []library{{"ulule", true, true}, {"redis_rate", true, true}}},
 	{"java", func(e example, env []string) {
-		jars := longtest.Need(e.t, "../.tools/limiters-java", "install a JDK and Maven, and make tools")
-		e.run(env, longtest.Need(e.t, "java", "install a JDK"), "-XX:TieredStopAtLevel=1", "-cp", jars+"/*", "limiters/java/Limiters.java")
+		e.runJava(env, "limiters/java/Limiters.java")
 	}, []library{{"bucket4j-lettuce", true, true}, {"bucket4j-jedis", true, true}, {"redisson", true, true}, {"spring-cloud-gateway", false, false}}},
 	{"nginx", func(e example, env []string) {
 		longtest.Need(e.t, "/usr/share/lua/5.1/nginx/redis.lua", "apt-get install libnginx-mod-http-lua lua-nginx-redis")
@@ -85,10 +80,7 @@ func startPython(e example, env []string) {
 func TestLimiters(t *testing.T) {
 	longtest.Mark(t)
 	t.Run("Tallyhouse", func(t *testing.T) {
-		folder := t.TempDir()
-		must(t, os.WriteFile(filepath.Join(folder, "secret"), []byte(limiterSecret), 0o600))
-		must(t, os.WriteFile(filepath.Join(folder, "users.yaml"), []byte(limiterUsers), 0o600))
-		users := []string{"--users", filepath.Join(folder, "users.yaml")}
+		users := []string{"--users", limiterUsersFile(t)}
 		t.Run("edge", func(t *testing.T) {
 			runLimiters(t, localtest.Start(t, local.Config{Replicas: 3, Edges: 1, EdgeFlags: users}).Edges[0].Addr)
 		})
@@ -99,32 +91,6 @@ func TestLimiters(t *testing.T) {
 	t.Run("Redis", func(t *testing.T) {
 		runLimiters(t, localtest.Redis(t, "--user", "limiter", "on", ">"+limiterSecret, "~*", "&*", "+@all"))
 	})
-}
-
-// spread returns an address whose connections go to each of the others in turn, as a load balancer's do.
-func spread(t *testing.T, addrs []string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	t.Cleanup(func() { listener.Close() })
-	pour := func(to, from net.Conn) {
-		io.Copy(to, from)
-		to.Close()
-	}
-	go func() {
-		for turn := 0; ; turn++ {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			if server, err := net.Dial("tcp", addrs[turn%len(addrs)]); err != nil {
-				client.Close()
-			} else {
-				go pour(server, client)
-				go pour(client, server)
-			}
-		}
-	}()
-	return listener.Addr().String()
 }
 
 func runLimiters(t *testing.T, store string) {

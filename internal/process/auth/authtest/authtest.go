@@ -52,11 +52,11 @@ type Certificate struct {
 }
 
 // NewCertificate founds an authority and issues a Certificate.
-func NewCertificate(t testing.TB) Certificate {
+func NewCertificate(t testing.TB, moreHosts ...string) Certificate {
 	t.Helper()
 	authority, err := auth.OpenAuthority(t.TempDir())
 	must(t, err)
-	files, err := authority.Issue(auth.Subject{Name: "node", Hosts: []string{"127.0.0.1"}, Replica: true, Lifetime: time.Hour})
+	files, err := authority.Issue(auth.Subject{Name: "node", Hosts: append([]string{"127.0.0.1"}, moreHosts...), Replica: true, Lifetime: time.Hour})
 	must(t, err)
 	certs, err := auth.LoadCerts(files)
 	must(t, err)
