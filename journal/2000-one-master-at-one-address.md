@@ -35,6 +35,8 @@ on the same machine leads to several edges. It stays, so that `dev` needs no fla
 - **Jedis** in Sentinel mode asks again only when a subscription breaks or has news, by its source. It survived our two kills, but would not if the order were unlucky. Both are left out of the test without a balancer.
 - **rueidis** tries `CLUSTER SLOTS` unasked, and falls back to one server on an error. Answering would have turned programs written for 0.1 into Cluster clients. It gets an answer only with `--announce`.
   The same goes for valkey-go and StackExchange.Redis, which have not been run.
+- **rueidis's `Lua.Exec`** once escaped the loss of its reply, and charged once. The likely cause is that the fault was aimed at the connection of an `EVALSHA` that got `NOSCRIPT`,
+  and the `EVAL` took another. Its program now loads the script first, as the others do.
 
 ## Credentials and caching
 
