@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"regexp"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 var (
@@ -90,8 +90,8 @@ func (c conn) do(args ...string) string {
 		}
 		line = strings.TrimSuffix(line, "\r\n")
 		switch n, _ := strconv.Atoi(line[1:]); {
-		case line[0] == '*':
-			due += max(n, 0)
+		case line[0] == '*', line[0] == '~': // in RESP3 too, we send a set as an array
+			due, line = due+max(n, 0), "*"+line[1:]
 		case line[0] == '%':
 			due += 2 * n
 		case line[0] == '$' && n >= 0:
@@ -115,6 +115,16 @@ func must(t *testing.T, err error) {
 
 func tallyhouse(t *testing.T) string {
 	return localtest.Start(t, local.Config{Replicas: 1, Edges: 1}).Edges[0].Addr
+}
+
+// The releases of Redis in .tools: the one that we report, and the one that has our newest commands.
+const reported, latest = "redis", "redis-latest"
+
+func startRedis(t *testing.T, release string) string {
+	program := longtest.Need(t, "../../.tools/"+release+"/bin/redis-server", "make tools")
+	// By default only small hashes and sets keep their order of insertion. Ours always do.
+	return localtest.RedisFrom(t, program, "--hash-max-listpack-value", "65536", "--hash-max-listpack-entries", "65536",
+		"--set-max-listpack-value", "65536", "--set-max-listpack-entries", "65536", "--set-max-intset-entries", "0")
 }
 
 // pair is a connection to each store.
@@ -159,14 +169,12 @@ func (p *pair) judge(args []string, got, want string) {
 }
 
 func TestAgainstRedis(t *testing.T) {
-	// By default a hash loses its order once it has a value of over 64 bytes. Ours never does.
-	redis := localtest.Redis(t, "--hash-max-listpack-value", "65536")
-	ours := tallyhouse(t)
+	ours, redis := tallyhouse(t), startRedis(t, reported)
 	for version := 2; version <= 3; version++ {
 		each := func(name string, round func(*pair, generator)) {
 			t.Run(fmt.Sprint(name, " in RESP", version), func(t *testing.T) {
 				p := &pair{ours: dial(t, ours, version), redis: dial(t, redis, version)}
-				g := generator{rand.New(rand.NewPCG(*seed, uint64(version)))}
+				g := newGenerator(version, templates)
 				for range *rounds {
 					round(p, g)
 				}
@@ -186,7 +194,7 @@ func TestRecordedScripts(t *testing.T) {
 	const path, arrow = "testdata/scripts.txt", "  => "
 	start := tallyhouse
 	if *record {
-		start = func(t *testing.T) string { return localtest.Redis(t) }
+		start = func(t *testing.T) string { return startRedis(t, reported) }
 	}
 	c := dial(t, start(t), 2)
 	text, err := os.ReadFile(path)
@@ -211,8 +219,13 @@ func TestRecordedScripts(t *testing.T) {
 
 // Whatever counts as a write in Redis must fail a transaction here too, even if it leaves the key as it was.
 func TestWatchMissesNoWriteThatRedisSees(t *testing.T) {
-	ours, redis := dial(t, tallyhouse(t), 2), dial(t, localtest.Redis(t), 2)
-	g := generator{rand.New(rand.NewPCG(*seed, 4))}
+	expectWatchToMissNothing(t, reported, templates)
+	expectWatchToMissNothing(t, latest, laterTemplates)
+}
+
+func expectWatchToMissNothing(t *testing.T, release string, templates []string) {
+	ours, redis := dial(t, tallyhouse(t), 2), dial(t, startRedis(t, release), 2)
+	g := newGenerator(4, templates)
 	for range *rounds / 2 {
 		args := g.command()
 		if args[0] == "set" && (slices.Contains(args, "EXAT") || slices.Contains(args, "PXAT")) {

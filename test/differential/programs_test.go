@@ -371,7 +371,7 @@ var beyondALimit = regexp.MustCompile(`^-ERR.*(it took more than|it allocated mo
 
 func TestProgramsAgainstRedis(t *testing.T) {
 	p := &pair{ours: dial(t, tallyhouse(t), 2), redis: dial(t, localtest.Redis(t), 2)}
-	g := generator{rand.New(rand.NewPCG(*seed, 0))}
+	g := generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
 	compared, skipped := 0, 0
 	for compared < *rounds {
 		args := []string{"EVAL", g.program(), "0"}

@@ -44,13 +44,13 @@ public class Limiters {
         };
     }
 
-    static Library redisson() {
+    static Library redisson(int limit) {
         var config = new Config();
         config.useSingleServer().setAddress(URL.toString());
         var client = Redisson.create(config);
         return (action, key, seconds) -> {
             var limiter = client.getRateLimiter("redisson:" + key);
-            limiter.trySetRate(RateType.OVERALL, LIMIT, Duration.ofSeconds(seconds));
+            limiter.trySetRate(RateType.OVERALL, limit, Duration.ofSeconds(seconds));
             return switch (action) {
                 case "take" -> limiter.tryAcquire();
                 case "peek" -> limiter.availablePermits();
@@ -80,7 +80,8 @@ public class Limiters {
         var libraries = Map.of(
             "bucket4j-lettuce", bucket4j(Bucket4jLettuce.casBasedBuilder(RedisClient.create(URL.toString())).build()),
             "bucket4j-jedis", bucket4j(Bucket4jJedis.casBasedBuilder(new JedisPool(URL)).build()),
-            "redisson", redisson(),
+            "redisson", redisson(LIMIT),
+            "redisson-long", redisson(20_000),
             "spring-cloud-gateway", springCloudGateway());
 
         var server = HttpServer.create(new InetSocketAddress("127.0.0.1", Integer.parseInt(System.getenv("PORT"))), 128);

@@ -127,14 +127,14 @@ func (w *world) randomHashCommand() spoken {
 	case 2, 3:
 		return getHash(key)
 	}
-	return spoken{[]string{"INCRBY", key, fmt.Sprint(n)}, onValues(fmt.Sprint("HINCRBY ", key, " ", hashField, " ", n))}
+	return spoken{[]string{"INCRBY", key, fmt.Sprint(n)}, onValues(fmt.Sprint("HINCRBY ", key, " ", hashFields[key], " ", n))}
 }
 
-// hashField makes a value longer than an entry whose length takes one byte.
-var hashField = strings.Repeat("f", 130)
+// hashFields make a value longer than an entry whose length takes one byte. The second makes it need a page.
+var hashFields = map[string]string{"h0": strings.Repeat("f", 130), "h1": strings.Repeat("f", 770)}
 
 func getHash(key string) spoken {
-	return spoken{[]string{"GET", key}, onValues("HGET " + key + " " + hashField)}
+	return spoken{[]string{"GET", key}, onValues("HGET " + key + " " + hashFields[key])}
 }
 
 // readHashes shows the judges what the hashes have come to.

@@ -94,6 +94,8 @@ func (t *Translator) set() {
 			expires(seconds, command.FlagAt)
 		case t.Word("PXAT"):
 			expires(milliseconds, command.FlagAt)
+		case t.Word("IFEQ"), t.Word("IFNE"), t.Word("IFDEQ"), t.Word("IFDNE"):
+			t.Fail(ErrString) // it compares strings
 		default:
 			t.Fail(ErrSyntax)
 		}

@@ -7,7 +7,7 @@ func (c Command) NeedsFormat8() bool {
 		return kind > lastOpOfFormat7
 	}
 	for op := range c.Ops() {
-		if op.Kind > lastOpOfFormat7 || op.Flags.Any(SourceFlags|FlagBooks) {
+		if op.Kind > lastOpOfFormat7 || op.Flags.Any(SourceFlags|FlagBooks) || op.Kind == KindPut && op.N > OpaqueSortedSet {
 			return true
 		}
 	}

@@ -7,6 +7,11 @@ const (
 	OpaqueHash
 	OpaqueList
 	OpaqueSortedSet
+	OpaqueSet
+	// OpaquePaged is the head of a large collection of any of those types.
+	OpaquePaged
+	// OpaquePage is no key's value. A KindPut of it follows that of its head, and has its slot for TTLMs.
+	OpaquePage
 )
 
 // MaxValueBytes is the longest opaque value. It leaves a commit room for a reply.
@@ -16,6 +21,9 @@ const MaxValueBytes = 48 << 10
 func (op *Op) ShowsValue() bool {
 	return op.Kind == KindGet || op.Kind == KindGetDel || op.Kind == KindSet && op.Flags.Any(FlagGet)
 }
+
+// PutsPage reports whether the op writes a page of a large collection.
+func (op *Op) PutsPage() bool { return op.Kind == KindPut && op.N == OpaquePage }
 
 // SetsExpiry reports whether the op changes when its key ends, and keeps its value.
 func (op *Op) SetsExpiry() bool { return op.Kind == KindExpire || op.Kind == KindPersist }

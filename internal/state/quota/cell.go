@@ -141,6 +141,7 @@ func (ks *keyspace) put(c *cell) {
 		ks.removedKeys--
 	}
 	if c.wasOpaque {
+		ks.dropPages(c)
 		ks.countOpaque(c.key, len(ks.table.Get(c.key))-plainValueBytes, -1)
 	}
 	if c.kind.IsOpaque() {

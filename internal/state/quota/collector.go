@@ -82,7 +82,10 @@ func (s *collector) sweepPage(records int) (reclaimed int) {
 }
 
 func (s *collector) noteGarbage(space table.Space, name, b []byte) {
-	if s.visited++; s.isGarbage(space, b) || s.place.kept.lacks(space, name) {
+	if s.visited++; space == spaceHolds && isPageName(name) {
+		return // it goes with its key
+	}
+	if s.isGarbage(space, b) || s.place.kept.lacks(space, name) {
 		s.add(space, name)
 	} else if space == spaceHolds && !decodeHold(b).isTombstone() {
 		key, _ := splitHoldName(name)

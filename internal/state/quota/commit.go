@@ -80,7 +80,7 @@ func (cm *committer) allows(op *command.Op) bool {
 		same := cm.version(cm.keyOf(op)).Time == command.Time(op.N)
 		return same != op.Flags.Any(command.FlagNX)
 	case command.KindPut:
-		return len(op.Hold) <= cm.config.maxValueBytes()
+		return len(op.Hold) <= cm.config.maxValueBytes() && isWellFormed(op)
 	}
 	return true
 }

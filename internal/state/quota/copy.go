@@ -94,6 +94,11 @@ func (c *Copier) walk(dst []byte, owners bool) []byte {
 	c.position = m.table.Walk(c.position, func(space table.Space, name, b []byte) {
 		switch {
 		case (space == spaceHolds) == owners:
+		case space == spaceHolds && isPageName(name):
+			if m.hasPage(name) {
+				written, data := decodePage(b)
+				dst = appendPageEntry(dst, name, written, data)
+			}
 		case space == spaceHolds:
 			if h, owner := decodeHold(b), m.owner(name); owner.owns(h, m.clock) || h.isClosed(m.clock) {
 				dst = appendHoldEntry(dst, name, h)
@@ -121,7 +126,7 @@ func (c *Copier) appendOutcomes(dst []byte, s *session, p *page) []byte {
 
 // Agree reports whether a chunk that was copied from memory agrees with the
 // saved one. Both have been through a Filter at one moment. The saved chunk may
-// still have holds that their keys have dropped, and the two may have forgotten
+// still have holds and pages that their keys have dropped, and the two may have forgotten
 // different outcomes.
 func Agree(copied, saved []byte) bool {
 	unmatched := map[string]struct{}{}
@@ -154,6 +159,6 @@ func (m *Machine) SavedBytes() SavedBytes {
 	sessions := m.sessions.SnapshotBytes // with their outcomes, so they count in both halves
 	return SavedBytes{
 		Owners:     keys.NameBytes + keys.ValueBytes + ids.NameBytes + ids.ValueBytes + (keys.Records+ids.Records)*longerAsEntry + sessions + m.claims.SnapshotBytes + m.savedFeedBytes(),
-		Dependents: holds.NameBytes + holds.Records*holdEntryBytes + sessions,
+		Dependents: holds.NameBytes + holds.ValueBytes + holds.Records*(holdEntryBytes-holdBytes) + sessions,
 	}
 }

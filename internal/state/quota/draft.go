@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -23,6 +24,7 @@ type Draft struct {
 	m *Machine
 	// contents are the opaque values. The table has only their places here.
 	contents      [][]byte
+	pages         draftPages
 	loadedBytes   int
 	maxValueBytes int
 	// stamp is that of the next command, and loadedAt the latest time for which records were copied.
@@ -49,6 +51,9 @@ type Draft struct {
 type write struct {
 	command command.Command
 	put     command.Op
+	// A put of a head is followed by the pages that replacedHead lacks.
+	replacedHead collection.Head
+	pages        []collection.Placed
 }
 
 // Reads names the records that a command may use, as expectations.
@@ -103,7 +108,7 @@ func (reads Reads) With(c command.Command) (all Reads, grew bool) {
 // NewDraft returns a draft that can be used again and again.
 func NewDraft() *Draft {
 	d := &Draft{m: NewMachine(Config{Chunks: 1}), standIns: standIns{map[string]command.Time{}, map[[2]string]bool{}}}
-	d.m.draft = d
+	d.m.draft, d.pages.byKey = d, map[string][]*collection.Page{}
 	return d
 }
 
@@ -117,6 +122,7 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	m.SetFormat(from.format)
 	m.clock, d.stamp, d.loadedAt = from.clock, min(stamp, command.LatestStamp), 0
 	clear(d.contents)
+	d.pages.begin(from.config)
 	clear(d.standIns.endingAt)
 	clear(d.standIns.left)
 	d.contents, d.loadedBytes, d.maxValueBytes = d.contents[:0], 0, from.config.maxValueBytes()
@@ -139,7 +145,7 @@ func (d *Draft) Load(from *Machine, reads Reads, ticks int) (tooMany Reads) {
 		case command.KindExpectID:
 			d.loadID(from, op.Key)
 		}
-		if d.loadedBytes > MaxDraftBytes {
+		if d.loadedBytes > MaxDraftBytes || d.pages.loadedBytes > MaxDraftPagesBytes {
 			return reads[:i+1]
 		}
 	}
@@ -161,7 +167,9 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 			c.data = nil
 		}
 		from.table.CheckWhole(&from.partKey)
-		d.loadedBytes += len(c.data)
+		if d.loadedBytes += len(c.data); c.kind == EntryPaged {
+			d.pages.load(from, name, c.data)
+		}
 		c.data = d.keep(bytes.Clone(c.data))
 	}
 	if c.holds.root != 0 {
@@ -211,7 +219,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	m.stamp, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, d.lead
 	m.endHolds()
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
-	d.facts = d.facts[:0]
+	d.facts, d.pages.putBytes = d.facts[:0], 0
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.spellFacts(d.facts, op)
@@ -379,6 +387,8 @@ func (d *Draft) expireOpaque(op *command.Op) {
 	switch set, _, _ := d.m.out.CutInt(); {
 	case !c.exists():
 		d.Delete(op.Key)
+	case set == 1 && c.kind == EntryPaged:
+		d.PutCollection(op.Key, d.m.shownKind(&c), d.Pages(op.Key), c.expiresMs)
 	case set == 1: // even to what it was, for WATCH
 		d.Put(op.Key, c.kind, d.contentsOf(&c.value), c.expiresMs)
 	}
@@ -390,14 +400,15 @@ func (d *Draft) peek(key []byte) (c cell) {
 }
 
 // Get returns a key's value. A counter is the string that spells it, and a bucket or a window has no data.
+// For the contents of a collection, use Pages.
 func (d *Draft) Get(key []byte) (kind EntryKind, data []byte, expiresMs int64) {
 	switch c := d.peek(key); {
 	case c.kind == EntryCounter:
 		return EntryString, c.balance.AppendDecimal(nil), c.expiresMs
 	case c.kind.IsOpaque():
-		return c.kind, d.contentsOf(&c.value), c.expiresMs
+		return d.m.shownKind(&c), d.contentsOf(&c.value), c.expiresMs
 	default:
-		return c.kind, nil, 0
+		return c.kind, nil, ceilMs(c.ends)
 	}
 }
 
@@ -413,22 +424,35 @@ func (d *Draft) Put(key []byte, kind EntryKind, data []byte, expiresMs int64) {
 			return
 		}
 	}
-	// Only a TH.ONCE depends on what an earlier write put. Otherwise a key's last value is all that need be sent.
+	d.emptyEarlierPuts(key)
+	put := command.Op{Kind: command.KindPut, Key: bytes.Clone(key), Hold: data, N: int64(kind), TTLMs: expiresMs}
+	d.writes = append(d.writes, write{put: put})
+	d.runPut(put)
+}
+
+// emptyEarlierPuts is for a key that gets a whole new value. Only a TH.ONCE depends on what
+// an earlier write put. Otherwise a key's last value is all that need be sent.
+func (d *Draft) emptyEarlierPuts(key []byte) {
 	replaced := d.writesSinceShown(key)
 	for i := range replaced {
-		if earlier := &replaced[i].put; bytes.Equal(earlier.Key, key) {
-			earlier.Hold = nil
+		if earlier := &replaced[i]; bytes.Equal(earlier.put.Key, key) {
+			if earlier.put.N == command.OpaquePaged {
+				earlier.put.N = int64(collection.Head(earlier.put.Hold).Type())
+			}
+			earlier.put.Hold, earlier.pages = nil, nil
 		}
 	}
-	c := d.peek(key)
+}
+
+// runPut does in the draft what a KindPut will do in the machine.
+func (d *Draft) runPut(put command.Op) {
+	c := d.peek(put.Key)
 	if c.kind.IsOpaque() {
 		d.contents[le.Uint32(c.data)] = nil
 	}
-	d.usedTime = d.usedTime || expiresMs != 0 && expiresMs != c.expiresMs // a new expiry may have passed
-	put := command.Op{Kind: command.KindPut, Key: bytes.Clone(key), Hold: data, N: int64(kind), TTLMs: expiresMs}
-	d.writes = append(d.writes, write{put: put})
-	put.Hold = d.keep(data)
-	d.m.putOpaque(&put, d.key(key))
+	d.usedTime = d.usedTime || put.TTLMs != 0 && put.TTLMs != c.expiresMs // a new expiry may have passed
+	put.Hold = d.keep(put.Hold)
+	d.m.putOpaque(&put, d.key(put.Key))
 }
 
 // putCounter keeps a counter for its last millisecond, in which SET with that expiry would delete it.
@@ -535,7 +559,10 @@ func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, 
 	}
 	reads = append(slices.Clip(reads), d.watched...)
 	start, ops := len(dst), len(reads)
-	dst = command.AppendCommit(dst, head, len(reads)+len(writes))
+	for i := range writes {
+		ops += len(writes[i].pages)
+	}
+	dst = command.AppendCommit(dst, head, ops+len(writes))
 	for _, op := range reads {
 		dst = op.Append(dst)
 	}
@@ -546,7 +573,7 @@ func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, 
 			break
 		}
 		if w.command == nil {
-			dst, ops = w.put.Append(dst), ops+1
+			dst, ops = w.appendPuts(dst), ops+1
 		} else {
 			r := command.NewReader(w.command)
 			dst, ops = append(dst, w.command...), ops+r.CountOps()

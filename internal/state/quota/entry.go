@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -20,7 +21,7 @@ import (
 //
 // Entries are spread over chunks by a secret hash, so that no chunk grows with
 // what one client does. Keys, ids and sessions fill the first half of the
-// chunks. Holds and outcomes, which count only while their key or session
+// chunks. Holds, pages and outcomes, which count only while their key or session
 // says so, fill the second half, and so are always read after their owners.
 // A tombstone has the name of its hold, and so its chunk, but has no owner.
 
@@ -46,9 +47,12 @@ const (
 	EntryHash      EntryKind = command.OpaqueHash
 	EntryList      EntryKind = command.OpaqueList
 	EntrySortedSet EntryKind = command.OpaqueSortedSet
+	EntrySet       EntryKind = command.OpaqueSet
+	// EntryPaged is a large collection, whose Data lists its pages: see pages.go.
+	EntryPaged EntryKind = command.OpaquePaged
 
 	// EntryTombstone is what a settled hold leaves, whatever becomes of its key: Key, Hold, Deadline.
-	EntryTombstone = EntrySortedSet + 1
+	EntryTombstone = EntryPaged + 1
 	// EntryClaims is a claim.List: Number (its proposer), Deadline, Data. It is among the first half of the chunks.
 	EntryClaims = EntryTombstone + 1
 
@@ -56,12 +60,14 @@ const (
 	EntrySliding = EntryWindow | 0x10
 	// EntryEvents is a record of an events.Feed: Key (its name), Data, and Era if it ends with that. It is among the first half of the chunks.
 	EntryEvents = EntrySliding + 1
+	// EntryPage is a page of a large collection: Key, Number (its slot), Time (when it was written), Data.
+	EntryPage = EntryEvents + 1
 )
 
-var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone", "claims", EntrySliding: "sliding", EntryEvents: "events"}
+var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "set", "paged", "tombstone", "claims", EntrySliding: "sliding", EntryEvents: "events", EntryPage: "page"}
 
 // IsOpaque reports whether only a runner understands such a value.
-func (k EntryKind) IsOpaque() bool { return k >= EntryString && k <= EntrySortedSet }
+func (k EntryKind) IsOpaque() bool { return k >= EntryString && k <= EntryPaged }
 
 func (k EntryKind) String() string {
 	if int(k) >= len(entryNames) || entryNames[k] == "" {
@@ -152,6 +158,8 @@ func (e *Entry) Append(dst []byte) []byte {
 	switch e.Kind {
 	case EntryHold, EntryTombstone:
 		return appendHoldEntry(dst, appendHoldName(nil, e.Key, e.Hold), e.hold())
+	case EntryPage:
+		return appendPageEntry(dst, appendPageName(nil, e.Key, collection.Slot(e.Number)), e.Time, e.Data)
 	case EntryOnce:
 		return appendOnceEntry(dst, e.Key, remembered{e.Deadline, e.Fingerprint, e.Reply})
 	case EntryEvents:
@@ -293,6 +301,10 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 		e.Key = n.Rest()
 		ok = e.decodeKey(&v) && command.ValidName(e.Key)
 	case spaceHolds:
+		if isPageName(n.Rest()) {
+			ok = e.decodePage(&n, &v)
+			break
+		}
 		e.Kind, e.Key, e.Hold = EntryHold, n.Bytes(), n.Rest()
 		e.Deadline, e.Generation, e.Amount = command.Time(v.Uint64()), v.Uint64(), int64(v.Uvarint())
 		ok = command.ValidName(e.Key) && command.ValidName(e.Hold) && e.Generation != 0
@@ -365,7 +377,8 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 	}
 	if e.Kind.IsOpaque() {
 		e.Data = v.Take(uint64(len(v.Rest())))
-		return tag&(tagWide|tagHolds) == 0 && !e.Marked && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes
+		return tag&(tagWide|tagHolds) == 0 && !e.Marked && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes &&
+			(e.Kind != EntryPaged || validHead(e.Data))
 	}
 	if tag&tagHolds != 0 {
 		e.Generation, e.Borrowed = splitHoldsWord(v.Uint64())
@@ -406,6 +419,9 @@ func (ks *keyspace) ChunkOf(e *Entry) int {
 	switch e.Kind {
 	case EntryHold, EntryTombstone:
 		key = ks.holdKey(e.Key, e.Hold)
+		return ks.holdChunk(&key)
+	case EntryPage:
+		key = ks.pageKey(e.Key, collection.Slot(e.Number))
 		return ks.holdChunk(&key)
 	case EntryEvents:
 		return ks.config.eventsChunk(e.Key)

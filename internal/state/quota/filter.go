@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -66,7 +67,7 @@ type Owners struct {
 	begun, mixed bool
 	// adding is held to add an owner.
 	adding sync.Mutex
-	// holdSets has a hash of each counter that has holds, with its generation.
+	// holdSets has a hash of each counter that has holds, with its generation, and of each head with each of its slots.
 	holdSets []uint64
 	sorted   sync.Once
 	floors   map[command.SessionID]uint64
@@ -95,9 +96,32 @@ func (s *Filter) owns(hold *Entry) bool {
 	if o.mixed && hold.Generation > uint64(o.first.Clock) {
 		return true
 	}
+	return o.has(s.holdSetOf(hold))
+}
+
+// lists is owns for a page, which is written later than the agreed clock too.
+func (s *Filter) lists(page *Entry) bool {
+	o := s.owners
+	return o.mixed && page.Time > o.first.Clock || o.has(s.listingOf(page.Key, collection.Slot(page.Number)))
+}
+
+func (s *Filter) listingOf(key []byte, slot collection.Slot) uint64 {
+	return s.holdSetOf(&Entry{Key: key, Generation: noGeneration | uint64(slot)})
+}
+
+func (o *Owners) has(hash uint64) bool {
 	o.sorted.Do(func() { slices.Sort(o.holdSets) })
-	_, found := slices.BinarySearch(o.holdSets, s.holdSetOf(hold))
+	_, found := slices.BinarySearch(o.holdSets, hash)
 	return found
+}
+
+func (s *Filter) notePages(head *Entry) {
+	o := s.owners
+	o.adding.Lock()
+	defer o.adding.Unlock()
+	for slot := range head.slots {
+		o.holdSets = append(o.holdSets, s.listingOf(head.Key, slot))
+	}
 }
 
 // holdSetOf is keyed, or a client could make a set that it has dropped pass for one that is open.
@@ -146,6 +170,10 @@ func (s *Filter) keeps(e *Entry) bool {
 		o.adding.Lock()
 		o.floors[e.Session] = e.Floor
 		o.adding.Unlock()
+	case e.Kind == EntryPaged:
+		s.notePages(e)
+	case e.Kind == EntryPage:
+		return s.lists(e)
 	case e.Kind == EntryHold:
 		return s.owns(e)
 	case e.Kind == EntryOutcome:
@@ -159,7 +187,7 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 	switch e.Kind {
 	case EntryEvents:
 		return !events.Passing(e.Key) || e.Era == at.Era
-	case EntryOutcome:
+	case EntryOutcome, EntryPage:
 		return true
 	case EntrySession:
 		if e.Era != at.Era { // a barrier has passed since its last command

@@ -87,6 +87,8 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 		}
 	case op.Kind == command.KindPlan && mayCreate(op):
 		dst = append(dst, ks.findPlan(op))
+	case op.PutsPage():
+		dst = append(dst, ks.findPage(op, ks.keyOf(op)))
 	case mayCreate(op):
 		key := ks.keyOf(op)
 		f := ks.needOf(op, key)

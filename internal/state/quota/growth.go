@@ -78,6 +78,9 @@ func opGrowth(op *command.Op) Footprint {
 	case command.KindPlan:
 		return planFootprint(op)
 	case command.KindPut:
+		if name := pageNameBytes + len(op.Key); op.PutsPage() {
+			return recordFootprint(spaceHolds, name, holdBytes).plus(pageFootprint(name, len(op.Hold)))
+		}
 		return key.plus(opaqueFootprint(len(op.Key), len(op.Hold)))
 	case command.KindReserve:
 		const lengthBytes = 2 // of the key, in the hold's name

@@ -53,12 +53,16 @@ func decodeHold(b []byte) hold {
 	return hold{command.Time(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:])}
 }
 
-func (ks *keyspace) putHold(key *table.Key, h hold) {
-	ks.listHold(key, h)
-	b := ks.spaceToEncode(holdBytes)
+func (h hold) encode(b []byte) {
 	le.PutUint64(b, uint64(h.deadline))
 	le.PutUint64(b[8:], uint64(h.amount))
 	le.PutUint64(b[16:], h.generation)
+}
+
+func (ks *keyspace) putHold(key *table.Key, h hold) {
+	ks.listHold(key, h)
+	b := ks.spaceToEncode(holdBytes)
+	h.encode(b)
 	ks.table.Put(key, b)
 	if h.isTombstone() { // an open hold seldom lives to its end
 		ks.expectEnd(key, h.deadline)
@@ -82,7 +86,11 @@ func appendHoldName(dst, key, name []byte) []byte {
 	return append(command.AppendBytes(dst, key), name...)
 }
 
+// splitHoldName also finds the key of a page.
 func splitHoldName(both []byte) (key, name []byte) {
+	if isPageName(both) {
+		return both[pageNameBytes:], nil
+	}
 	r := command.NewReader(both)
 	return r.Bytes(), r.Rest()
 }

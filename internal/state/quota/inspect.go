@@ -24,14 +24,14 @@ func (e *evaluator) lookForInspection(op *command.Op, c *cell) (steady bool) {
 // inspect answers TH.INSPECT with a map, whose fields depend on the kind of value.
 func (e *evaluator) inspect(op *command.Op, c *cell) {
 	reply := startMap(&e.out)
-	reply.text("kind", c.kind.inspectedName())
+	reply.text("kind", e.shownKind(c).inspectedName())
 	reply.number("ttl_ms", wide(c.ttl(command.KindPTTL)))
 	switch {
 	case c.kind == EntryCounter:
 		reply.number("balance", c.balance)
 		e.inspectHolds(reply, c)
 	case c.kind.IsOpaque():
-		reply.number("bytes", wide(int64(len(c.data))))
+		reply.number("bytes", wide(int64(shownBytes(c))))
 	case c.kind == EntryWindow:
 		reply.use(windowUse(op, c), op.Limit)
 	case c.kind == EntrySliding:

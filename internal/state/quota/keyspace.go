@@ -25,7 +25,9 @@ type keyspace struct {
 	deadlines             deadlineTrees
 	removedKeys           int64 // records of EntryNothing
 	expiries              expiries
-	openHolds, jointHolds endings // if there is a feed
+	dropped               []droppedPages // oldest first
+	pagesPut              int            // since the sweeper last kept pace
+	openHolds, jointHolds endings        // if there is a feed
 	outlook               outlook
 	census
 

@@ -78,6 +78,9 @@ func (l *ledger) countStored(space table.Space, name, b []byte) {
 	if space == spaceKeys && EntryKind(b[0]&tagKindMask).IsOpaque() {
 		room = room.plus(opaqueFootprint(len(name), len(b)-plainValueBytes))
 	}
+	if space == spaceHolds && isPageName(name) {
+		room = room.plus(pageFootprint(len(name), len(b)-holdBytes))
+	}
 	if space == spaceKeys && hasTurnover(b) {
 		room = room.plus(turnoverFootprint)
 	}
@@ -129,7 +132,7 @@ func recordFootprint(space table.Space, nameBytes, valueBytes int) Footprint {
 type census struct {
 	config  Config
 	table   *table.Table
-	opaque  Footprint // what opaque values take beyond what any key does
+	opaque  Footprint // what opaque values and pages take beyond what any key or hold does
 	ledger  ledger
 	recount *recount // nil unless the tenants have changed
 	crowds  crowds

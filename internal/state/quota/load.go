@@ -16,6 +16,8 @@ type loader struct {
 	spareBatches []*table.Batch
 	// bareSets counts the counters that say that they have holds, and have been given none yet.
 	bareSets int
+	// missingPages counts those that heads list, and that have not come yet.
+	missingPages int
 	// jointHolds has the names of the open ones, each behind its length. Their counters may come later.
 	jointHolds []byte
 }
@@ -58,6 +60,9 @@ func (m *Machine) Loaded() error {
 	if m.loader.spareBatches = nil; m.loader.bareSets != 0 {
 		return fmt.Errorf("the holds of %d counters are missing", m.loader.bareSets)
 	}
+	if m.loader.missingPages != 0 {
+		return fmt.Errorf("%d pages of large collections are missing", m.loader.missingPages)
+	}
 	return nil
 }
 
@@ -79,10 +84,10 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	var turnovers, slidings, budgetDraws int64
 	var jointHolds []byte
 	var lastID command.Time
-	removed, sets, ledger := 0, 0, emptyLedger(m.ledger.tenants)
+	removed, sets, pages, ledger := 0, 0, 0, emptyLedger(m.ledger.tenants)
 	err := ReadEntries(entries, func(e *Entry) error {
 		switch e.Kind {
-		case EntryHold, EntryTombstone, EntryOutcome:
+		case EntryHold, EntryTombstone, EntryPage, EntryOutcome:
 			return errMisplaced(e)
 		case EntryEvents:
 			return m.loadEvents(chunk, e)
@@ -114,6 +119,9 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 			turnovers, slidings = turnovers+oneIf(e.Turnover != 0), slidings+oneIf(e.Kind == EntrySliding)
 			if e.Kind.IsOpaque() {
 				opaque = opaque.plus(opaqueFootprint(len(e.Key), len(e.Data)))
+				for range e.slots {
+					pages++
+				}
 			}
 		}
 		if key.Chunk() != chunk {
@@ -129,6 +137,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	l.Lock()
 	defer l.Unlock()
 	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
+	l.missingPages += pages
 	m.expiries.leaveOut(0, lastID.Plus(idGrace), m.clock)
 	m.opaque, m.turnovers, m.slidings = m.opaque.plus(opaque), m.turnovers+turnovers, m.slidings+slidings
 	l.jointHolds, m.budgetDraws = append(l.jointHolds, jointHolds...), m.budgetDraws+budgetDraws
@@ -147,6 +156,9 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 func (m *Machine) loadDependent(chunk int, e *Entry) error {
 	if m.ChunkOf(e) != chunk { // so it is of a kind that belongs in this half
 		return errMisplaced(e)
+	}
+	if e.Kind == EntryPage {
+		return m.loadPage(e)
 	}
 	if e.Kind == EntryHold {
 		m.loadHold(e)

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// An opaque value is a string, hash, list or sorted set, as bytes that only a runner
+// An opaque value is a string, hash, list, set or sorted set, as bytes that only a runner
 // understands. Only a commit writes one.
 //
 // Every bound counts on a short command having a short reply, and saving little. So
@@ -78,6 +78,10 @@ func isForRunner(op *command.Op, kind EntryKind, data []byte) bool {
 
 // putOpaque runs KindPut.
 func (e *evaluator) putOpaque(op *command.Op, key *table.Key) {
+	if op.PutsPage() {
+		e.putPage(op, key)
+		return
+	}
 	var c cell
 	e.openForWrite(&c, key)
 	e.clear(&c)

@@ -27,7 +27,7 @@ func (e *evaluator) executeRedis(op *command.Op, c *cell) {
 	case command.KindExists:
 		e.out = command.AppendInt(e.out, oneIf(c.exists()))
 	case command.KindType:
-		e.out = command.AppendStatus(e.out, c.kind.typeName())
+		e.out = command.AppendStatus(e.out, e.shownKind(c).typeName())
 	case command.KindIncrBy:
 		e.incrBy(op, c)
 	case command.KindExpire:

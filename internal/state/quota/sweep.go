@@ -1,5 +1,7 @@
 package quota
 
+import "github.com/tallyhouse/tallyhouse/internal/state/collection"
+
 // sweeper goes round the table and the sessions, and reclaims what ended by
 // the agreed clock. Commands and checkpoints already treat that as absent, so
 // nobody can tell how far it has come.
@@ -25,8 +27,13 @@ func (m *Machine) keepPace() {
 	s := &m.sweeper
 	s.busy = true
 	s.records.keepAheadOfExpiries()
+	if m.pagesPut > 0 { // those that take the place of dropped ones show no growth
+		s.records.sweepDropped(2 * m.pagesPut)
+		m.pagesPut = 0
+	}
 	if grown := s.records.pace.charge(m.recordsFootprint(), m.roomInUse()); grown.MemoryBytes > 0 {
 		s.records.sweepNodes(1 + int(grown.MemoryBytes/nodeBytes))
+		s.records.sweepDropped(1 + int(grown.MemoryBytes/collection.PageBytes))
 		m.sweepIfOutrun()
 	}
 	s.sessions.charge(m.sessions.Footprint, m.limits.sessions)
@@ -97,12 +104,13 @@ func (m *Machine) Sweep() (more bool) {
 		work += 1 + m.sweepSessions()
 	}
 	s.records.sweepNodes(stepRecords)
+	s.records.sweepDropped(pagesInAStep)
 	if m.recount != nil && m.recountSome() {
 		return true
 	}
 	yields := s.busy && !pressed && !m.isNearlyFull() && !m.place.hurries()
 	s.busy = false
-	return !yields && (rich || expiring || m.deadlines.dropped != 0)
+	return !yields && (rich || expiring || m.deadlines.dropped != 0 || len(m.dropped) > 0)
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
@@ -111,6 +119,7 @@ func (m *Machine) SweepAll() {
 	m.sweeper.records.pace.owedLaps, m.sweeper.sessions.owedLaps = 1, 1
 	m.sweepWhatIsOwed()
 	m.sweeper.records.sweepNodes(int(m.deadlines.nodes))
+	m.sweeper.records.sweepDropped(len(m.dropped) * collection.Slots)
 }
 
 func (ks *keyspace) isNearlyFull() bool { return ks.recordsFootprint().partOf(ks.roomInUse()) > 0.9 }

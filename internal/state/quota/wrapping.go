@@ -28,7 +28,7 @@ func (d *Draft) mayWrap(once command.Command) bool {
 // A value that was put before that must stay in the commit, since it is what the id remembers.
 func (d *Draft) writesSinceShown(key []byte) []write {
 	for i, w := range slices.Backward(d.writes) {
-		if w.command == nil || w.command.Kind() != command.KindOnce {
+		if !w.remembersReply() {
 			continue
 		}
 		for op := range w.command.Ops() {

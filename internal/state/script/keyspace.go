@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
@@ -53,34 +54,45 @@ func (k *keyspace) stored(name []byte) []byte {
 
 var entryKinds = [...]quota.EntryKind{
 	values.None: quota.EntryNothing, values.String: quota.EntryString, values.Hash: quota.EntryHash,
-	values.List: quota.EntryList, values.SortedSet: quota.EntrySortedSet,
+	values.List: quota.EntryList, values.SortedSet: quota.EntrySortedSet, values.Set: quota.EntrySet,
 }
 
 // The rest is values.Keyspace.
 
 func (k *keyspace) Get(name []byte) values.Value {
 	kind, data, expiresMs := k.draft.Get(k.stored(name))
-	k.work += len(data)
-	if t := slices.Index(entryKinds[:], kind); t >= 0 {
+	t := slices.Index(entryKinds[:], kind)
+	if t >= 0 && values.Type(t).IsCollection() {
+		pages := k.draft.Pages(k.stored(name))
+		if len(pages) == 1 { // of a larger one, a command counts what it uses
+			k.work += len(pages[0].Data)
+		}
+		return values.Value{Type: values.Type(t), Pages: pages, ExpiresMs: expiresMs}
+	}
+	if k.work += len(data); t >= 0 {
 		wide := kind == quota.EntryString && k.draft.IsWideCounter(k.stored(name))
 		held := kind == quota.EntryString && k.draft.HasOpenHolds(k.stored(name))
 		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide, Held: held}
 	}
-	return values.Value{Type: values.Other}
+	return values.Value{Type: values.Other, ExpiresMs: expiresMs}
 }
 
 func (k *keyspace) Put(name []byte, v values.Value) {
-	k.work += len(v.Data)
-	if v.ExpiresMs < 0 {
+	switch k.work += len(v.Data); {
+	case v.ExpiresMs < 0:
 		k.Delete(name)
-		return
+	case v.Type.IsCollection():
+		k.draft.PutCollection(k.stored(name), entryKinds[v.Type], v.Pages, v.ExpiresMs)
+	default:
+		k.draft.Put(k.stored(name), entryKinds[v.Type], v.Data, v.ExpiresMs)
 	}
-	k.draft.Put(k.stored(name), entryKinds[v.Type], v.Data, v.ExpiresMs)
 }
 
-func (k *keyspace) Delete(name []byte) { k.draft.Delete(k.stored(name)) }
-func (k *keyspace) NowMs() int64       { return int64(k.draft.Now()) / 1e6 }
-func (k *keyspace) MaxValueBytes() int { return k.draft.MaxValueBytes() }
+func (k *keyspace) Delete(name []byte)      { k.draft.Delete(k.stored(name)) }
+func (k *keyspace) NowMs() int64            { return int64(k.draft.Now()) / 1e6 }
+func (k *keyspace) MaxValueBytes() int      { return k.draft.MaxValueBytes() }
+func (k *keyspace) MaxCollectionBytes() int { return k.draft.MaxCollectionBytes() }
+func (k *keyspace) Spend(steps int)         { k.work += steps * bytesPerStep }
 
 // Items takes an opaque value apart, as the command that reads all of it would.
 func Items(kind quota.EntryKind, data []byte) (items []string) {
@@ -88,7 +100,7 @@ func Items(kind quota.EntryKind, data []byte) (items []string) {
 		return []string{string(data)}
 	}
 	args := bytes.Fields([]byte(readsAll[kind]))
-	value := oneValue{value: values.Value{Type: values.Type(slices.Index(entryKinds[:], kind)), Data: data}}
+	value := oneValue{value: values.Value{Type: values.Type(slices.Index(entryKinds[:], kind)), Pages: []*collection.Page{{Data: data}}}}
 	for v, rest, ok := values.Lookup(args[0]).Run(value, args, nil).Next(); ok; v, rest, ok = rest.Next() {
 		if !v.Type.HasElements() {
 			items = append(items, string(v.Bytes))
@@ -97,7 +109,9 @@ func Items(kind quota.EntryKind, data []byte) (items []string) {
 	return items
 }
 
-var readsAll = [...]string{quota.EntryHash: "hgetall k", quota.EntryList: "lrange k 0 -1", quota.EntrySortedSet: "zrange k 0 -1 withscores"}
+var readsAll = [...]string{
+	quota.EntrySet: "smembers k", quota.EntryHash: "hgetall k", quota.EntryList: "lrange k 0 -1", quota.EntrySortedSet: "zrange k 0 -1 withscores",
+}
 
 // oneValue is a keyspace that can only be read, and has the same under every key.
 type oneValue struct {

@@ -119,7 +119,7 @@ const (
 // load needs the machine.
 func (j *job) load(d *quota.Draft, m *quota.Machine, stamp command.Time) {
 	d.Begin(m, stamp)
-	for n := j.runnable(m, stamp); j.loaded < n; j.loaded++ {
+	for n := j.runnable(m, stamp); j.loaded < n && !d.HasCopiedEnough(); j.loaded++ {
 		if j.tooMany = d.Load(m, j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
 			break
 		}

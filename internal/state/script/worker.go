@@ -19,7 +19,7 @@ const (
 	// stepsPerOp is what an operation on a key costs, and bytesPerStep how much of its value takes another.
 	stepsPerOp, bytesPerStep = 32, 4
 	// maxSteps ends a command, beside the interpreter's own limit on each script.
-	maxSteps = 1 << 20
+	maxSteps = lua.MostSteps
 
 	// maxWrites keeps a script from filling its draft with what no commit could carry.
 	maxWrites = command.MaxOps
@@ -99,7 +99,7 @@ func (w *worker) run(t *task) (spoiled bool) {
 // behind, so the refusal stands only if the records that filled the draft are still the same.
 func (w *worker) refuseTooMany(t *task, loaded quota.Reads) {
 	w.draft.Start(loaded, t.ticks)
-	t.reply = aborted("ERR the keys of one command may hold at most %d bytes in all", quota.MaxDraftBytes)
+	t.reply = aborted("ERR the keys of one command may hold at most %d bytes in all, and %d more in large collections", quota.MaxDraftBytes, quota.MaxDraftPagesBytes)
 	t.commit = w.draft.Abort(nil, t.command, loaded, t.reply)
 }
 
@@ -156,6 +156,7 @@ func (w *worker) abortTooLarge() {
 
 // keepLimits comes between any two operations.
 func (w *worker) keepLimits() {
+	w.keys.work += w.draft.TakeBytesPut()
 	if w.steps += stepsPerOp; w.spent() > maxSteps {
 		w.abort("ERR the command has done more work than one may")
 	} else if w.draft.Writes() > maxWrites {
@@ -321,6 +322,9 @@ func (w *worker) dispatch(dst command.Reply, args [][]byte) command.Reply {
 	case (syntax.Is(args[0], "PING") || syntax.Is(args[0], "ECHO")) && len(args) == 2:
 		return command.AppendBulk(dst, args[1])
 	}
+	if reason := syntax.WhyNot(args[0]); reason != "" {
+		return failure(dst, "ERR Unknown Redis command called from script: '%s': %s.", args[0], reason)
+	}
 	return failure(dst, "ERR Unknown Redis command called from script")
 }
 
@@ -386,10 +390,17 @@ func (w *worker) runOnValues(dst command.Reply, cmd *values.Command, args [][]by
 	if w.steps += cmd.Steps(args); w.spent() > maxSteps {
 		return dst // keepLimits comes next, and aborts
 	}
+	if w.lacksFormatFor(cmd) {
+		return append(dst, command.NeedsUpgrade...)
+	}
 	start := len(dst)
 	dst = cmd.Run(&w.keys, args, dst)
-	if v, _, _ := dst[start:].Next(); v.Type == command.TypeError && string(v.Bytes) == values.TextTooLarge {
+	switch v, _, _ := dst[start:].Next(); {
+	case v.Type != command.TypeError:
+	case string(v.Bytes) == values.TextTooLarge:
 		w.abort("ERR a value may take at most %d bytes", w.draft.MaxValueBytes())
+	case string(v.Bytes) == values.TextTooMany:
+		w.abortTooMany()
 	}
 	return dst
 }

@@ -15,7 +15,12 @@ import (
 // redis-server the test skips, except in CI.
 func Redis(t testing.TB, flags ...string) string {
 	t.Helper()
-	longtest.Need(t, "redis-server", "apt-get install redis-server")
+	return RedisFrom(t, longtest.Need(t, "redis-server", "apt-get install redis-server"), flags...)
+}
+
+// RedisFrom is Redis with a certain program.
+func RedisFrom(t testing.TB, program string, flags ...string) string {
+	t.Helper()
 	// Redis cannot choose a free port, and another test may take this one first.
 	for timeout := Context(t); timeout.Err() == nil; {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -27,7 +32,7 @@ func Redis(t testing.TB, flags ...string) string {
 
 		// It makes its socket file only once it has its port.
 		folder := t.TempDir()
-		cmd := exec.CommandContext(t.Context(), "redis-server", append([]string{
+		cmd := exec.CommandContext(t.Context(), program, append([]string{
 			"--bind", "127.0.0.1", "--port", strconv.Itoa(addr.Port), "--save", "", "--unixsocket", "ready",
 		}, flags...)...)
 		cmd.Dir, cmd.Env = folder, append(os.Environ(), "LC_ALL=C") // its scripts order strings by the locale

@@ -42,7 +42,7 @@ type row struct {
 
 	// Database is left out if it is the first.
 	Database int `json:"database,omitempty"`
-	// Items are a string, a list's elements, a hash's fields each before its value,
+	// Items are a string, a list's or a set's elements, a hash's fields each before its value,
 	// or a sorted set's members each before its score.
 	Items []string `json:"items,omitempty"`
 
@@ -67,15 +67,16 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 		return writeBooks(e, write)
 	}
 	held := heldCounters{write: writeEntry, waiting: map[string]*quota.Entry{}}
+	large := largeCollections{write: held.add, waiting: map[string]*largeCollection{}}
 	cut, summary, err := read(backup, progress, func(e *quota.Entry, hasLeft bool) error {
 		held.noteJointHold(e)
 		if _, name := command.SplitKey(e.Key); hasLeft || !bytes.HasPrefix(name, []byte(x.Prefix)) {
 			return nil
 		}
-		return held.add(e)
+		return large.add(e)
 	})
 	if err == nil {
-		err = held.finish(cut.Clock)
+		err = cmp.Or(held.finish(cut.Clock), large.finish())
 	}
 	if err != nil {
 		return summary, err
@@ -105,7 +106,7 @@ func rowOf(e *quota.Entry) (r row, ok bool) {
 	switch e.Kind {
 	case quota.EntryCounter:
 		r.Value = json.Number(e.Balance.String())
-	case quota.EntryString, quota.EntryHash, quota.EntryList, quota.EntrySortedSet:
+	case quota.EntryString, quota.EntryHash, quota.EntryList, quota.EntrySortedSet, quota.EntrySet:
 		r.Items = script.Items(e.Kind, e.Data)
 	case quota.EntryWindow, quota.EntrySliding, quota.EntryHold:
 		r.Value = json.Number(strconv.FormatInt(e.Amount, 10))

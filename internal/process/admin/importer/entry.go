@@ -1,12 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,42 +28,6 @@ type entry struct {
 }
 
 const missing = "none"
-
-// A form has the commands for one of Redis's types.
-type form struct {
-	length, write string
-	read          func(ctx context.Context, p redis.Pipeliner, key string) (words func() ([]string, error))
-}
-
-var forms = map[string]form{
-	"string": {"STRLEN", "SET", func(ctx context.Context, p redis.Pipeliner, key string) func() ([]string, error) {
-		text := p.Get(ctx, key)
-		return func() ([]string, error) { return []string{text.Val()}, text.Err() }
-	}},
-	"list": {"LLEN", "RPUSH", func(ctx context.Context, p redis.Pipeliner, key string) func() ([]string, error) {
-		return p.LRange(ctx, key, 0, -1).Result
-	}},
-	"hash": {"HLEN", "HSET", func(ctx context.Context, p redis.Pipeliner, key string) func() ([]string, error) {
-		fields := p.HGetAll(ctx, key)
-		return func() (words []string, _ error) {
-			for _, name := range slices.Sorted(maps.Keys(fields.Val())) {
-				words = append(words, name, fields.Val()[name])
-			}
-			return words, fields.Err()
-		}
-	}},
-	"zset": {"ZCARD", "ZADD", func(ctx context.Context, p redis.Pipeliner, key string) func() ([]string, error) {
-		members := p.ZRangeWithScores(ctx, key, 0, -1)
-		return func() (words []string, _ error) {
-			for _, m := range members.Val() {
-				words = append(words, strconv.FormatFloat(m.Score, 'g', -1, 64), fmt.Sprint(m.Member))
-			}
-			return words, members.Err()
-		}
-	}},
-}
-
-var tooLarge = fmt.Sprintf("its value is over %d KiB", command.MaxValueBytes>>10)
 
 // read takes three round trips, so that it never fetches a value of millions of elements.
 func read(ctx context.Context, server *redis.Client, keys []string) ([]entry, error) {
@@ -135,26 +98,27 @@ func askLength(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
 	reply := p.Do(ctx, forms[e.kind].length, e.key)
 	return func() error {
 		length, err := reply.Int()
-		if length > command.MaxValueBytes {
-			e.obstacle = tooLarge
-		}
+		e.obstacle = excess(e.kind, length, 0)
 		return err
 	}
 }
 
 func askValue(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
-	asked, words, life := time.Now(), forms[e.kind].read(ctx, p, e.key), p.Do(ctx, "PTTL", e.key)
+	asked, words, life := time.Now(), forms[e.kind].read(ctx, p, e.key, 0, -1), p.Do(ctx, "PTTL", e.key)
 	return func() (err error) {
-		if e.words, err = words(); err != nil {
+		if e.words, err = words(); isTooLongAReply(err) {
+			e.words, err = forms[e.kind].readInParts(ctx, p, e.key)
+		}
+		if err != nil {
 			return err
 		}
 		const never, gone = -1, -2
 		ms, err := life.Int64()
-		switch {
+		switch e.obstacle = excess(e.kind, 0, bytesOf(e.words)); {
 		case ms == gone || len(e.words) == 0:
 			return redis.Nil
-		case e.bytes() > command.MaxValueBytes:
-			e.obstacle = tooLarge
+		case slices.ContainsFunc(e.words, func(word string) bool { return len(word) > command.MaxValueBytes }):
+			e.obstacle = fmt.Sprintf("an element of its value is over %d KiB", command.MaxValueBytes>>10)
 		case ms != never:
 			e.endsAfter, e.endsBefore = time.UnixMilli(asked.UnixMilli()+ms), time.UnixMilli(time.Now().UnixMilli()+ms)
 		}
@@ -162,30 +126,37 @@ func askValue(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
 	}
 }
 
-func (e *entry) bytes() int {
-	total := len(e.words) - 1 // each element of a collection takes at least one more
-	for _, word := range e.words {
-		total += len(word)
+// write replaces a key at one moment, so that it is never seen empty or without its end. A large collection then grows to its full size.
+func write(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
+	f, lifeMs := forms[e.kind], int64(0)
+	if !e.endsBefore.IsZero() {
+		lifeMs = max(1, e.endsBefore.UnixMilli()-time.Now().UnixMilli())
 	}
-	return total
+	if e.kind == "string" && lifeMs > 0 {
+		return p.Do(ctx, f.write, e.key, e.words[0], "PX", lifeMs).Err
+	} else if e.kind == "string" {
+		return p.Do(ctx, f.write, e.key, e.words[0]).Err
+	}
+	var finishes []func() error
+	commands := [][]any{{"DEL", e.key}}
+	for _, part := range f.parts(e.words) {
+		if commands = append(commands, append([]any{f.write, e.key}, part...)); lifeMs > 0 {
+			commands = append(commands, []any{"PEXPIRE", e.key, lifeMs})
+		}
+		finishes, commands = append(finishes, transact(ctx, p, commands)), nil
+	}
+	return func() (err error) {
+		for _, finish := range finishes {
+			err = cmp.Or(err, finish())
+		}
+		return err
+	}
 }
 
-// write replaces a key at one moment, so that it is never seen empty or without its end.
-func write(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
-	value := []any{forms[e.kind].write, e.key}
-	for _, word := range e.words {
-		value = append(value, word)
-	}
-	ends, lifeMs := !e.endsBefore.IsZero(), max(1, e.endsBefore.UnixMilli()-time.Now().UnixMilli())
-	if e.kind == "string" {
-		if ends {
-			value = append(value, "PX", lifeMs)
-		}
-		return p.Do(ctx, value...).Err
-	}
-	queued := []*redis.Cmd{p.Do(ctx, "MULTI"), p.Do(ctx, "DEL", e.key), p.Do(ctx, value...)}
-	if ends {
-		queued = append(queued, p.Do(ctx, "PEXPIRE", e.key, lifeMs))
+func transact(ctx context.Context, p redis.Pipeliner, commands [][]any) (finish func() error) {
+	queued := []*redis.Cmd{p.Do(ctx, "MULTI")}
+	for _, args := range commands {
+		queued = append(queued, p.Do(ctx, args...))
 	}
 	exec := p.Do(ctx, "EXEC")
 	return func() error {

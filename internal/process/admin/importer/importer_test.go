@@ -185,3 +185,30 @@ func TestTheCommandReachesAnEdgeOverTLS(t *testing.T) {
 	}
 	tool("import", "redis://"+source, "--to", edge.Addr, "--tls-ca", dir+"/ca.crt")
 }
+
+func TestSetsAndLargeCollectionsAreCopied(t *testing.T) {
+	t.Parallel()
+	from := dial(t, localtest.Redis(t), 0)
+	to := dial(t, startTarget(t, 1), 0)
+	do(t, from, "EVAL", `
+		for i = 1, 20000 do
+			local name = redis.sha1hex(i)
+			redis.call('ZADD', 'zset', i / 10, name) redis.call('RPUSH', 'list', name .. name)
+			redis.call('HSET', 'hash', name, i) redis.call('SADD', 'set', name)
+			redis.call('RPUSH', 'heavy', name:rep(3)) redis.call('RPUSH', 'long', 1, 2, 3, 4)
+		end
+		redis.call('EXPIRE', 'zset', 3600)
+		return redis.call('SADD', 'small', 3, 1, 2)`, 0)
+	for range 2 {
+		result, problems := run(t, from, to, func() {}, "*")
+		want := map[string]string{"heavy": "skipped: its value is over 2 MiB", "long": "skipped: its value is over 65000 elements"}
+		if result != (Result{Copied: 5, Verified: 5, Skipped: 2}) || !maps.Equal(problems, want) {
+			t.Fatalf("%+v %q", result, problems)
+		}
+	}
+	for kind, f := range forms {
+		if got := do(t, to, f.length, kind); got != "20000" && kind != "string" {
+			t.Errorf("the %s has %s elements", kind, got)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/glob"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
@@ -129,7 +130,7 @@ var tourPattern = strings.NewReplacer("[0-9]", "[0-9]", "[", `\[`, "…", "*")
 
 func checkTour(t *testing.T, line, got, want string) {
 	t.Helper()
-	if !matchGlob([]byte(tourPattern.Replace(want)), []byte(got)) {
+	if !glob.Match([]byte(tourPattern.Replace(want)), []byte(got)) {
 		t.Errorf("%s gave %s, want %s", line, got, want)
 	}
 }

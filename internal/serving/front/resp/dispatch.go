@@ -225,5 +225,8 @@ func errUnknownCommand(args [][]byte) error {
 			fmt.Fprintf(&first, "'%s' ", arg[:min(len(arg), syntax.MaxQuotedBytes-first.Len())])
 		}
 	}
+	if reason := syntax.WhyNot(args[0]); reason != "" {
+		fmt.Fprintf(&first, "(%s)", reason)
+	}
 	return fmt.Errorf("ERR unknown command '%s', with args beginning with: %s", syntax.Clip(args[0]), first.String())
 }

@@ -15,7 +15,7 @@ import (
 
 // redisVersion is the Redis whose behaviour we follow. Clients read it to
 // decide which commands and options to use.
-const redisVersion = "7.2.0"
+const redisVersion = command.RedisVersion
 
 const maxNameBytes = 256
 

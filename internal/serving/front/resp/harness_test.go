@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/glob"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -157,7 +158,7 @@ func (w *wire) expect(replies ...string) {
 	w.t.Helper()
 	pattern := strings.NewReplacer(`\`, `\\`, "[", `\[`, "*", `\*`, "?", `\?`, "…", "*")
 	for i, want := range replies {
-		if got := w.reply(); !matchGlob([]byte(pattern.Replace(want)), []byte(got)) {
+		if got := w.reply(); !glob.Match([]byte(pattern.Replace(want)), []byte(got)) {
 			w.t.Fatalf("reply %d is %s, want %s", i, got, want)
 		}
 	}

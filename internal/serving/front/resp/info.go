@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/glob"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -107,7 +108,7 @@ func answerConfig(r *request, args [][]byte) error {
 	}
 	settings = slices.DeleteFunc(settings, func(f Field) bool {
 		return !slices.ContainsFunc(args[1:], func(pattern []byte) bool {
-			return matchGlob([]byte(strings.ToLower(string(pattern))), []byte(f.Name))
+			return glob.Match([]byte(strings.ToLower(string(pattern))), []byte(f.Name))
 		})
 	})
 	r.reply.pairs(len(settings))

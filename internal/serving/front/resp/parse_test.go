@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/glob"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 )
 
@@ -107,7 +108,7 @@ func FuzzGlob(f *testing.F) {
 	}
 	shared := regexp.MustCompile(`^(?:[a-z*?]|\\[*?]|\[\^?(?:[a-z]+|[a-c]-[c-z])\])*\n[a-z*?]*$`)
 	f.Fuzz(func(t *testing.T, pattern, text string) {
-		got := matchGlob([]byte(pattern), []byte(text))
+		got := glob.Match([]byte(pattern), []byte(text))
 		if want, _ := path.Match(pattern, text); shared.MatchString(pattern+"\n"+text) && got != want {
 			t.Fatalf("%q on %q gave %v", pattern, text, got)
 		}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/glob"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/books"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
@@ -37,7 +38,7 @@ func scanPage(r *request, cursor uint64, pattern []byte, count int) error {
 		cursor, keys, err = r.server.config.Browser.Scan(ctx, cursor, count)
 		keys = slices.DeleteFunc(keys, func(key []byte) bool {
 			database, name := command.SplitKey(key)
-			return database != r.database || !r.user.Sees(key) || !matchGlob(pattern, name)
+			return database != r.database || !r.user.Sees(key) || !glob.Match(pattern, name)
 		})
 		return err
 	})

@@ -13,6 +13,10 @@ const (
 	MaxSteps = 250_000
 	// MaxBytes counts all that a script allocates, whether or not it keeps it.
 	MaxBytes = 4 << 20
+	// A script that reads a long log back must go through it. So each element of a reply of longReplyElements
+	// or more raises both limits, up to MostSteps, which is also the limit on a whole command, and mostBytes.
+	longReplyElements, stepsPerElement, bytesPerElement = 1000, 64, 256
+	MostSteps, mostBytes                                = 1 << 20, 2 * MaxBytes
 	// MaxReplyBytes leaves room for a value of the greatest size.
 	MaxReplyBytes = 56 << 10
 
@@ -62,21 +66,45 @@ func init() {
 // budget is what a run has used. To pass a limit ends the run, whatever pcall it is in.
 type budget struct {
 	steps, bytes int
-	stopped      string // the error that ended the run
+	// readBack counts the elements that have raised the limits.
+	readBack int
+	stopped  string // the error that ended the run
 	// surcharge is added to each instruction once one could follow a chain of metatables.
 	surcharge int
 }
 
 func (b *budget) spend(steps int) {
 	if b.steps += steps; b.steps > MaxSteps {
-		b.stop("ERR script stopped: it took more than %d steps", MaxSteps)
+		b.checkSteps()
 	}
+}
+
+func (b *budget) checkSteps() {
+	if most := min(MaxSteps+b.readBack*stepsPerElement, MostSteps); b.steps > most {
+		b.stop("ERR script stopped: it took more than %d steps", most)
+	}
+}
+
+// allowFor is told the length of each reply that is a list.
+func (b *budget) allowFor(elements int) {
+	if elements >= glua.MaxArrayIndex {
+		b.stopLongList()
+	}
+	if elements >= longReplyElements {
+		b.readBack += elements
+	}
+}
+
+// stopLongList is for one that would not fit in a table's array, and so would have a wrong length.
+func (b *budget) stopLongList() {
+	b.stop("ERR script stopped: a list may have at most %d elements", glua.MaxArrayIndex-1)
 }
 
 // allocate pays for memory before it is taken.
 func (b *budget) allocate(bytes int) {
-	if b.bytes += min(bytes, MaxBytes+1); b.bytes > MaxBytes {
-		b.stop("ERR script stopped: it allocated more than %d MiB", MaxBytes>>20)
+	most := min(MaxBytes+b.readBack*bytesPerElement, mostBytes)
+	if b.bytes += min(bytes, most+1); b.bytes > most {
+		b.stop("ERR script stopped: it allocated more than %d MiB", most>>20)
 	}
 	b.spend(bytes / bytesCopiedPerStep)
 }

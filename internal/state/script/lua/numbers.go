@@ -11,9 +11,7 @@ import (
 const (
 	stepsPerConversion = 8 // between an ordinary number and its text
 
-	// Lua prints 14 digits of a number. Redis passes all 17 to a command.
-	luaDigits     = 14
-	commandDigits = 17
+	luaDigits = 14 // that Lua prints of a number
 
 	spaces = " \t\n\v\f\r"
 )

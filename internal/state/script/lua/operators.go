@@ -201,6 +201,8 @@ func (f frame) rawSet(t *glua.LTable, key, value glua.LValue) {
 		} else if index > have {
 			f.allocate((index - have) * bytesPerSlot)
 		}
+	case key == glua.LNumber(glua.MaxArrayIndex) && f.readBack > 0 && slots(t) == glua.MaxArrayIndex-1:
+		f.stopLongList()
 	case key.Type() == glua.LTString && inspect(t, stringsField).IsNil():
 		f.allocate(bytesPerFirstKey)
 	default:

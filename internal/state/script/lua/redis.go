@@ -32,8 +32,7 @@ var redisLibrary = []function{
 var redisConstants = fields{
 	"LOG_DEBUG": glua.LNumber(0), "LOG_VERBOSE": glua.LNumber(1), "LOG_NOTICE": glua.LNumber(2), "LOG_WARNING": glua.LNumber(3),
 	"REPL_NONE": glua.LNumber(0), "REPL_AOF": glua.LNumber(1), "REPL_SLAVE": glua.LNumber(2), "REPL_REPLICA": glua.LNumber(2), "REPL_ALL": glua.LNumber(3),
-	// The release whose scripting this follows.
-	"REDIS_VERSION": glua.LString("7.0.15"), "REDIS_VERSION_NUM": glua.LNumber(0x07_00_0f),
+	"REDIS_VERSION": glua.LString(command.RedisVersion), "REDIS_VERSION_NUM": glua.LNumber(command.RedisVersionNumber),
 }
 
 func (f frame) errorTable(text string) glua.LValue { return f.record("err", f.text(text)) }
@@ -56,7 +55,7 @@ func (f frame) command(onError func(glua.LValue) int) int {
 			arg = append(free, v...)
 		case glua.LNumber:
 			f.spend(stepsPerConversion)
-			arg = appendNumber(free, float64(v), commandDigits)
+			arg = appendArgument(free, float64(v))
 		default:
 			return onError(f.errorTable("ERR Lua redis lib command arguments must be strings or integers"))
 		}
@@ -66,11 +65,22 @@ func (f frame) command(onError func(glua.LValue) int) int {
 	if fatal {
 		f.stop("%s", reply.String())
 	}
+	if head, _, _ := reply.Next(); head.Type.HasElements() {
+		f.allowFor(int(head.Int))
+	}
 	value, _ := f.fromReply(reply)
 	if reply.Code() != 0 {
 		return onError(value)
 	}
 	return f.returns(value)
+}
+
+// appendArgument spells a number for a command, which is never told of a negative zero.
+func appendArgument(dst []byte, n float64) []byte {
+	if n == 0 {
+		return append(dst, '0')
+	}
+	return command.AppendFloat(dst, n)
 }
 
 // fromReply converts the first value of a command's reply.
@@ -163,7 +173,7 @@ func (r *run) appendTable(dst command.Reply, t *glua.LTable, depth int) command.
 	}
 	if n, ok := t.RawGetString("double").(glua.LNumber); ok {
 		r.spend(stepsPerConversion)
-		return command.AppendDouble(dst, appendNumber(nil, float64(n), commandDigits))
+		return command.AppendDouble(dst, command.AppendFloat(nil, float64(n)))
 	}
 	if digits, ok := t.RawGetString("big_number").(glua.LString); ok {
 		r.fitReply(len(digits))

@@ -7,35 +7,26 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// onList makes a command of a function that needs the key's list first.
-func onList(run func(*call, [][]byte) error) func(*call) error {
-	return func(c *call) error {
-		list, err := c.readItems(List)
-		if err != nil {
-			return err
-		}
-		return run(c, list)
-	}
-}
-
 func (c *call) atLeft() bool { return c.name[0] == 'l' }
 
-func push(c *call, list [][]byte) error {
-	if c.atLeft() {
-		list = slices.Insert(list, 0, c.args...)
-		slices.Reverse(list[:len(c.args)])
-	} else {
-		list = append(list, c.args...)
+func push(c *call) error {
+	elements, at := make([]entry, len(c.args)), c.entries.Len()
+	for i, arg := range c.args {
+		elements[i].Name = arg
 	}
-	c.count(len(list))
-	return c.writeItems(List, list)
+	if c.atLeft() {
+		slices.Reverse(elements)
+		at = 0
+	}
+	c.count(c.entries.Len() + len(elements))
+	return c.edit(insertion(at, elements...))
 }
 
-func pushx(c *call, list [][]byte) error {
+func pushx(c *call) error {
 	if !c.exists() {
 		return c.count(0)
 	}
-	return push(c, list)
+	return push(c)
 }
 
 func pop(c *call) (err error) {
@@ -48,127 +39,122 @@ func pop(c *call) (err error) {
 			return err
 		}
 	}
-	list, err := c.readItems(List)
-	switch {
+	switch err := c.open(List); {
 	case err != nil:
 		return err
-	case len(list) == 0 && counted:
+	case c.entries.Len() == 0 && counted:
 		c.reply = command.AppendNilArray(c.reply)
 		return nil
-	case len(list) == 0:
+	case c.entries.Len() == 0:
 		return c.null()
 	}
-	n := int(min(wanted, int64(len(list))))
-	taken, kept := list[:n], list[n:]
-	if !c.atLeft() {
-		kept, taken = list[:len(list)-n], list[len(list)-n:]
-		slices.Reverse(taken)
-	}
+	taken := c.end(wanted, c.atLeft())
 	if counted {
-		c.bulks(taken)
+		c.names(taken.From, taken.To, !c.atLeft())
 	} else {
-		c.bulk(taken[0])
+		c.bulk(c.entries.At(taken.From).Name)
 	}
-	return c.writeItems(List, kept)
+	return c.edit(taken)
 }
 
-func llen(c *call, list [][]byte) error { return c.count(len(list)) }
+// end is the removal of at most so many of the first entries, or else of the last.
+func (c *call) end(wanted int64, first bool) edit {
+	n := int(min(wanted, int64(c.entries.Len())))
+	if first {
+		return edit{To: n}
+	}
+	return edit{From: c.entries.Len() - n, To: c.entries.Len()}
+}
 
-// element returns the list's element at an index that may count from the end, or nil.
-func element(list [][]byte, index []byte) (*[]byte, error) {
+// rankOf takes an index that may count from the end. The rank is negative if the list has no such element.
+func (c *call) rankOf(index []byte) (int, error) {
 	i, err := parseInt(index)
 	if i < 0 {
-		i += int64(len(list))
+		i += int64(c.entries.Len())
 	}
-	if err != nil || i < 0 || i >= int64(len(list)) {
-		return nil, err
+	if err != nil || i < 0 || i >= int64(c.entries.Len()) {
+		return -1, err
 	}
-	return &list[i], nil
+	return int(i), nil
 }
 
-func lindex(c *call, list [][]byte) error {
+func lindex(c *call) error {
 	if !c.exists() {
 		return c.null()
 	}
-	e, err := element(list, c.args[0])
+	rank, err := c.rankOf(c.args[0])
 	switch {
 	case err != nil:
 		return err
-	case e == nil:
+	case rank < 0:
 		return c.null()
 	}
-	return c.bulk(*e)
+	return c.bulk(c.entries.At(rank).Name)
 }
 
-func lset(c *call, list [][]byte) error {
+func lset(c *call) error {
 	if !c.exists() {
 		return errNoSuchKey
 	}
-	e, err := element(list, c.args[0])
+	rank, err := c.rankOf(c.args[0])
 	switch {
 	case err != nil:
 		return err
-	case e == nil:
+	case rank < 0:
 		return redisError("index out of range")
 	}
-	*e = c.args[1]
 	c.ok()
-	return c.writeItems(List, list)
+	return c.edit(replacement(rank, entry{Name: c.args[1]}))
 }
 
-// readRange returns the list's length, and the elements that the arguments name.
-func (c *call) readRange() (length int, part [][]byte, err error) {
+// selectRanks opens a collection, and returns the range of it that the first two arguments name.
+func (c *call) selectRanks(t Type, reversed bool) (from, to int, err error) {
 	r, err := parseRanks(c.args[0], c.args[1])
-	if err != nil {
-		return 0, nil, err
+	if err == nil {
+		err = c.open(t)
 	}
-	list, err := c.readItems(List)
-	from, to := r.within(len(list))
-	return len(list), list[from:to], err
+	if err != nil {
+		return 0, 0, err
+	}
+	if from, to = r.within(c.entries.Len()); reversed {
+		from, to = c.entries.Len()-to, c.entries.Len()-from
+	}
+	return from, to, nil
 }
 
 func lrange(c *call) error {
-	_, part, err := c.readRange()
+	from, to, err := c.selectRanks(List, false)
 	if err != nil {
 		return err
 	}
-	return c.bulks(part)
+	return c.names(from, to, false)
 }
 
 func ltrim(c *call) error {
-	length, part, err := c.readRange()
-	if c.ok(); err != nil || length == 0 {
+	from, to, err := c.selectRanks(List, false)
+	if c.ok(); err != nil || !c.exists() {
 		return err
 	}
-	return c.writeItems(List, part) // even if it is the whole list, for WATCH
+	return c.edit(edit{To: from}, edit{From: to, To: c.entries.Len()}) // even if those are empty, for WATCH
 }
 
 func lrem(c *call) error {
 	count, err := parseInt(c.args[0])
+	if err == nil {
+		err = c.open(List)
+	}
 	if err != nil {
 		return err
 	}
-	list, err := c.readItems(List)
-	if err != nil {
-		return err
-	}
-	if count < 0 {
-		slices.Reverse(list)
-	}
-	var removed int64
-	list = slices.DeleteFunc(list, func(e []byte) bool {
-		enough := count != 0 && (removed == count || -removed == count)
-		if enough || !bytes.Equal(e, c.args[1]) {
-			return false
+	var edits []edit
+	for rank, e := range c.each(0, c.entries.Len(), count < 0) {
+		if !bytes.Equal(e.Name, c.args[1]) {
+			continue
 		}
-		removed++
-		return true
-	})
-	if count < 0 {
-		slices.Reverse(list)
+		if edits = append(edits, removal(rank)); int64(len(edits)) == max(count, -count) {
+			break
+		}
 	}
-	if c.integer(removed); removed == 0 {
-		return nil
-	}
-	return c.writeItems(List, list)
+	c.count(len(edits))
+	return c.edit(edits...)
 }

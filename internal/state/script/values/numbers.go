@@ -38,7 +38,7 @@ func (c *Command) Steps(args [][]byte) int {
 	// Go reads an ordinary float in two steps, but takes 35 µs for some long or extreme ones.
 	const perArgument, perSlowFloat, ordinaryBytes = 4, 2000, 32
 	steps := perArgument * len(args)
-	if strings.HasSuffix(c.Name, "incrbyfloat") {
+	if strings.HasSuffix(c.Name, "incrbyfloat") || c.Name == "increx" {
 		steps += perSlowFloat / 2 // for the stored one
 	} else if c.Name[0] != 'z' {
 		return steps
@@ -86,17 +86,6 @@ func parseScore(b []byte) (float64, error) {
 	return f, nil
 }
 
-// appendScore writes C's "%.17g".
-func appendScore(dst []byte, f float64) []byte {
-	switch {
-	case math.IsInf(f, 1):
-		return append(dst, "inf"...)
-	case math.IsInf(f, -1):
-		return append(dst, "-inf"...)
-	}
-	return strconv.AppendFloat(dst, f, 'g', 17, 64)
-}
-
 // Redis adds floats as x86 long doubles, and prints 17 decimals of the sum. That is why
 // its 0.1 + 0.2 is 0.3, and so ours are as precise. Their range is only a float64's.
 const (
@@ -129,9 +118,13 @@ func addLongDoubles(a, b *big.Float) ([]byte, error) {
 	if f, _ := sum.Float64(); math.IsInf(f, 0) {
 		return nil, errNotFinite
 	}
-	text := bytes.TrimRight(sum.Append(nil, 'f', longDoubleDecimals), "0")
+	return formatLongDouble(sum), nil
+}
+
+func formatLongDouble(f *big.Float) []byte {
+	text := bytes.TrimRight(f.Append(nil, 'f', longDoubleDecimals), "0")
 	if text = bytes.TrimSuffix(text, []byte(".")); string(text) == "-0" {
-		return text[1:], nil
+		return text[1:]
 	}
-	return text, nil
+	return text
 }

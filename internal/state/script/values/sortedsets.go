@@ -6,77 +6,50 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-type (
-	sortedSet = pairs[float64]
-	member    = pair[float64]
-)
+// member is a decoded entry of a sorted set.
+type member struct {
+	name  []byte
+	score float64
+}
 
 const scoreBytes = 8
 
-// Score decodes the item that comes before each member of a stored sorted set.
-func Score(item []byte) float64 {
-	if len(item) != scoreBytes {
+func scoreOf(e entry) float64 {
+	if len(e.Value) != scoreBytes {
 		return 0
 	}
-	return math.Float64frombits(binary.BigEndian.Uint64(item))
+	return math.Float64frombits(binary.BigEndian.Uint64(e.Value))
 }
 
-func (c *call) readSortedSet() (*sortedSet, error) {
-	items, err := c.readItems(SortedSet)
-	z := &sortedSet{list: make([]member, 0, len(items)/2+1)}
-	for ; len(items) >= 2; items = items[2:] {
-		z.add(items[1], Score(items[0]))
+func (m member) entry() entry {
+	if m.score == 0 {
+		m.score = 0 // not -0
 	}
-	return z, err
+	return entry{Name: m.name, Value: binary.BigEndian.AppendUint64(nil, math.Float64bits(m.score))}
 }
 
-// onSortedSet makes a command of a function that needs the key's sorted set first.
-func onSortedSet(run func(*call, *sortedSet) error) func(*call) error {
-	return func(c *call) error {
-		z, err := c.readSortedSet()
-		if err != nil {
-			return err
-		}
-		return run(c, z)
-	}
-}
-
-// writeSortedSet stores members that are in rank order.
-func (c *call) writeSortedSet(members []member) error {
-	size := 0
-	for _, m := range members {
-		size += 1 + scoreBytes + 1 + len(m.name)
-	}
-	data := make([]byte, 0, size)
-	for _, m := range members {
-		if m.value == 0 {
-			m.value = 0 // not -0
-		}
-		data = binary.BigEndian.AppendUint64(append(data, scoreBytes), math.Float64bits(m.value))
-		data = appendItem(data, m.name)
-	}
-	return c.writeCollection(SortedSet, data)
-}
-
-func byRank(a, b member) int {
-	if order := cmp.Compare(a.value, b.value); order != 0 {
+func byRank(a, b entry) int {
+	if order := cmp.Compare(scoreOf(a), scoreOf(b)); order != 0 {
 		return order
 	}
-	return bytes.Compare(a.name, b.name)
+	return bytes.Compare(a.Name, b.Name)
 }
 
-func (c *call) score(m *member) error {
-	if m == nil {
+func (c *call) double(f float64) error {
+	var buf [32]byte
+	c.reply = command.AppendDouble(c.reply, command.AppendFloat(buf[:0], f))
+	return nil
+}
+
+func (c *call) score(m *found) error {
+	if !m.Exists() {
 		return c.null()
 	}
-	var buf [32]byte
-	c.reply = command.AppendDouble(c.reply, appendScore(buf[:0], m.value))
-	return nil
+	return c.double(scoreOf(m.Entry))
 }
 
 type zaddOptions struct{ nx, xx, gt, lt, ch, incr bool }
@@ -118,227 +91,99 @@ func parseZadd(args [][]byte, o zaddOptions) (zaddOptions, []member, error) {
 
 func zadd(c *call) error {
 	o, members, err := parseZadd(c.args, zaddOptions{incr: c.name == "zincrby"})
+	if err == nil {
+		err = c.open(SortedSet)
+	}
 	if err != nil {
 		return err
 	}
-	z, err := c.readSortedSet()
-	if err != nil {
-		return err
+	names := make([][]byte, len(members))
+	for i, m := range members {
+		names[i] = m.name
 	}
-	var added, changed int
+	var changed []*found
 	var last *member // that no option held back
-	for i := range members {
-		m := &members[i]
-		old := z.find(m.name)
-		if old == nil && o.xx || old != nil && o.nx {
+	added := 0
+	for i, old := range c.entries.Find(names...) {
+		m, isNew, score := &members[i], old.Value == nil, scoreOf(old.Entry)
+		if isNew && o.xx || !isNew && o.nx {
 			continue
 		}
-		if old != nil && o.incr {
-			if m.value += old.value; math.IsNaN(m.value) {
+		if !isNew && o.incr {
+			if m.score += score; math.IsNaN(m.score) {
 				return redisError("resulting score is not a number (NaN)")
 			}
 		}
-		switch {
-		case old == nil:
-			z.add(m.name, m.value)
-			added++
-		case o.gt && m.value <= old.value, o.lt && m.value >= old.value:
+		if !isNew && (o.gt && m.score <= score || o.lt && m.score >= score) {
 			continue
-		case m.value != old.value:
-			old.value = m.value
-			changed++
 		}
-		last = m
+		if last = m; isNew || m.score != score {
+			old.Entry, changed, added = m.entry(), append(changed, old), added+oneIf(isNew)
+		}
 	}
-	if o.incr {
-		c.score(last)
-	} else {
-		c.count(added + oneIf(o.ch)*changed)
+	switch {
+	case o.incr && last == nil:
+		c.null()
+	case o.incr:
+		c.double(last.score)
+	case o.ch:
+		c.count(len(changed))
+	default:
+		c.count(added)
 	}
-	if added+changed == 0 {
-		return nil
-	}
-	slices.SortFunc(z.list, byRank)
-	return c.writeSortedSet(z.list)
+	return c.move(distinct(changed))
 }
 
-func zrem(c *call, z *sortedSet) error {
-	removed := z.remove(c.args)
-	if c.count(removed); removed == 0 {
-		return nil
+// move puts members where the scores that they have been given belong.
+func (c *call) move(members []*found) error {
+	slices.SortFunc(members, func(a, b *found) int { return byRank(a.Entry, b.Entry) })
+	edits := make([]edit, 0, len(members)+1)
+	for _, m := range members {
+		rank := c.entries.Search(func(e entry) bool { return byRank(e, m.Entry) >= 0 })
+		if edits = append(edits, insertion(rank, m.Entry)); m.Exists() {
+			edits = append(edits, removal(m.Rank))
+		}
 	}
-	return c.writeSortedSet(z.list)
+	return c.edit(edits...)
 }
 
-func zcard(c *call, z *sortedSet) error  { return c.count(len(z.list)) }
-func zscore(c *call, z *sortedSet) error { return c.score(z.find(c.args[0])) }
+func zscore(c *call) error { return c.score(c.find(c.args[0])) }
 
-func zmscore(c *call, z *sortedSet) error {
+func zmscore(c *call) error {
 	c.array(len(c.args))
-	for _, name := range c.args {
-		c.score(z.find(name))
+	for _, m := range c.entries.Find(c.args...) {
+		c.score(m)
 	}
 	return nil
 }
 
-func zrank(c *call, z *sortedSet) error {
-	switch rank := z.position(c.args[0]); {
-	case rank < 0:
-		return c.null()
-	case c.name == "zrevrank":
-		return c.count(len(z.list) - 1 - rank)
-	default:
-		return c.count(rank)
+func zrank(c *call) error {
+	withScore := len(c.args) > 1
+	if len(c.args) > 2 {
+		return c.errArity()
+	} else if withScore && !is(c.args[1], "withscore") {
+		return errSyntax
 	}
-}
-
-// bound is one end of a range of scores.
-type bound struct {
-	score float64
-	open  bool
-}
-
-func parseBound(arg []byte) (b bound, err error) {
-	arg, _, _ = bytes.Cut(arg, []byte{0})
-	arg, b.open = bytes.CutPrefix(arg, []byte("("))
-	if len(arg) == 0 { // zero, to C's strtod
-		return b, nil
-	}
-	var ok bool
-	if b.score, _, _, ok = scanFloat(bytes.TrimLeft(arg, " \t\n\v\f\r")); !ok {
-		return b, redisError("min or max is not a float")
-	}
-	return b, nil
-}
-
-// selection is a sorted set, and the part of it from one rank up to another.
-type selection struct {
-	members  []member
-	from, to int
-}
-
-func (c *call) selectScores(lowest, highest []byte) (s selection, err error) {
-	low, err := parseBound(lowest)
-	if err != nil {
-		return s, err
-	}
-	high, err := parseBound(highest)
-	if err != nil {
-		return s, err
-	}
-	z, err := c.readSortedSet()
-	beyond := func(score float64, orEqual bool) int {
-		return sort.Search(len(z.list), func(i int) bool { return z.list[i].value > score || orEqual && z.list[i].value == score })
-	}
-	from := beyond(low.score, !low.open)
-	return selection{z.list, from, max(from, beyond(high.score, high.open))}, err
-}
-
-func (c *call) selectRanks(reversed bool) (s selection, err error) {
-	r, err := parseRanks(c.args[0], c.args[1])
-	if err != nil {
-		return s, err
-	}
-	z, err := c.readSortedSet()
-	from, to := r.within(len(z.list))
-	if reversed {
-		from, to = len(z.list)-to, len(z.list)-from
-	}
-	return selection{z.list, from, to}, err
-}
-
-func zcount(c *call) error {
-	s, err := c.selectScores(c.args[0], c.args[1])
-	c.count(s.to - s.from)
-	return err
-}
-
-func zremrangebyscore(c *call) error { return c.removeRange(c.selectScores(c.args[0], c.args[1])) }
-func zremrangebyrank(c *call) error  { return c.removeRange(c.selectRanks(false)) }
-
-func (c *call) removeRange(s selection, err error) error {
-	if c.count(s.to - s.from); err != nil || s.from == s.to {
+	if err := c.open(SortedSet); err != nil {
 		return err
 	}
-	return c.writeSortedSet(slices.Delete(s.members, s.from, s.to))
-}
-
-type rangeOptions struct {
-	byScore, reversed, withScores bool
-	offset, limit                 int64
-}
-
-const noLimit = -1
-
-// parseRangeOptions completes what the command's name implies. Only ZRANGE may say more.
-func (c *call) parseRangeOptions(o rangeOptions) (_ rangeOptions, err error) {
-	o.limit = noLimit
-	for args := c.args[2:]; len(args) > 0 && err == nil; args = args[1:] {
-		switch {
-		case is(args[0], "withscores"):
-			o.withScores = true
-		case is(args[0], "limit") && len(args) > 2:
-			if o.offset, err = parseInt(args[1]); err == nil {
-				o.limit, err = parseInt(args[2])
-			}
-			args = args[2:]
-		case is(args[0], "rev") && c.name == "zrange" && !o.reversed:
-			o.reversed = true
-		case is(args[0], "byscore") && c.name == "zrange" && !o.byScore:
-			o.byScore = true
-		default:
-			err = errSyntax
-		}
+	m := c.find(c.args[0])
+	rank := m.Rank
+	if c.name == "zrevrank" {
+		rank = c.entries.Len() - 1 - rank
 	}
-	if err == nil && o.limit != noLimit && !o.byScore {
-		err = redisError("syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX")
-	}
-	return o, err
-}
-
-func zrange(implied rangeOptions) func(*call) error {
-	return func(c *call) error {
-		o, err := c.parseRangeOptions(implied)
-		var s selection
-		switch {
-		case err != nil:
-		case !o.byScore:
-			s, err = c.selectRanks(o.reversed)
-			o.offset = 0
-		case o.reversed:
-			s, err = c.selectScores(c.args[1], c.args[0])
-		default:
-			s, err = c.selectScores(c.args[0], c.args[1])
-		}
-		if err != nil {
-			return err
-		}
-		members := s.members[s.from:s.to]
-		if o.reversed {
-			slices.Reverse(members)
-		}
-		if o.offset < 0 || o.offset > int64(len(members)) {
-			o.offset = int64(len(members))
-		}
-		if members = members[o.offset:]; o.limit >= 0 && o.limit < int64(len(members)) {
-			members = members[:o.limit]
-		}
-		if o.withScores {
-			c.reply = command.AppendPairs(c.reply, len(members))
-		} else {
-			c.array(len(members))
-		}
-		c.members(members, o.withScores)
+	switch {
+	case !m.Exists() && withScore:
+		c.reply = command.AppendNilArray(c.reply)
 		return nil
+	case !m.Exists():
+		return c.null()
+	case !withScore:
+		return c.count(rank)
 	}
-}
-
-func (c *call) members(members []member, withScores bool) {
-	for i := range members {
-		if c.bulk(members[i].name); withScores {
-			c.score(&members[i])
-		}
-	}
+	c.array(2)
+	c.count(rank)
+	return c.score(m)
 }
 
 func zpop(c *call) (err error) {
@@ -351,23 +196,18 @@ func zpop(c *call) (err error) {
 			return err
 		}
 	}
-	z, err := c.readSortedSet()
-	if err != nil {
+	if err := c.open(SortedSet); err != nil {
 		return err
 	}
-	n := int(min(wanted, int64(len(z.list))))
-	taken, kept := z.list[:n], z.list[n:]
-	if c.name == "zpopmax" {
-		kept, taken = z.list[:len(z.list)-n], z.list[len(z.list)-n:]
-		slices.Reverse(taken)
-	}
-	if counted {
+	highest := c.name == "zpopmax"
+	taken := c.end(wanted, !highest)
+	if n := taken.To - taken.From; counted {
 		c.reply = command.AppendPairs(c.reply, n)
 	} else {
 		c.array(2 * n)
 	}
-	if c.members(taken, true); n == 0 {
+	if c.membersWithScores(taken.From, taken.To, highest); taken.From == taken.To {
 		return nil
 	}
-	return c.writeSortedSet(kept)
+	return c.edit(taken)
 }

@@ -24,25 +24,36 @@ var (
 )
 
 type stringOptions struct {
-	nx, xx, get bool
-	expiry      *expiry
-	amount      []byte
+	nx, xx, get  bool
+	expiry       *expiry
+	amount       []byte
+	comparison   *comparison
+	comparedWith []byte
+}
+
+// expiryNamed returns nil for any other word.
+func expiryNamed(word []byte) *expiry {
+	if i := slices.IndexFunc(expiries, func(e *expiry) bool { return is(word, e.word) }); i >= 0 {
+		return expiries[i]
+	}
+	return nil
 }
 
 func parseStringOptions(args [][]byte) (o stringOptions, err error) {
 	for i := 0; i < len(args); i++ {
-		which := slices.IndexFunc(expiries, func(e *expiry) bool { return is(args[i], e.word) })
-		switch {
+		switch ends, test := expiryNamed(args[i]), comparisonNamed(args[i]); {
 		case is(args[i], "nx") && !o.xx:
 			o.nx = true
 		case is(args[i], "xx") && !o.nx:
 			o.xx = true
 		case is(args[i], "get"):
 			o.get = true
-		case which < 0 || o.expiry != nil && o.expiry != expiries[which]:
+		case test != nil && i+1 < len(args) && !o.nx && !o.xx && (o.comparison == nil || o.comparison == test):
+			o.comparison, o.comparedWith, i = test, args[i+1], i+1
+		case ends == nil || o.expiry != nil && o.expiry != ends:
 			return o, errSyntax
 		default:
-			if o.expiry = expiries[which]; o.expiry.unitMs == 0 {
+			if o.expiry = ends; o.expiry.unitMs == 0 {
 				continue
 			}
 			if i++; i == len(args) {
@@ -85,6 +96,11 @@ func (c *call) store(data []byte, o stringOptions) (stored bool, err error) {
 	if o.nx && c.exists() || o.xx && !c.exists() {
 		return false, nil
 	}
+	if o.comparison != nil {
+		if holds, err := o.comparison.holds(c.value, o.comparedWith); !holds {
+			return false, err
+		}
+	}
 	if len(data) > c.ks.MaxValueBytes() {
 		return false, errTooLarge
 	}
@@ -92,7 +108,7 @@ func (c *call) store(data []byte, o stringOptions) (stored bool, err error) {
 		return false, err
 	}
 	if o.expiry == keepTTL {
-		expires = c.value.ExpiresMs
+		expires = c.value.ownExpiry()
 	}
 	c.ks.Put(c.key, Value{Type: String, Data: bytes.Clone(data), ExpiresMs: expires})
 	return true, nil
@@ -144,30 +160,62 @@ func mset(c *call) error {
 	if len(args)%2 != 0 {
 		return c.errArity()
 	}
-	for pair := range slices.Chunk(args, 2) {
+	stored, err := c.storeAll(args, stringOptions{nx: onlyNew})
+	if onlyNew {
+		c.count(oneIf(stored))
+	} else {
+		c.ok()
+	}
+	return err
+}
+
+// msetex has its number of keys where other commands have their first key.
+func msetex(c *call) error {
+	count, err := parseInt(c.key)
+	if err != nil || count < 1 || count > math.MaxInt32 {
+		return redisError("invalid numkeys value")
+	} else if count > int64(len(c.args)/2) {
+		return redisError("wrong number of key-value pairs")
+	}
+	o, err := parseStringOptions(c.args[2*count:])
+	if err != nil || o.get || o.comparison != nil || o.expiry == persist {
+		return errSyntax
+	}
+	stored, err := c.storeAll(c.args[:2*count], o)
+	c.count(oneIf(stored))
+	return err
+}
+
+// storeAll sets keys to the values that follow them, or else sets none.
+func (c *call) storeAll(pairs [][]byte, o stringOptions) (stored bool, err error) {
+	expires, err := c.expiresMs(o)
+	if err != nil {
+		return false, err
+	}
+	for pair := range slices.Chunk(pairs, 2) {
 		if len(pair[1]) > c.ks.MaxValueBytes() {
-			return errTooLarge
+			return false, errTooLarge
 		}
 		old := c.ks.Get(pair[0])
-		if onlyNew && old.Type != None {
-			return c.count(0)
+		if o.nx && old.Type != None || o.xx && old.Type == None {
+			return false, nil
 		}
 		if err := old.mayBecome(pair[1]); err != nil {
-			return err
+			return false, err
 		}
 	}
-	for pair := range slices.Chunk(args, 2) {
-		c.ks.Put(pair[0], Value{Type: String, Data: bytes.Clone(pair[1])})
+	for pair := range slices.Chunk(pairs, 2) {
+		if o.expiry == keepTTL {
+			expires = c.ks.Get(pair[0]).ownExpiry()
+		}
+		c.ks.Put(pair[0], Value{Type: String, Data: bytes.Clone(pair[1]), ExpiresMs: expires})
 	}
-	if onlyNew {
-		return c.count(1)
-	}
-	return c.ok()
+	return true, nil
 }
 
 func getex(c *call) error {
 	o, err := parseStringOptions(c.args)
-	if err != nil || o.nx || o.xx || o.get || o.expiry == keepTTL {
+	if err != nil || o.nx || o.xx || o.get || o.comparison != nil || o.expiry == keepTTL {
 		return errSyntax
 	}
 	if err := c.read(String); err != nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 )
 
 // unionInput is one sorted set of a union.
@@ -12,7 +14,7 @@ type unionInput struct {
 	weight  float64
 }
 
-// mostUnionValues bounds a union's input, in values of the largest size. Only one that names a key many times comes near it.
+// mostUnionValues bounds a union's input, in values of the largest size.
 const mostUnionValues = 16
 
 func zunionstore(c *call) error {
@@ -35,39 +37,54 @@ func zunionstore(c *call) error {
 	}
 	// Redis adds up the smallest sets first, which shows in the last digit.
 	slices.SortStableFunc(inputs, func(a, b unionInput) int { return cmp.Compare(len(a.members), len(b.members)) })
-	union := new(sortedSet)
+	scores := map[string]float64{}
 	for _, input := range inputs {
 		for _, m := range input.members {
-			if score, old := zeroIfNaN(m.value*input.weight), union.find(m.name); old == nil {
-				union.add(m.name, score)
-			} else {
-				old.value = zeroIfNaN(aggregate(old.value, score))
+			score := zeroIfNaN(m.score * input.weight)
+			if old, met := scores[string(m.name)]; met {
+				score = zeroIfNaN(aggregate(old, score))
 			}
+			scores[string(m.name)] = score
 		}
 	}
 	if c.ks.Get(c.key).Held {
 		return errHeld
 	}
-	slices.SortFunc(union.list, byRank)
-	c.count(len(union.list))
-	return c.writeSortedSet(union.list) // with no expiry, since the key has not been read
+	union := make([]entry, 0, len(scores))
+	for name, score := range scores {
+		union = append(union, member{[]byte(name), score}.entry())
+	}
+	slices.SortFunc(union, byRank)
+	c.count(len(union))
+	c.entries, c.entriesType = collection.Open(layouts[SortedSet], nil), SortedSet
+	return c.edit(insertion(0, union...)) // with no expiry, since the key has not been read
 }
 
+// readUnionInputs gives each member of a plain set the score 1.
 func (c *call) readUnionInputs(keys [][]byte) (inputs []unionInput, err error) {
 	bytes := 0
 	for _, key := range keys {
-		source := call{ks: c.ks, key: key}
-		z, err := source.readSortedSet()
-		if err != nil {
-			return nil, err
+		v, input := c.ks.Get(key), unionInput{weight: 1}
+		if v.Type != None && v.Type != SortedSet && v.Type != Set {
+			return nil, errWrongType
 		}
-		if bytes += len(source.value.Data); bytes > mostUnionValues*c.ks.MaxValueBytes() {
+		// No commit could carry the union with a set of twice a value's size.
+		size := collection.Bytes(v.Pages)
+		if bytes += size; bytes > mostUnionValues*c.ks.MaxValueBytes() || size > 2*c.ks.MaxValueBytes() {
 			return nil, errTooLarge
 		}
-		inputs = append(inputs, unionInput{z.list, 1})
+		source := collection.Open(layouts[v.Type], v.Pages)
+		for _, e := range source.Range(0, source.Len()) {
+			input.members = append(input.members, member{e.Name, scoreOf(e) + float64(oneIf(v.Type == Set))})
+		}
+		if inputs = append(inputs, input); len(v.Pages) > 1 {
+			c.ks.Spend(stepsPerUnionMember * source.Len())
+		}
 	}
 	return inputs, nil
 }
+
+const stepsPerUnionMember = 64
 
 // parseUnionOptions sets the inputs' weights, and returns how to combine two scores.
 func parseUnionOptions(args [][]byte, inputs []unionInput) (aggregate func(a, b float64) float64, err error) {

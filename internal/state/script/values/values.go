@@ -1,9 +1,8 @@
-// Package values is Redis's strings, hashes, lists and sorted sets, kept small, with
-// their everyday commands. Replies and error texts are those of Redis 7.0.
+// Package values is Redis's strings, hashes, lists, sets and sorted sets, with their
+// everyday commands. Replies and error texts are those of Redis 7.2, or for a later command those of 8.8.
 //
 // None of these types is known to the state machine, which stores each as opaque
-// bytes. A command decodes a whole value, changes it and encodes it again. That is
-// linear in the value's size, which [Keyspace.MaxValueBytes] keeps small.
+// bytes. Package collection says how, and makes the changes that commands here decide on.
 package values
 
 import (
@@ -12,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -24,6 +24,7 @@ const (
 	Hash
 	List
 	SortedSet
+	Set
 	// Other is a bucket or a window, which no command here can read.
 	Other
 )
@@ -31,12 +32,21 @@ const (
 // Value is what a key holds.
 type Value struct {
 	Type      Type
-	Data      []byte // never changed in place
-	ExpiresMs int64  // Unix time; zero is never
+	Data      []byte             // of a string; never changed in place
+	Pages     []*collection.Page // of a collection; likewise
+	ExpiresMs int64              // Unix time; zero is never
 	// Wide is true of a counter past 64 bits, which would be a mere string under another name.
 	Wide bool
 	// Held is true of a counter with open holds. Only a counter can have those, and only under its own name.
 	Held bool
+}
+
+// ownExpiry is what KEEPTTL keeps. A bucket or a window only ends by itself.
+func (v Value) ownExpiry() int64 {
+	if v.Type == Other {
+		return 0
+	}
+	return v.ExpiresMs
 }
 
 // mayBecome refuses a string that would cost a counter its holds.
@@ -58,7 +68,11 @@ type Keyspace interface {
 	Put(key []byte, v Value)
 	Delete(key []byte)
 	NowMs() int64
+	// MaxValueBytes limits a string, and one entry of a collection.
 	MaxValueBytes() int
+	MaxCollectionBytes() int
+	// Spend counts work, in the steps of [Command.Steps].
+	Spend(steps int)
 }
 
 // Command describes one command, in the terms of Redis's COMMAND INFO.
@@ -68,7 +82,7 @@ type Command struct {
 	ReadOnly bool
 	// The keys are every KeyStep'th argument from FirstKey to LastKey, where -1 is the last.
 	FirstKey, LastKey, KeyStep int
-	// CountsKeys means that those are followed by a number, and by so many more keys.
+	// CountsKeys means that those are followed by a number, and by so many more keys, KeyStep apart.
 	CountsKeys      bool
 	Syntax, Summary string
 	run             func(*call) error
@@ -105,18 +119,18 @@ func (c *Command) KeyPlaces(args [][]byte) (places []int, ok bool) {
 	if last < 0 {
 		last += len(args)
 	}
-	for i := c.FirstKey; i <= last; i += c.KeyStep {
+	for i := max(c.FirstKey, 1); i <= last; i += c.KeyStep {
 		places = append(places, i)
 	}
 	if !c.CountsKeys {
 		return places, true
 	}
 	count, err := strconv.Atoi(string(args[last+1]))
-	if err != nil || count < 1 || count > len(args)-last-2 {
+	if err != nil || count < 1 || count > (len(args)-last-2)/c.KeyStep {
 		return places, false
 	}
 	for i := range count {
-		places = append(places, last+2+i)
+		places = append(places, last+2+i*c.KeyStep)
 	}
 	return places, true
 }
@@ -131,7 +145,8 @@ func (c *Command) ShowsValue(args [][]byte) bool {
 // caller has checked their number against Arity. A command that fails changes nothing.
 func (c *Command) Run(ks Keyspace, args [][]byte, dst command.Reply) command.Reply {
 	call := call{ks: ks, name: c.Name, key: args[1], args: args[2:], reply: dst}
-	switch err := c.run(&call); err {
+	err := c.run(&call)
+	switch call.close(); err {
 	case nil:
 		return call.reply
 	case errWrongType, errHeld:
@@ -143,6 +158,9 @@ func (c *Command) Run(ks Keyspace, args [][]byte, dst command.Reply) command.Rep
 
 // TextTooLarge is the error of a value that would outgrow [Keyspace.MaxValueBytes].
 const TextTooLarge = "the value would be larger than a value may be"
+
+// TextTooMany is that of a collection that would outgrow [Keyspace.MaxCollectionBytes], or have too many entries.
+const TextTooMany = "the collection would be larger than a collection may be"
 
 // redisError is an error whose text clients may depend on.
 type redisError string
@@ -158,6 +176,7 @@ const (
 	errNotFloat    redisError = "value is not a valid float"
 	errNoSuchKey   redisError = "no such key"
 	errTooLarge    redisError = TextTooLarge
+	errTooMany     redisError = TextTooMany
 )
 
 // call is one run of a command.
@@ -168,6 +187,9 @@ type call struct {
 	args  [][]byte // those after it
 	reply command.Reply
 	value Value // of key, once it has been read
+	// entries are its collection, once that has been opened.
+	entries     *collection.Collection
+	entriesType Type
 }
 
 // read loads the key, which must be missing or of type t.
@@ -231,6 +253,19 @@ func lower(b byte) byte {
 		return b + 'a' - 'A'
 	}
 	return b
+}
+
+func expiretime(c *call) error {
+	switch v := c.ks.Get(c.key); {
+	case v.Type == None:
+		return c.integer(-2)
+	case v.ExpiresMs == 0:
+		return c.integer(-1)
+	case c.name == "pexpiretime":
+		return c.integer(v.ExpiresMs)
+	default:
+		return c.integer(v.ExpiresMs/1000 + v.ExpiresMs%1000/500)
+	}
 }
 
 func rename(c *call) error {

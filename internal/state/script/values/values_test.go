@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 )
 
 // What each command answers is compared with Redis in test/differential. These tests are
@@ -20,6 +22,8 @@ func (k keyspace) Put(key []byte, v Value) { k[string(key)] = v }
 func (k keyspace) Delete(key []byte)       { delete(k, string(key)) }
 func (k keyspace) NowMs() int64            { return 1000 }
 func (k keyspace) MaxValueBytes() int      { return testLimit }
+func (k keyspace) MaxCollectionBytes() int { return testLimit }
+func (k keyspace) Spend(int)               {}
 
 func (k keyspace) do(line string) string {
 	args := bytes.Fields([]byte(line))
@@ -41,8 +45,11 @@ func TestAValueCannotOutgrowItsLimit(t *testing.T) {
 	} {
 		k := keyspace{}
 		k.do(c.setup)
-		before := maps.Clone(k)
-		if got := k.do(c.tooMuch); got != "ERR "+TextTooLarge || !reflect.DeepEqual(k, before) {
+		before, want := maps.Clone(k), TextTooLarge
+		if k["k"].Type.IsCollection() {
+			want = TextTooMany
+		}
+		if got := k.do(c.tooMuch); got != "ERR "+want || !reflect.DeepEqual(k, before) {
 			t.Errorf("%s gave %s, and left %v", c.tooMuch, got, k)
 		}
 	}
@@ -58,8 +65,9 @@ func TestAReplyCannotMultiplyAValue(t *testing.T) {
 
 func TestManyFieldsAtOnce(t *testing.T) {
 	k := keyspace{}
-	fields := strings.Repeat(" a 1 b 2", searchesBeforeIndex)
-	if got := k.do("hset k"+fields+" c 3 c 4 a 5") + k.do("hdel k"+strings.Repeat(" b", 2*searchesBeforeIndex)) + k.do("hgetall k"); got != `31["a" "5" "c" "4"]` {
+	const many = 16
+	fields := strings.Repeat(" a 1 b 2", many)
+	if got := k.do("hset k"+fields+" c 3 c 4 a 5") + k.do("hdel k"+strings.Repeat(" b", 2*many)) + k.do("hgetall k"); got != `31["a" "5" "c" "4"]` {
 		t.Error(got)
 	}
 }
@@ -80,6 +88,9 @@ func FuzzRun(f *testing.F) {
 			return
 		}
 		value := Value{Type: Type(kind) % (Other + 1), Data: bytes.Clone(data)}
+		if value.Type.IsCollection() {
+			value.Pages = []*collection.Page{{Data: value.Data}}
+		}
 		k, before := keyspace{"k": value}, keyspace{"k": value}
 		reply := c.Run(k, args, nil)
 		if mayChange := reply.Code() == 0 && !c.ReadOnly; !reply.Valid() || !bytes.Equal(value.Data, data) || !mayChange && !reflect.DeepEqual(k, before) {

@@ -1,9 +1,10 @@
-package resp
+// Package glob matches names against the patterns of Redis's scans.
+package glob
 
-// matchGlob reports whether text matches a pattern of SCAN or CONFIG GET, with
+// Match reports whether text matches a pattern of SCAN or CONFIG GET, with
 // *, ?, [a-z], [^a] and backslash. Only the latest * is ever retried, so no
 // pattern costs more than its length times the text's.
-func matchGlob(pattern, text []byte) bool {
+func Match(pattern, text []byte) bool {
 	p, t := 0, 0
 	star, starText := -1, 0
 	for t < len(text) {

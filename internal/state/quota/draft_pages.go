@@ -1,0 +1,134 @@
+package quota
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// MaxDraftPagesBytes is the most that a Draft holds of large collections.
+const MaxDraftPagesBytes = 2 * collection.MaxBytes
+
+// MaxCollectionBytes is the largest that PutCollection takes. A machine with short values has short heads.
+func (d *Draft) MaxCollectionBytes() int {
+	if d.lacksPages() {
+		return d.maxValueBytes
+	}
+	return collection.MaxBytes / (command.MaxValueBytes / d.maxValueBytes)
+}
+
+// needsPages says when a collection gets them, for good. That is early enough for several to do so in one commit.
+func (d *Draft) needsPages(collectionBytes int) bool {
+	return collectionBytes > d.maxValueBytes/4 && !d.lacksPages()
+}
+
+// draftPages is a draft's large collections.
+type draftPages struct {
+	// byKey has the pages of each key that has a head, and may have others.
+	byKey map[string][]*collection.Page
+	// cache outlasts Begin, so that only the pages that others have changed are copied again.
+	cache collection.Cache
+	// loadedBytes is the size of all that were loaded, and copiedBytes that of those that the cache lacked.
+	loadedBytes, copiedBytes int
+	putBytes                 int
+}
+
+func (p *draftPages) begin(config Config) {
+	const partOfBound = 256
+	p.cache.Bytes = int(min(max(config.bounds().MemoryBytes/partOfBound, collection.MaxBytes), MaxDraftPagesBytes))
+	clear(p.byKey)
+	p.loadedBytes, p.copiedBytes = 0, 0
+}
+
+func (p *draftPages) load(from *Machine, key []byte, head collection.Head) {
+	pages := make([]*collection.Page, 0, head.Len())
+	for slot, digest := range head.Pages() {
+		page := p.cache.Get(digest)
+		if page == nil {
+			record := from.pageKey(key, slot)
+			if from.table.CheckWhole(&record); from.table.Get(&record) == nil {
+				panic(table.Damage("the pages of a collection"))
+			}
+			_, data := decodePage(from.table.Get(&record))
+			page, p.copiedBytes = collection.Stored(digest, bytes.Clone(data)), p.copiedBytes+len(data)
+			p.cache.Add(page)
+		}
+		pages, p.loadedBytes = append(pages, page), p.loadedBytes+len(page.Data)
+	}
+	p.byKey[string(key)] = pages
+}
+
+// HasCopiedEnough reports that the machine's other work should not wait for another Load.
+func (d *Draft) HasCopiedEnough() bool { return d.pages.copiedBytes > MaxDraftBytes }
+
+// headOf is nil for any value but a large collection.
+func (d *Draft) headOf(v *value) collection.Head {
+	if v.kind != EntryPaged {
+		return nil
+	}
+	return d.contents[le.Uint32(v.data)]
+}
+
+// Pages is for a key that Get has shown to hold a collection.
+func (d *Draft) Pages(key []byte) []*collection.Page {
+	if c := d.peek(key); c.kind != EntryPaged {
+		return []*collection.Page{{Data: d.contentsOf(&c.value)}}
+	}
+	return d.pages.byKey[string(key)]
+}
+
+// PutCollection is Put for a hash, a list, a set or a sorted set.
+func (d *Draft) PutCollection(key []byte, kind EntryKind, pages []*collection.Page, expiresMs int64) {
+	c := d.peek(key)
+	if c.kind != EntryPaged && !d.needsPages(collection.Bytes(pages)) {
+		data := collection.Join(pages)
+		d.Put(key, kind, data, expiresMs)
+		d.pages.putBytes += len(data)
+		return
+	}
+	w := d.writeOfHead(key, &c.value)
+	head, fresh := w.replacedHead.Next(byte(kind), pages)
+	w.put.Hold, w.put.TTLMs, w.pages = head, expiresMs, fresh
+	d.pages.byKey[string(key)] = pages
+	d.runPut(w.put)
+	d.pages.putBytes += len(head)
+}
+
+// TakeBytesPut measures the work of PutCollection since the last call. Apply does some too, to set an expiry.
+func (d *Draft) TakeBytesPut() (put int) {
+	put, d.pages.putBytes = d.pages.putBytes, 0
+	return put
+}
+
+// writeOfHead finds the write by which this command has given a key its head, or else adds one.
+// Nothing but a TH.ONCE depends on which head that was, so only the last is sent.
+func (d *Draft) writeOfHead(key []byte, v *value) *write {
+	earlier := d.writes
+	for i := len(earlier) - 1; i >= 0 && v.kind == EntryPaged && !earlier[i].remembersReply(); i-- {
+		if bytes.Equal(earlier[i].put.Key, key) {
+			return &earlier[i]
+		}
+	}
+	if v.kind != EntryPaged {
+		d.emptyEarlierPuts(key)
+	}
+	put := command.Op{Kind: command.KindPut, Key: slices.Clone(key), N: command.OpaquePaged}
+	d.writes = append(d.writes, write{put: put, replacedHead: d.headOf(v)})
+	return &d.writes[len(d.writes)-1]
+}
+
+func (w *write) remembersReply() bool {
+	return w.command != nil && w.command.Kind() == command.KindOnce
+}
+
+// appendPuts appends the write's KindPut, and one for each of its pages.
+func (w *write) appendPuts(dst []byte) []byte {
+	dst = w.put.Append(dst)
+	for _, p := range w.pages {
+		dst = command.Op{Kind: command.KindPut, Key: w.put.Key, Hold: p.Data, N: command.OpaquePage, TTLMs: int64(p.Slot)}.Append(dst)
+	}
+	return dst
+}
