@@ -222,6 +222,8 @@ An entry tells what was true when it was written, and a later one may replace it
 - 1660: [A shed call gets the verdict of its own rules](1660-a-shed-call-gets-its-own-verdict.md)
 - 1661: [Threads that own their connections](1661-threads-that-own-their-connections.md)
 - 1662: [An idle connection holds nothing](1662-an-idle-connection-holds-nothing.md)
+- 2010: [Long logs in pages](2010-long-logs-in-pages.md)
+- 2011: [Which Redis we are, and what we refuse](2011-which-redis-we-are.md)
 
 ## Recorded runs
 
