@@ -49,6 +49,9 @@ var limiterPrograms = []struct {
 	start     func(e example, env []string)
 	libraries []library
 }{
+	{"rust", func(e example, env []string) {
+		e.run(env, longtest.Need(e.t, "../.tools/limiters-rust/bin/limiters", "make tools"))
+	}, []library{{"limitador", true, true}, {"limitador-reserving", true, true}}},
 	{"python", startPython, []library{
 		{"limits-fixed", true, true}, {"limits-sliding", true, true}, {"limits-moving", true, true},
 		{"flask-limiter", false, false}, {"django-ratelimit", true, false},
@@ -62,20 +65,15 @@ var limiterPrograms = []struct {
 	{"go", func(e example, env []string) {
 		e.runGo(env, "limiters-go", "limiters/go")
 	}, []library{{"ulule", true, true}, {"redis_rate", true, true}}},
-	{"java", startJava, []library{{"bucket4j-lettuce", true, true}, {"bucket4j-jedis", true, true}, {"redisson", true, true}, {"spring-cloud-gateway", false, false}}},
-	{"rust", func(e example, env []string) {
-		e.run(env, longtest.Need(e.t, "../.tools/limiters-rust/bin/limiters", "install Rust, and make tools"))
-	}, []library{{"limitador", true, true}, {"limitador-reserving", true, true}}},
+	{"java", func(e example, env []string) {
+		jars := longtest.Need(e.t, "../.tools/limiters-java", "install a JDK and Maven, and make tools")
+		e.run(env, longtest.Need(e.t, "java", "install a JDK"), "-XX:TieredStopAtLevel=1", "-cp", jars+"/*", "limiters/java/Limiters.java")
+	}, []library{{"bucket4j-lettuce", true, true}, {"bucket4j-jedis", true, true}, {"redisson", true, true}, {"spring-cloud-gateway", false, false}}},
 	{"nginx", func(e example, env []string) {
 		longtest.Need(e.t, "/usr/share/lua/5.1/nginx/redis.lua", "apt-get install libnginx-mod-http-lua lua-nginx-redis")
 		config := copyFile(e.t, "limiters/nginx/nginx.conf", "127.0.0.1:8000", e.addr)
 		e.run(env, longtest.Need(e.t, "nginx", "apt-get install nginx"), "-p", filepath.Dir(config), "-c", config)
 	}, []library{{"nginx-clock-window", true, true}, {"nginx-first-request", true, true}}},
-}
-
-func startJava(e example, env []string) {
-	jars := longtest.Need(e.t, "../.tools/limiters-java", "install a JDK and Maven, and make tools")
-	e.run(env, longtest.Need(e.t, "java", "install a JDK"), "-XX:TieredStopAtLevel=1", "-Dsun.net.httpserver.nodelay=true", "-cp", jars+"/*", "limiters/java/Limiters.java")
 }
 
 func startPython(e example, env []string) {

@@ -18,7 +18,11 @@ func TestRedissonGrantsTwentyThousandADay(t *testing.T) {
 	const limit, callers = 20_000, 16
 	e := newExample(t)
 	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1}).Edges[0]
-	startJava(e, []string{"PORT=" + port(e.addr), "REDIS_URL=redis://" + edge.Addr})
+	for _, program := range limiterPrograms {
+		if program.name == "java" {
+			program.start(e, []string{"PORT=" + port(e.addr), "REDIS_URL=redis://" + edge.Addr, "JAVA_TOOL_OPTIONS=-Dsun.net.httpserver.nodelay=true"})
+		}
+	}
 	var granted atomic.Int64
 	var wg sync.WaitGroup
 	for range callers {
