@@ -44,13 +44,13 @@ func (b *balancer) serve(servers ...string) {
 
 // loseReplyTo breaks the next connection that carries a text, when the server has begun to give its outcome.
 // The client first hears nothing for a time.
-func (b *balancer) loseReplyTo(text string, silence time.Duration) { b.doomed.Store(text, &silence) }
+func (b *balancer) loseReplyTo(text string, silence time.Duration) { b.doomed.Store(text, silence) }
 
-// silenceAfter is nil unless the request is doomed.
-func (b *balancer) silenceAfter(request []byte) *time.Duration {
-	for text, silence := range b.doomed.Range {
-		if bytes.Contains(request, []byte(text.(string))) && b.doomed.CompareAndDelete(text, silence) {
-			return silence.(*time.Duration)
+// doomedIn returns the doomed text that a request has, or nil.
+func (b *balancer) doomedIn(request []byte) any {
+	for text := range b.doomed.Range {
+		if bytes.Contains(request, []byte(text.(string))) {
+			return text
 		}
 	}
 	return nil
@@ -63,15 +63,21 @@ func (b *balancer) connect(client net.Conn, servers []string, turn int) {
 		if err != nil {
 			continue
 		}
-		var silence atomic.Pointer[time.Duration]
+		// A text stays doomed until its outcome is lost. A try that gets NOSCRIPT may be followed by one on another connection.
+		var carried atomic.Value
 		go pour(server, client, func(request []byte) bool {
-			silence.CompareAndSwap(nil, b.silenceAfter(request))
+			if text := b.doomedIn(request); text != nil {
+				carried.Store(text)
+			}
 			return true
 		})
 		pour(client, server, func(reply []byte) bool {
-			lost := silence.Load() != nil && bytes.Contains(reply, []byte(":1\r\n"))
+			if !bytes.Contains(reply, []byte(":1\r\n")) {
+				return true
+			}
+			silence, lost := b.doomed.LoadAndDelete(carried.Load())
 			if lost {
-				time.Sleep(*silence.Load())
+				time.Sleep(silence.(time.Duration))
 			}
 			return !lost
 		})

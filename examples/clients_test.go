@@ -54,6 +54,11 @@ func (c redisClient) resendsByDefault() bool {
 	return c.library != "rueidis"
 }
 
+// needsBalancer is true of those that the guide says cannot outlive an edge without one.
+func (c redisClient) needsBalancer() bool {
+	return c.mode == "sentinel" && (c.library == "jedis" || strings.HasPrefix(c.library, "redis-py"))
+}
+
 // charge is one action on a key of its own, and how it ended for the client.
 type charge struct {
 	action, key string
@@ -169,16 +174,14 @@ func TestRedisClients(t *testing.T) {
 	longtest.Mark(t)
 	certificate := authtest.NewCertificate(t, "localhost")
 	all := startRedisClients(t, certificate.CA)
-	t.Run("work with no address announced", all.workWithDefaults)
+	t.Run("work behind a balancer", all.workBehindABalancer)
+	t.Run("are not led astray with no address announced", all.findNoMasterUnannounced)
 	t.Run("work with TLS, users and groups", func(t *testing.T) { all.workWhenGuarded(t, certificate) })
 	t.Run("are refused a cache", all.areRefusedACache)
 	t.Run("lose a reply", all.loseAReply)
 	t.Run("resend nothing for an error", all.resendNothingForAnError)
 	t.Run("outlive edges behind a balancer", func(t *testing.T) { all.outliveEdges(t, true) })
-	t.Run("outlive edges that they list", func(t *testing.T) {
-		// The guide says that these need a balancer.
-		all.without("single", "jedis/sentinel", "redis-py/sentinel", "redis-py-asyncio/sentinel").outliveEdges(t, false)
-	})
+	t.Run("outlive edges that they list", func(t *testing.T) { all.without("single").outliveEdges(t, false) })
 }
 
 // expectToWork tries each action until it has no passing error.
@@ -200,10 +203,25 @@ func isPassing(err error) bool {
 	return strings.Contains(text, "TRYAGAIN") || strings.Contains(text, "CLUSTERDOWN") || strings.Contains(text, "UNKNOWN")
 }
 
-func (all redisClients) workWithDefaults(t *testing.T) {
-	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, EdgeFlags: masterName}).Edges[0]
-	l := openLedger(t, edge.Addr)
-	all.each(t, func(t *testing.T, c redisClient) { c.with("addrs", edge.Addr).expectToWork(t, l) })
+func (all redisClients) workBehindABalancer(t *testing.T) {
+	b, cluster := startBalanced(t, 1)
+	l := openLedger(t, cluster.Edges[0].Addr)
+	all.each(t, func(t *testing.T, c redisClient) { c.with("addrs", b.addr).expectToWork(t, l) })
+}
+
+// If each edge named itself, go-redis would see failovers, and charge twice.
+func (all redisClients) findNoMasterUnannounced(t *testing.T) {
+	edges := localtest.Start(t, local.Config{Replicas: 1, Edges: 2}).Edges
+	addr, l := spread(t, []string{edges[0].Addr, edges[1].Addr}), openLedger(t, edges[0].Addr)
+	all.each(t, func(t *testing.T, c redisClient) {
+		if c = c.with("addrs", addr); c.mode == "single" || c.String() == "rueidis/cluster" { // which falls back to one server
+			c.expectToWork(t, l)
+		} else if c.library == "go-redis" {
+			if err := c.do("incr", newKey()).err; !strings.Contains(fmt.Sprint(err), "--announce") {
+				t.Errorf("got %v, which does not name the flag", err)
+			}
+		}
+	})
 }
 
 func (all redisClients) workWhenGuarded(t *testing.T, certificate authtest.Certificate) {
@@ -222,7 +240,7 @@ func (all redisClients) workWhenGuarded(t *testing.T, certificate authtest.Certi
 }
 
 func (all redisClients) areRefusedACache(t *testing.T) {
-	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, EdgeFlags: masterName}).Edges[0]
+	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Announce: true, EdgeFlags: masterName}).Edges[0]
 	all.without("ioredis", "redis-py-asyncio").each(t, func(t *testing.T, c redisClient) { // which have no cache
 		want := map[string]string{
 			"rueidis": "DisableCache", "node-redis": "clientSideCache", "redis-py": "cache_config",
@@ -315,11 +333,7 @@ func (all redisClients) outliveEdges(t *testing.T, balanced bool) {
 		b, c := startBalanced(t, 3)
 		cluster, addrs = c, b.addr
 	} else {
-		cluster = localtest.New(t, local.Config{Replicas: 3, Edges: 2})
-		for _, edge := range cluster.Edges {
-			edge.Flags = append([]string{"--announce", edge.Addr}, masterName...)
-		}
-		must(t, cluster.Start(localtest.Context(t)))
+		cluster = localtest.Start(t, local.Config{Replicas: 3, Edges: 2, Announce: true, EdgeFlags: masterName})
 		addrs = local.Join(cluster.Edges, local.RESP)
 	}
 	records := make([][]charge, len(all))
@@ -335,14 +349,18 @@ func (all redisClients) outliveEdges(t *testing.T, balanced bool) {
 		loaded.Add(len(all))
 		kill := sync.OnceFunc(func() { loaded.Wait(); edge.Kill() })
 		together(func(c redisClient) []charge {
-			before := c.await(t)
+			await := c.await
+			if !balanced && c.needsBalancer() { // it may stay stuck, but must not charge twice either
+				await = func(*testing.T) []charge { return []charge{c.do("incr", newKey())} }
+			}
+			before := await(t)
 			stop := c.load()
 			for range 10 {
 				before = append(before, c.do("incr", newKey()))
 			}
 			loaded.Done()
 			kill()
-			return slices.Concat(before, c.await(t), stop())
+			return slices.Concat(before, await(t), stop())
 		})
 		must(t, cluster.Start(localtest.Context(t)))
 	}

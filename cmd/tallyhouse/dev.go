@@ -38,6 +38,9 @@ Kill a replica to see what happens: it is started again after ten seconds.`,
 	// As on an edge, Envoy's protocol is off because it needs rules; turn it on to try some. There is no gain to measure
 	// (journal/25).
 	flags.StringVar(&config.Rules, "rules", "", "`folder` of Envoy rate limit rules, to serve over gRPC")
+	// As on an edge this is off, since a client that finds a Redis Cluster by itself would then refuse commands over several slots.
+	// Turn it on to try clients in either mode. There is no gain to measure (journal/2050).
+	flags.BoolVar(&config.Announce, "announce", false, "serve clients in Cluster mode and Sentinel mode, at the edge's own address")
 	flags.StringVar(&config.Backup, "restore", "", "found the cluster from this backup `file` or folder, if --data is new")
 	return cmd
 }

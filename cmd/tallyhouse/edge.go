@@ -41,9 +41,9 @@ when one fails, without charging twice.`,
 	flags.StringVar(&own.Cluster, "cluster", "", "use only the cluster or store of this `name`, and start with any one address that leads to it (default: the one that most lead to)")
 	flags.StringVar(&own.User, "user", "", "the `name` under which the edge connects to the replicas")
 	flags.StringVar(&own.SecretFile, "secret-file", "", "`file` with that user's secret")
-	// This lets clients in Cluster mode and Sentinel mode connect through a load balancer. It is off because only the operator knows
+	// This lets clients in Cluster mode and Sentinel mode connect. It is off because only the operator knows
 	// the address; turn it on if there are such clients. There is no gain to measure (journal/2000).
-	flags.StringVar(&own.Announce, "announce", "", "the `address` that clients in Cluster or Sentinel mode are told to dial, such as the load balancer's (default: the TLS name or loopback address that they dialled)")
+	flags.StringVar(&own.Announce, "announce", "", "the `address` that clients in Cluster or Sentinel mode are told to dial, such as the load balancer's (default: both modes are refused)")
 	flags.StringSliceVar(&own.SentinelMasters, "sentinel-masters", []string{"mymaster"}, "the `names` that SENTINEL MASTERS lists, where redis-py looks for its own")
 	// This serves Envoy's rate limit protocol. It is off because it needs rules, and opens a port; turn it on for Envoy.
 	// The entry journal/63 has what a call costs; there is no gain to measure.

@@ -25,6 +25,16 @@ def wait(result):
     return asyncio.run_coroutine_threadsafe(awaited(), loop).result() if inspect.isawaitable(result) else result
 
 
+class CarefulCluster(redis.RedisCluster):
+    """RedisCluster treats a pipeline's lost replies as redirections, and resends whatever its retry says. An edge never redirects."""
+
+    def pipeline(self, *args, **kwargs):
+        pipeline = super().pipeline(*args, **kwargs)
+        strategy = pipeline._execution_strategy
+        strategy.send_cluster_commands = functools.partial(strategy.send_cluster_commands, allow_redirections=False)
+        return pipeline
+
+
 @functools.cache
 def connect(query):
     settings = dict(parse_qsl(query))
@@ -41,22 +51,21 @@ def connect(query):
     if settings["mode"] == "cluster":
         if len(addrs) > 1:
             options.update(dynamic_startup_nodes=False)  # or it forgets all edges but one
-        return wait(library.RedisCluster(startup_nodes=[library.cluster.ClusterNode(*addr) for addr in addrs], **options))
+        cluster = CarefulCluster if "careful" in settings and library is redis else library.RedisCluster
+        return wait(cluster(startup_nodes=[library.cluster.ClusterNode(*addr) for addr in addrs], **options))
     if settings["mode"] == "sentinel":
         return library.Sentinel(addrs, sentinel_kwargs=options, **options).master_for("quotas")
     return library.Redis(host=addrs[0][0], port=addrs[0][1], **options)
 
 
-def act(client, careful, action, key):
+def act(client, action, key):
     if action == "incr":
         return client.incr(key)
     if action == "script":
         return client.evalsha(wait(client.script_load("return redis.call('INCR', KEYS[1])")), 1, key)
     if action == "once":
         return client.execute_command("TH.ONCE", key, 600000, "INCR", key)
-    # This one client resends a plain pipeline whatever its retry says.
-    transaction = action == "transaction" or careful and isinstance(client, redis.RedisCluster)
-    return client.pipeline(transaction=transaction).incr(key).incr(key + ":2").execute()
+    return client.pipeline(transaction=action == "transaction").incr(key).incr(key + ":2").execute()
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -65,7 +74,7 @@ class Handler(BaseHTTPRequestHandler):
         try:
             with connecting:
                 client = connect(url.query)
-            status, body = 200, wait(act(client, "careful=" in url.query, *unquote(url.path).split("/")[1:]))
+            status, body = 200, wait(act(client, *unquote(url.path).split("/")[1:]))
         except Exception as error:
             status, body = 500, error
         self.send_response_only(status)

@@ -83,11 +83,7 @@ func rueidisClient(settings url.Values) (client, error) {
 		case "incr":
 			return c.Do(ctx, incr(key)).Error()
 		case "script":
-			hash, err := c.Do(ctx, c.B().ScriptLoad().Script(script).Build()).ToString()
-			if err != nil {
-				return err
-			}
-			return c.Do(ctx, c.B().Evalsha().Sha1(hash).Numkeys(1).Key(key).Build()).Error()
+			return rueidis.NewLuaScript(script).Exec(ctx, c, []string{key}, nil).Error()
 		case "once":
 			return c.Do(ctx, c.B().Arbitrary("TH.ONCE", key, "600000", "INCR").Keys(key).Build()).Error()
 		case "pipeline":

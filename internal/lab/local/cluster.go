@@ -39,6 +39,8 @@ type Config struct {
 	Backup string
 	// Rules is a folder of Envoy rate limit rules. With it, edges serve gRPC.
 	Rules string
+	// Announce has each edge serve Cluster mode and Sentinel mode, at its own address.
+	Announce bool
 	// More flags for every replica and every edge, and more variables for both.
 	ServeFlags, EdgeFlags, Env []string
 }
@@ -126,6 +128,9 @@ func (c *Cluster) newEdge(i int) *Process {
 		slot = len(c.Replicas) + i
 	}
 	p := c.newProcess(fmt.Sprint("edge-", i), slot, c.config.EdgeFlags)
+	if c.config.Announce {
+		p.Flags = append(p.Flags, "--announce", p.Addr)
+	}
 	if c.config.Rules != "" {
 		p.GRPC = c.ports.addr(innerPort, slot)
 		p.Flags = append(p.Flags, "--grpc", p.GRPC, "--rules", c.config.Rules)

@@ -1,12 +1,10 @@
 package resp
 
 import (
-	"cmp"
 	"crypto/sha1"
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"regexp"
 	"strconv"
 )
@@ -29,7 +27,8 @@ type endpoint struct {
 // plainName has nothing that would break the lines of CLUSTER NODES.
 var plainName = regexp.MustCompile(`^[\w.-]{1,253}$`)
 
-// NewAnnouncement takes the address by which clients reach the edge, which may be empty, and the names that SENTINEL MASTERS lists.
+// NewAnnouncement takes the address by which clients reach the edge, and the names that SENTINEL MASTERS lists.
+// With an empty address, both modes are refused.
 func NewAnnouncement(address string, masters []string) (*Announcement, error) {
 	a := &Announcement{masters: masters}
 	if address == "" {
@@ -50,24 +49,19 @@ var (
 	errNoAddress = errors.New("ERR for Cluster mode or Sentinel mode, start the edge with --announce HOST:PORT, the address that clients dial")
 )
 
-// announced returns the address at which this client finds the master. It is never a guess at the edge's own
-// address on a network. That would lead a client round its load balancer, and leave it stranded when this edge is replaced.
-func (c *conn) announced() (endpoint, error) {
-	a := c.server.config.Announcement
-	if a == nil {
+// master returns the address at which clients find the master. An edge never guesses it, because it cannot see a load balancer.
+// Edges behind one would each guess their own, and go-redis would take every new answer for a failover, and resend what has run.
+func (a *Announcement) master() (endpoint, error) {
+	switch {
+	case a == nil:
 		return endpoint{}, errNotAnEdge
-	}
-	if a.isExplicit() {
-		return a.address, nil
-	}
-	local, err := netip.ParseAddrPort(c.socket.LocalAddr().String())
-	if err != nil || c.serverName == "" && !local.Addr().IsLoopback() {
+	case !a.hasAddress():
 		return endpoint{}, errNoAddress
 	}
-	return endpoint{cmp.Or(c.serverName, local.Addr().Unmap().String()), local.Port()}, nil
+	return a.address, nil
 }
 
-func (a *Announcement) isExplicit() bool { return a != nil && a.address != endpoint{} }
+func (a *Announcement) hasAddress() bool { return a != nil && a.address != endpoint{} }
 
 func (e endpoint) portText() string { return strconv.Itoa(int(e.port)) }
 

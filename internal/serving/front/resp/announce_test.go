@@ -1,16 +1,12 @@
 package resp
 
 import (
-	"crypto/tls"
-	"net"
-	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	hashslot "github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -59,30 +55,15 @@ func TestAnEdgeIsItsOwnSentinel(t *testing.T) {
 		INFO tallyhouse        → "# Tallyhouse…role:edge…`)
 }
 
-func TestAnEdgeDoesNotGuessItsAddressOnANetwork(t *testing.T) {
-	s := NewServer(announcing(""))
-	defer s.Close()
-	for local, want := range map[string]string{"192.0.2.1:7379": "-ERR …--announce…", "127.0.0.1:7379": `["127.0.0.1" "7379"]`, "[::1]:7379": `["::1" "7379"]`} {
-		near, far := net.Pipe()
-		s.entrance.Enter(located{far, net.TCPAddrFromAddrPort(netip.MustParseAddrPort(local))}, s.admit)
-		wrap(t, near).play("SENTINEL GET-MASTER-ADDR-BY-NAME any → " + want)
-	}
-}
-
-// located is a connection that seems to have reached some address.
-type located struct {
-	net.Conn
-	local net.Addr
-}
-
-func (l located) LocalAddr() net.Addr { return l.local }
-
-func TestAnEdgeAnnouncesTheNameThatTLSAskedFor(t *testing.T) {
-	certificate, config := authtest.NewCertificate(t, "quotas.example"), announcing("")
-	config.TLS, certificate.Client.ServerName = certificate.Server, "quotas.example"
-	_, addr := start(t, config)
-	_, port, _ := strings.Cut(addr, ":")
-	wrap(t, must(tls.Dial("tcp", addr, certificate.Client))).play(`CLUSTER SLOTS → [[0 16383 ["quotas.example" ` + port + ` …]]]`)
+// Even on loopback there may be a balancer in front of it.
+func TestAnEdgeDoesNotGuessItsAddress(t *testing.T) {
+	_, addr := start(t, announcing(""))
+	dial(t, addr).play(`
+		SENTINEL GET-MASTER-ADDR-BY-NAME any → -ERR …--announce…
+		CLUSTER SLOTS    → -ERR for Cluster mode…--announce…
+		SUBSCRIBE +sdown → -ERR …--announce…
+		INFO cluster     → "# Cluster…cluster_enabled:0…
+		INFO replication → ""`)
 }
 
 func TestAnAddressThatNobodyCanDialIsNotAnnounced(t *testing.T) {
@@ -93,15 +74,8 @@ func TestAnAddressThatNobodyCanDialIsNotAnnounced(t *testing.T) {
 	}
 }
 
-func TestALibraryThatProbesFindsAClusterOnlyIfOneIsAnnounced(t *testing.T) {
-	for address, want := range map[string]string{"": "-ERR for Cluster mode…--announce…", "host:1": "[[0 16383 …"} {
-		_, addr := start(t, announcing(address))
-		dial(t, addr).play("CLIENT SETINFO LIB-NAME rueidis → OK\nCLIENT SETINFO LIB-VER 1 → OK\nCLUSTER SLOTS → " + want)
-	}
-}
-
 func TestOnlyASentinelsNewsCanBeSubscribedTo(t *testing.T) {
-	_, addr := start(t, announcing(""))
+	_, addr := start(t, announcing("host:1"))
 	w := dial(t, addr)
 	w.send("SUBSCRIBE +sdown news", "SUBSCRIBE"+strings.Repeat(" +sdown", 100), "PING", "SUBSCRIBE +switch-master +sdown +sdown", "PSUBSCRIBE [-+]odown", "PING", "PING x")
 	w.expect("-ERR Tallyhouse publishes nothing, so 'news'…", "-ERR a command may name at most…", "PONG",

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	hashslot "github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -10,23 +9,8 @@ import (
 
 const lastSlot = hashslot.Count - 1
 
-// probingLibraries go into Cluster mode unasked if CLUSTER is answered, and then refuse commands whose keys are in
-// several slots. That would break programs which use an edge as one server, so they get an answer only with --announce.
-var probingLibraries = []string{"rueidis", "valkey", "SE.Redis"}
-
-func probesForCluster(library []byte) bool { return slices.Contains(probingLibraries, string(library)) }
-
-// clusterNode returns the one node of the Redis Cluster that this client sees.
-func (c *conn) clusterNode() (endpoint, error) {
-	node, err := c.announced()
-	if err == nil && c.probes && !c.server.config.Announcement.isExplicit() {
-		return endpoint{}, errNoAddress
-	}
-	return node, err
-}
-
 func answerCluster(r *request, args [][]byte) error {
-	node, err := r.clusterNode()
+	node, err := r.server.config.Announcement.master()
 	if err != nil {
 		return err
 	}

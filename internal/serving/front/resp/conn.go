@@ -58,10 +58,6 @@ type client struct {
 	watched     watched
 
 	subscriptions subscriptions
-	// probes says that its library is one of probingLibraries.
-	probes bool
-	// serverName is the host that it asked for in its TLS handshake, if any.
-	serverName string
 
 	id       uint64
 	name     string

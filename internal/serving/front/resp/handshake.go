@@ -147,9 +147,6 @@ func answerClient(r *request, args [][]byte) error {
 		r.name = string(args[1])
 		return r.ok()
 	case syntax.Is(sub, "SETINFO") && len(args) == 3:
-		if syntax.Is(args[1], "LIB-NAME") {
-			r.probes = probesForCluster(args[2])
-		}
 		return r.ok()
 	case syntax.Is(sub, "TRACKING") && len(args) == 2 && syntax.Is(args[1], "OFF"):
 		return r.ok()

@@ -22,11 +22,7 @@ func field(name string, value any) Field { return Field{name, fmt.Sprint(value)}
 
 func answerInfo(r *request, args [][]byte) error {
 	var sections []section
-	clusterEnabled := 0
-	if _, err := r.clusterNode(); err == nil {
-		clusterEnabled = 1
-	}
-	r.unlocked(func() { sections = r.server.sections(clusterEnabled) })
+	r.unlocked(func() { sections = r.server.sections() })
 	asked := func(name string) bool {
 		upper := strings.ToUpper(name)
 		return slices.ContainsFunc(args, func(arg []byte) bool { return syntax.Is(arg, upper) })
@@ -49,7 +45,11 @@ func answerInfo(r *request, args [][]byte) error {
 	return nil
 }
 
-func (s *Server) sections(clusterEnabled int) []section {
+func (s *Server) sections() []section {
+	clusterEnabled := 0
+	if s.config.Announcement.hasAddress() {
+		clusterEnabled = 1
+	}
 	stats := s.Stats()
 	var own []Field
 	if s.config.Info != nil {
@@ -81,7 +81,7 @@ func (s *Server) sections(clusterEnabled int) []section {
 		{"Cluster", []Field{field("cluster_enabled", clusterEnabled)}},
 		{"Tallyhouse", own},
 	}
-	if s.config.Announcement != nil {
+	if s.config.Announcement.hasAddress() {
 		// It comes last, since ioredis in Sentinel mode hangs up unless the last role that it reads is master.
 		sections = append(sections, section{"Replication", []Field{field("role", "master"), field("connected_slaves", 0)}})
 	}

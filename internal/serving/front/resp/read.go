@@ -35,15 +35,9 @@ func (r *reader) secure() error {
 	if config == nil {
 		return nil
 	}
-	var secured *limit.TLSConn
-	err := r.socket.Secure(func(beneath net.Conn) poll.TLS {
-		secured = limit.ServeTLS(handshakeMeter{beneath, r.conn}, r.place, config)
-		return secured
+	return r.socket.Secure(func(beneath net.Conn) poll.TLS {
+		return limit.ServeTLS(handshakeMeter{beneath, r.conn}, r.place, config)
 	})
-	if err == nil {
-		r.serverName = plainName.FindString(secured.ConnectionState().ServerName)
-	}
-	return err
 }
 
 // resume prepares to read: at first, and after each nudge.

@@ -4,7 +4,7 @@ import "github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 
 // answerSentinel answers as the only Sentinel of a master without replicas. The master goes by any name.
 func answerSentinel(r *request, args [][]byte) error {
-	master, err := r.announced()
+	master, err := r.server.config.Announcement.master()
 	if err != nil {
 		return err
 	}

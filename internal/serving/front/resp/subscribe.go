@@ -88,7 +88,7 @@ func checkTopics(r *request, topics [][]byte) error {
 	if len(topics) > len(sentinelTopics) { // each has a reply, which is longer than its name
 		return fmt.Errorf("ERR a command may name at most %d channels", len(sentinelTopics))
 	}
-	_, err := r.announced()
+	_, err := r.server.config.Announcement.master()
 	return err
 }
 
