@@ -3,6 +3,7 @@ package script
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
 
@@ -12,6 +13,10 @@ func (w *worker) mayLearn() bool { return w.draft.Format() >= format.Eight }
 // lacksFormatFor reports whether a command could make the first set, which format 7 cannot store.
 func (w *worker) lacksFormatFor(cmd *values.Command) bool {
 	return w.draft.Format() < format.Eight && cmd.Name == "sadd"
+}
+
+func (k *keyspace) Spelling() command.Spelling {
+	return command.Spelling{OfFormat7: k.draft.Format() < format.Eight}
 }
 
 func (w *worker) abortTooMany() {

@@ -119,4 +119,5 @@ type oneValue struct {
 	value values.Value
 }
 
-func (o oneValue) Get([]byte) values.Value { return o.value }
+func (oneValue) Spelling() (s command.Spelling) { return s }
+func (o oneValue) Get([]byte) values.Value      { return o.value }

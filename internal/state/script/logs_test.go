@@ -136,6 +136,16 @@ func TestFormat7HasNoSetsAndNoPages(t *testing.T) {
 	}
 }
 
+// Otherwise one script would count in two fields, by the release of the replica that ran it.
+func TestFormat7SpellsNumbersAsItsReleaseDid(t *testing.T) {
+	const script = `redis.call('zadd', KEYS[1], 0.1, 0.1) return redis.status_reply(table.concat(redis.call('zpopmin', KEYS[1]), ' '))`
+	l := newLogbook(t)
+	l.m.SetFormat(format.Eight - 1)
+	l.expect("0.10000000000000001 0.10000000000000001", script, "log")
+	l.m.SetFormat(format.Eight)
+	l.expect("0.1 0.1", script, "log")
+}
+
 // BenchmarkLog includes the machine's part. With many logs, none is in the runner's cache when its turn comes.
 func BenchmarkLog(b *testing.B) {
 	for _, c := range []struct{ logs, entries int }{{1, 500}, {1, logEntries}, {16, logEntries}} {

@@ -262,6 +262,7 @@ func (w *worker) eval(dst command.Reply, caller lua.Caller, source []byte, keys,
 	if w.lua == nil {
 		w.lua = lua.New()
 	}
+	w.lua.Spelling = w.keys.Spelling()
 	result := w.lua.Run(caller, source, keys, args, func(args [][]byte) (reply command.Reply, fatal bool) {
 		w.inner = w.dispatch(w.inner[:0], args)
 		if w.keepLimits(); w.abortion != nil {

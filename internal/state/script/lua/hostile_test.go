@@ -23,7 +23,7 @@ func eval(in *Engine, source string) Result {
 
 // evalIn runs a script that compiles in an interpreter that others use too, as no Engine would.
 func evalIn(in *interpreter, source string) Result {
-	return in.execute(compile([]byte(source)), []byte(source), [][]byte{[]byte("key")}, [][]byte{[]byte("5"), []byte("010")}, echo)
+	return in.execute(compile([]byte(source)), []byte(source), [][]byte{[]byte("key")}, [][]byte{[]byte("5"), []byte("010")}, run{call: echo})
 }
 
 func numbered(format string, n int) string {

@@ -47,6 +47,7 @@ type interpreter struct {
 type run struct {
 	budget
 	call       CallFunc
+	spelling   command.Spelling
 	depth      int    // of pcall
 	raisedAt   string // the position of the error in flight, unless gopher-lua raised it
 	raised     bool
@@ -63,8 +64,8 @@ func newInterpreter() *interpreter {
 }
 
 // execute runs a script that has compiled.
-func (in *interpreter) execute(p *program, source []byte, keys, args [][]byte, call CallFunc) (result Result) {
-	in.run = run{call: call}
+func (in *interpreter) execute(p *program, source []byte, keys, args [][]byte, fresh run) (result Result) {
+	in.run = fresh
 	defer func() {
 		if cause := recover(); cause != nil {
 			if in.stopped == "" {

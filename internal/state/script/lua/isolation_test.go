@@ -54,7 +54,7 @@ func TestTheMachineRefusesToStoreIntoTheLibrary(t *testing.T) {
 	for _, store := range []string{"redis.call = 1", "redis[1] = 1", "redis[0.5] = 1", "redis[k or 'call'] = nil", "redis = 1", "getmetatable(_G).x = 1"} {
 		chunk := must(parse.Parse(strings.NewReader("return function(k) "+store+" end"), chunkName))
 		in, unchecked := newInterpreter(), &program{proto: must(glua.Compile(chunk, chunkName))}
-		if result := in.execute(unchecked, nil, nil, nil, echo); !result.Aborted || !strings.Contains(result.Reply.String(), "read-only table") {
+		if result := in.execute(unchecked, nil, nil, nil, run{call: echo}); !result.Aborted || !strings.Contains(result.Reply.String(), "read-only table") {
 			t.Errorf("%s gave %s", store, result.Reply)
 		}
 	}

@@ -55,7 +55,7 @@ func (f frame) command(onError func(glua.LValue) int) int {
 			arg = append(free, v...)
 		case glua.LNumber:
 			f.spend(stepsPerConversion)
-			arg = appendArgument(free, float64(v))
+			arg = f.appendArgument(free, float64(v))
 		default:
 			return onError(f.errorTable("ERR Lua redis lib command arguments must be strings or integers"))
 		}
@@ -76,11 +76,11 @@ func (f frame) command(onError func(glua.LValue) int) int {
 }
 
 // appendArgument spells a number for a command, which is never told of a negative zero.
-func appendArgument(dst []byte, n float64) []byte {
-	if n == 0 {
+func (r *run) appendArgument(dst []byte, n float64) []byte {
+	if n == 0 && !r.spelling.OfFormat7 {
 		return append(dst, '0')
 	}
-	return command.AppendFloat(dst, n)
+	return r.spelling.Append(dst, n)
 }
 
 // fromReply converts the first value of a command's reply.
@@ -173,7 +173,7 @@ func (r *run) appendTable(dst command.Reply, t *glua.LTable, depth int) command.
 	}
 	if n, ok := t.RawGetString("double").(glua.LNumber); ok {
 		r.spend(stepsPerConversion)
-		return command.AppendDouble(dst, command.AppendFloat(nil, float64(n)))
+		return command.AppendDouble(dst, r.spelling.Append(nil, float64(n)))
 	}
 	if digits, ok := t.RawGetString("big_number").(glua.LString); ok {
 		r.fitReply(len(digits))
