@@ -620,3 +620,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1814: [A restart, timed again](1814-a-restart-timed-again.md)
 - 2020: [The main job after the second rebuild](2020-the-main-job-after-the-second-rebuild.md)
 - 2000: [One master at one address](2000-one-master-at-one-address.md)
+- 2050: [An edge never guesses its address](2050-an-edge-never-guesses.md)
