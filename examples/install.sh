@@ -11,11 +11,11 @@ pip_install() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-p
 npm_install() { cp "$2" "$1" && npm install --prefix "$1" --silent --no-package-lock --no-audit --no-fund; }
 go_install() { GOBIN=$1/bin go install "$(cat "$2")"; }
 go_download() { go mod download -C "$(dirname "$2")"; }
-conda_install() { rmdir "$1" && micromamba create --quiet --yes --prefix "$1" --channel conda-forge --file "$2"; }
+conda_install() { rmdir "$1" && micromamba create --quiet --yes --prefix "$1" --override-channels --channel conda-forge --file "$2"; }
 cargo_install() {
 	local cargo=(cargo)
 	if ! cargo --version >/dev/null 2>&1; then
-		micromamba create --quiet --yes --prefix "$1/build/rust" --channel conda-forge rust || return
+		micromamba create --quiet --yes --prefix "$1/build/rust" --override-channels --channel conda-forge rust || return
 		cargo=(micromamba run --prefix "$1/build/rust" cargo)
 	fi
 	"${cargo[@]}" install --quiet --locked --debug --root "$1" --path "$(dirname "$2")" --target-dir "$1/build/target" && rm -r "$1/build"
