@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -140,7 +141,7 @@ func (w *world) foundMachine(id int) *machine {
 	return m
 }
 
-func (m *machine) bounds() replica.Bounds {
+func (m *machine) bounds() bounds.Bounds {
 	s := m.w.shape
 	if s.maxDiskBytes = cmp.Or(m.maxDiskBytes, s.maxDiskBytes); s.maxDiskBytes > 0 {
 		return s.realBounds()

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -108,11 +108,11 @@ func randomShape(r *rand.Rand) shape {
 }
 
 // bounds has production's proportions at a tiny size.
-func (s shape) bounds() replica.Bounds {
+func (s shape) bounds() bounds.Bounds {
 	snapshotBytes, stateBytes := cmp.Or(s.keysBytes, 32<<10), cmp.Or(s.stateBytes, 52<<10)
 	logTailBytes := min(s.logBytes/32, disk.PhysicalSectorBytes)
 	smallFilesBytes := stateBytes/52*12 + s.moreCatalogBytes + logTailBytes
-	return replica.Bounds{
+	return bounds.Bounds{
 		DiskBytes: s.logBytes + stateBytes + smallFilesBytes, StateBytes: stateBytes,
 		Machine: quota.Config{
 			Chunks: s.chunks, SessionHorizon: s.sessionHorizon, FeedBytes: s.feedBytes,

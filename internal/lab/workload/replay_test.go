@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
@@ -84,7 +85,7 @@ func newReplay(b *testing.B, name string) *replay {
 		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()), keys: paxos.NewKeys(keyed.Random()),
 	}
 	m := quota.NewMachine(quota.Config{
-		Chunks: replica.Chunks, OffHeap: true, FeedBytes: *replayFeed, MaxMemoryBytes: int64(*replayScale * *replayGiB * (1 << 30)),
+		Chunks: bounds.Chunks, OffHeap: true, FeedBytes: *replayFeed, MaxMemoryBytes: int64(*replayScale * *replayGiB * (1 << 30)),
 		MaxIDLife: quota.DefaultMaxIDLife, MaxHoldLife: quota.DefaultMaxHoldLife,
 	})
 	r.admission = m.NewAdmission(0, proposers)

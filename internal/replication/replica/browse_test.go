@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -18,7 +19,7 @@ import (
 func TestOnlyOneScanWaitsForTheLoopsLock(t *testing.T) {
 	loop := poll.Start()
 	defer loop.Close()
-	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: t.TempDir(), MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
+	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: t.TempDir(), MaxDiskBytes: bounds.MinDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +52,7 @@ func TestAReplicaThatHasNotJoinedListsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	peers := []string{"127.0.0.1:0", "127.0.0.1:1", "127.0.0.1:1"}
-	s, err := Start(Config{Peers: peers, Dir: dir, MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
+	s, err := Start(Config{Peers: peers, Dir: dir, MaxDiskBytes: bounds.MinDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -101,7 +102,7 @@ func startAlone(t *testing.T) *Server {
 	if err := Init(dir, 0, 1); err != nil {
 		t.Fatal(err)
 	}
-	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
+	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: bounds.MinDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -39,7 +39,7 @@ func (n *Node) branchOff() (cover paxos.Cover, named bool) {
 	n.place.adopt(cover.Identity.Ownership, cover.Base)
 	n.executor.Do((*quota.Machine).ForgetEvents, nil)
 	n.beacons.Adopt(name)
-	n.label.rename(name)
+	n.label.Rename(name)
 	n.Handover.newest, n.Handover.child, n.labelled, n.saved.foundedAt = roster.Roster{}, name, 0, cover.Base
 	return cover, true
 }
@@ -66,14 +66,14 @@ func (n voter) saveFounding() {
 // forgetChild follows the loading of a state. If that is a parent's, the label or an earlier Node may know
 // of a child's voters. But only the log says whether this disk has founded it.
 func (n *Node) forgetChild() error {
-	if !n.Name().Foreign(n.label.label.name) && !n.Name().Foreign(n.Handover.child) {
+	if !n.Name().Foreign(n.label.Label().Name) && !n.Name().Foreign(n.Handover.child) {
 		return nil
 	}
 	n.Handover.newest, n.Handover.child = roster.Roster{}, lineage.Name{}
-	if n.label.label.voters == "" {
+	if n.label.Label().Voters == "" {
 		return nil
 	}
-	return n.label.saveVoters(roster.Roster{}, n.Self.Address)
+	return n.label.SaveVoters(roster.Roster{}, n.Self.Address)
 }
 
 // isChildOf reports a name that a fellow voter may still bear, because it has yet to reach the barrier.

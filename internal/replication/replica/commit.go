@@ -145,11 +145,11 @@ func (w *logWriter) unsavedBytes() int64 {
 	return int64(w.end-w.start) + int64(w.paxos.UnsealedBytes())
 }
 
-func (w *logWriter) full() bool { return w.unsavedBytes() >= w.Bounds.maxUnsavedLogBytes() }
+func (w *logWriter) full() bool { return w.unsavedBytes() >= w.Bounds.MaxUnsavedLogBytes() }
 
 // pressed reports that the log is short of room, or beyond a bound that has been lowered.
 func (w *logWriter) pressed() bool {
-	return w.unsavedBytes() >= w.Bounds.maxUnsavedLogBytes()/10*7 || w.wal.Bytes() > w.Bounds.LogBytes
+	return w.unsavedBytes() >= w.Bounds.MaxUnsavedLogBytes()/10*7 || w.wal.Bytes() > w.Bounds.LogBytes
 }
 
 // prepareSpare keeps written files ahead of the log, because syncing a file

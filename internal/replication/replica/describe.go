@@ -70,7 +70,7 @@ func (n *Node) describeStorage(s *Status) {
 func (s *Settings) loadingStatus(id int, voters roster.Roster) Status {
 	status := Status{
 		ID: id, Address: s.Self.Address, Epoch: voters.Epoch, NewestFormat: s.Formats.Newest, Role: RoleCatchingUp, NotReady: health.Loading, CatchUp: &CatchUp{Stage: "loading"},
-		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxUnsavedLogBytes: s.Bounds.maxUnsavedLogBytes(),
+		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxUnsavedLogBytes: s.Bounds.MaxUnsavedLogBytes(),
 	}
 	for _, m := range voters.Members {
 		status.Voters = append(status.Voters, m.Contact)

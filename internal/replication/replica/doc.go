@@ -51,7 +51,7 @@
 //	                      ▼ │
 //	              logWriter, and the peers
 //
-// standing.go says what a Node can hold, bounds.go how --max-disk and --max-memory are
+// standing.go says what a Node can hold, package bounds how --max-disk and --max-memory are
 // shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade,
 // and detour.go takes its start round a broken link.
 //

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
@@ -50,7 +51,7 @@ func (n *Node) take(s seat) (saved clock.Lag) {
 		n.Protocol.ID, n.Protocol.Replicas, n.role = 0, paxos.MaxReplicas, newFollower(n)
 	}
 	if n.Handover.learn(s.voters); !s.votes() || n.Handover.newest.Epoch != 0 {
-		n.Bounds.divideAmong(n.Protocol.Replicas)
+		n.Bounds.DivideAmong(n.Protocol.Replicas)
 	}
 	n.scout.watch.Enter(s.voters.Epoch)
 	n.scout.heardAt, n.untied = n.now, true
@@ -105,6 +106,8 @@ func (n *Node) evidenceFor(next seat) rejoin.Evidence {
 	}
 }
 
+func (s seat) inLabel() (id, replicas int) { return label.OwnerAt(s.voters, s.id) }
+
 // namesDisk reports that a seat is this very folder's, and not one that it has only by its address.
 func (n *Node) namesDisk(s seat) bool {
 	return s.votes() && s.voters.Epoch != 0 && s.voters.Members[s.id].Disk == n.Protocol.Disk
@@ -144,7 +147,7 @@ func (n *Node) meetNewPeers() {
 	}
 	n.detours, n.toldOfCopy, n.muster, n.candidate = detours{}, 0, nil, candidate{early: n.candidate.early}
 	n.shareAdmission(n.Protocol.Replicas)
-	n.assumeRooms(rooms{}, cmp.Or(n.intake.machineRoom, n.scout.watch.Room(), n.Bounds.Machine.Room()))
+	n.assumeRooms(label.Rooms{}, cmp.Or(n.intake.machineRoom, n.scout.watch.Room(), n.Bounds.Machine.Room()))
 	n.intake.confine()
 	n.place.publish()
 	if n.standing != replaying {
@@ -252,16 +255,16 @@ func (n *Node) labelVoters() {
 	newest := n.Handover.newest
 	if known := newest.Epoch + 1; known > n.labelled && newest.Members != nil && (newest.Epoch != 0 || !n.seat.votes()) {
 		n.labelled = known
-		n.background(SpareWorker, func() error { return n.label.saveVoters(newest, n.Self.Address) }, func() {})
+		n.background(SpareWorker, func() error { return n.label.SaveVoters(newest, n.Self.Address) }, func() {})
 	}
 }
 
 // recallVoters takes what the label knows. Flags that differ from the folder's first say nothing of the first epoch.
-func (n *Node) recallVoters(l label) {
-	if !l.isFor(n.Handover.first) {
+func (n *Node) recallVoters(l label.Label) {
+	if !l.IsFor(n.Handover.first.inLabel()) {
 		n.Handover.first.id = roster.Nobody
 	}
-	if r := l.roster(); r.Members != nil {
+	if r := l.Roster(); r.Members != nil {
 		n.hearOfVoters(r)
 	}
 }

@@ -28,7 +28,7 @@ func (n *Node) followProtocol() {
 		n.Log.Error("this replica seems to have been resumed from a snapshot; it stops answering and rebuilds", "cause", err)
 		n.stop(ErrReopen)
 		// Distrust would not do: its log may hold other batches than its peers have at the same positions.
-		n.background(StateWorker, n.label.remove, nil)
+		n.background(StateWorker, n.label.Remove, nil)
 	}
 }
 

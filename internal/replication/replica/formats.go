@@ -35,10 +35,10 @@ func (s *Settings) Format() format.Number { return s.Handover.format.Get() }
 // labelAndDo does any disk work, once the label has the highest format that the work could hold.
 func (l *life) labelAndDo(work func() error) error {
 	if l.label != nil {
-		if err := l.label.raise(l.Handover.format.Get()); err != nil {
+		if err := l.label.Raise(l.Handover.format.Get()); err != nil {
 			return err
 		}
-		if err := l.label.writeNews(); err != nil {
+		if err := l.label.WriteNews(); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/process/thread"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -66,7 +68,7 @@ func Inspect(dir string, look func(*checkpoint.Store) error) error {
 	}
 	defer folder.Close()
 	// A label that is lost or damaged says nothing against the state.
-	if _, err := readLabel(folder, format.Supported); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrDamaged) {
+	if _, err := label.Read(folder, format.Supported); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
 	return withStore(folder, look)
@@ -80,7 +82,7 @@ func CopyWithLog(dir, to string) error {
 		return err
 	}
 	defer source.Close()
-	l, err := readLabel(source, format.Supported)
+	l, err := label.Read(source, format.Supported)
 	if err != nil {
 		return err
 	}
@@ -124,7 +126,7 @@ func copyFile(from, to string) (bytes int64, err error) {
 
 // withStore knows no --max-disk. It takes small segments, which suit any.
 func withStore(folder disk.Folder, use func(*checkpoint.Store) error) error {
-	store, err := checkpoint.Open(folder, checkpoint.Options{Chunks: 2 * Chunks, Bytes: minDiskBytes})
+	store, err := checkpoint.Open(folder, checkpoint.Options{Chunks: 2 * bounds.Chunks, Bytes: bounds.MinDiskBytes})
 	if err != nil {
 		return err
 	}
@@ -147,7 +149,7 @@ func found(dir string, id, replicas int, f format.Number, origin []byte, vacate 
 	if err := fill(folder); err != nil {
 		return err
 	}
-	l := label{format: f, id: id, replicas: replicas, salt: rand.Uint64(), name: lineage.Founded(replicas, origin), home: disk.Home(dir)}
+	l := label.Label{Format: f, ID: id, Replicas: replicas, Salt: rand.Uint64(), Name: lineage.Founded(replicas, origin), Home: disk.Home(dir)}
 	return foundAs(l, folder, 64*kib)
 }
 

@@ -427,11 +427,11 @@ func (in *intake) countRefusal(refusal command.Reply) {
 
 // confine keeps new keys, and unsettled batches, within the room that every replica has.
 func (in *intake) confine() {
-	room := in.beacons.Rooms.Least(in.Bounds.roomIn(in.seat.voters.Epoch))
+	room := in.beacons.Rooms.Least(in.Bounds.RoomIn(in.seat.voters.Epoch))
 	in.admission.Confine(room)
-	in.paxos.NarrowLane(in.Bounds.laneBytesWithin(room, in.Protocol.Replicas))
-	if in.Bounds.arePlanned() {
-		in.unsettled.limit(in.Bounds.laneAddedBytesWithin(room, in.Protocol.Replicas))
+	in.paxos.NarrowLane(in.Bounds.LaneBytesWithin(room, in.Protocol.Replicas))
+	if in.Bounds.ArePlanned() {
+		in.unsettled.limit(in.Bounds.LaneAddedBytesWithin(room, in.Protocol.Replicas))
 	}
 	if room != cmp.Or(in.machineRoom, in.Bounds.Machine.Room()) {
 		in.machineRoom = room

@@ -142,7 +142,7 @@ func (a *applier) adopt(identity paxos.Identity) {
 	if name := (lineage.Name{Founding: a.beacons.Names.Own().Founding, Cluster: identity.Cluster}); name.Complete() && !a.named {
 		a.named = true
 		a.beacons.Adopt(name)
-		a.label.rename(name)
+		a.label.Rename(name)
 	}
 	if identity.Secrets != a.secrets {
 		a.secrets = identity.Secrets

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -34,7 +35,7 @@ type life struct {
 	// cameLate means that a founder has heard of a cluster from a peer which had never heard of its id.
 	cameLate bool
 	// label is nil while the Node is blank.
-	label *keptLabel
+	label *label.Kept
 	// err is why the Node has ended, if it has.
 	err error
 	// busy counts the background work that is not done.

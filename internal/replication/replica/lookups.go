@@ -88,7 +88,7 @@ func (l *lookups) hasPredecessorOf(c *command.Decoded) bool {
 // add copies a command, or reports that there is no room for it.
 func (l *lookups) add(c admit.Command) bool {
 	cmd, bytes := command.Command(c.Body), len(c.Body)+lookupOverheadBytes
-	if l.bytes+bytes > l.Bounds.lookupBytes() {
+	if l.bytes+bytes > l.Bounds.LookupBytes() {
 		return false
 	}
 	var reserved quota.Footprint
@@ -128,7 +128,7 @@ func (l *lookups) emptyGroup() *lookupGroup {
 }
 
 func (l *lookups) recycle(g *lookupGroup) {
-	if bytes := l.spareBytes + g.memoryBytes(); bytes <= l.Bounds.lookupBytes() {
+	if bytes := l.spareBytes + g.memoryBytes(); bytes <= l.Bounds.LookupBytes() {
 		clear(g.commands)
 		*g = lookupGroup{commands: g.commands[:0], bodies: g.bodies[:0], findings: g.findings[:0]}
 		l.spare, l.spareBytes = append(l.spare, g), bytes

@@ -166,7 +166,7 @@ func TestWhatIsSetAsideStaysInsideItsMemory(t *testing.T) {
 		want[key] = "OOM"
 	}
 	c.run(10)
-	if bytes, most := c.node.lookups.bytes, c.node.Bounds.lookupBytes(); bytes > most || bytes < most/2 {
+	if bytes, most := c.node.lookups.bytes, c.node.Bounds.LookupBytes(); bytes > most || bytes < most/2 {
 		t.Errorf("%d bytes are set aside, and there is room for %d", bytes, most)
 	}
 	c.finish(want)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -23,7 +24,7 @@ var (
 )
 
 // alwaysReplayableBytes is so little log, and so few changes, that even the least bounds have room for them.
-const alwaysReplayableBytes = minDiskBytes / changesInDisk / 2
+const alwaysReplayableBytes = bounds.MinDiskBytes / bounds.ChangesInDisk / 2
 
 // lastSave saves the state before a stop in good order, so that the next start need not replay what its bounds may be too low for.
 type lastSave struct{ node *Node }
@@ -69,16 +70,9 @@ func (n *Node) stopIfLogIsWedged() {
 	}
 }
 
-// replayBytes is the memory that a replay has for batches: their own part, and what the keys, the clients
-// and the peers do not use yet. A batch counts twice, since it is both read and kept.
-func (b Bounds) replayBytes(keys quota.Footprint, replicas int) int {
-	unused := max(b.Machine.MaxFootprint().MemoryBytes-keys.MemoryBytes, 0) + b.FrontBytes
-	return (int(unused) + 2*b.ReadAheadBytes + replicas*(b.PeerQueueBytes+4*b.LaneBytes)) / 2
-}
-
 // checkBatchesAtReplay fails if the unsettled batches have outgrown that.
 func (n *Node) checkBatchesAtReplay(keys quota.Footprint) error {
-	if n.Bounds.arePlanned() && n.paxos.RestatementBytes() > n.Bounds.replayBytes(keys, n.Protocol.Replicas) {
+	if n.Bounds.ArePlanned() && n.paxos.RestatementBytes() > n.Bounds.ReplayBytes(keys, n.Protocol.Replicas) {
 		return errMemoryLowered
 	}
 	return nil
@@ -88,7 +82,7 @@ func (n *Node) checkBatchesAtReplay(keys quota.Footprint) error {
 // can run over by. It can only be applied whole, since no cut falls inside one.
 func (a *applier) checkChanges(learned paxos.Learned) error {
 	b := &a.Bounds
-	if !b.arePlanned() || a.saved.hollow() || a.Handover.joined && !a.beacons.Rooms.AnyLarger(b.Machine.Room()) {
+	if !b.ArePlanned() || a.saved.hollow() || a.Handover.joined && !a.beacons.Rooms.AnyLarger(b.Machine.Room()) {
 		return nil // the Join has settled all that was older, and the lanes' caps hold for the rest
 	}
 	bytes := int64(0)
@@ -102,7 +96,7 @@ func (a *applier) checkChanges(learned paxos.Learned) error {
 		return nil
 	case bytes <= overrun:
 		return ErrReopen // commands that were applied fast are in the way, and a replay has none
-	case b.ChangesBytes == b.DiskBytes/changesInDisk:
+	case b.ChangesBytes == b.DiskBytes/bounds.ChangesInDisk:
 		return errDiskLowered
 	}
 	return errMemoryLowered
@@ -111,7 +105,7 @@ func (a *applier) checkChanges(learned paxos.Learned) error {
 // replayExtension first saves what is in the way of the next, since one group of the log can hold many.
 func (a *applier) replayExtension(learned paxos.Learned) {
 	a.applyIfItFits(learned)
-	for a.Bounds.arePlanned() && a.err == nil && a.executor.QueuedBytes() >= a.saved.manager.RoomBytes() {
+	for a.Bounds.ArePlanned() && a.err == nil && a.executor.QueuedBytes() >= a.saved.manager.RoomBytes() {
 		if err := a.saved.saveDuringReplay(); err != nil {
 			a.stop(err)
 		}
@@ -143,7 +137,7 @@ func (a *applier) applyWhileItFits(learned paxos.Learned, refusal error) (err er
 			a.apply(c.Only(i), false)
 			a.executor.Flush()
 		}
-		a.executor.Guard(func() { err = a.Bounds.holdAtReplay(a.executor.Borrow()) })
+		a.executor.Guard(func() { err = a.Bounds.HoldAtReplay(a.executor.Borrow()) })
 		if err = cmp.Or(a.err, err); err != nil {
 			return err
 		}

@@ -101,7 +101,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}, chained: map[chainedNumber]int{}}
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
-		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
+		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.LaneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
 		confirmation: confirmation{life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, queue: n.clients.queue},
 	}
 	n.intake.place = n.place
@@ -115,7 +115,7 @@ func (n *Node) wire(f *loadedFolder) {
 		referee: n.referee,
 	}
 	n.reporter = &reporter{life: l, paxos: n.paxos, executor: n.executor, admission: admission, readiness: n.readiness, fetcher: n.fetcher}
-	n.assumeRooms(f.label.rooms, n.Bounds.Machine.Room())
+	n.assumeRooms(f.label.Rooms, n.Bounds.Machine.Room())
 	n.followRooms()
 }
 
@@ -240,7 +240,7 @@ func (n voter) chores() {
 	n.stopIfLogIsWedged()
 	if n.paxos.State().Member {
 		n.Handover.joined = true
-		n.label.settleAt(n.Home)
+		n.label.SettleAt(n.Home)
 	}
 }
 
@@ -251,7 +251,7 @@ func (n voter) sendBeacons() {
 	}
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.offer(),
-		Room: n.Bounds.roomIn(n.seat.voters.Epoch), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
+		Room: n.Bounds.RoomIn(n.seat.voters.Epoch), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
 		Bidding: n.intake.bidding(n.obstacle()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.rememberTime()

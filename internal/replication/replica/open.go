@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -95,7 +96,8 @@ func (n *Node) recover() error {
 	if err := checkNotDeposed(n.Folder); err != nil {
 		return err
 	}
-	kept, err := openLabel(&n.Settings)
+	id, replicas := n.Handover.first.inLabel()
+	kept, err := label.Open(n.Folder, n.Formats, id, replicas, n.Self.Address)
 	if err != nil {
 		return err
 	}
@@ -113,17 +115,17 @@ func (n *Node) recover() error {
 }
 
 // load leaves the Node ready to replay its log.
-func (n *Node) load(kept *keptLabel) error {
-	l := kept.label
+func (n *Node) load(kept *label.Kept) error {
+	l := kept.Label()
 	n.label = kept
-	n.Handover.format.Raise(l.format)
-	n.beacons.Adopt(l.name)
-	n.Protocol.Disk = l.salt
+	n.Handover.format.Raise(l.Format)
+	n.beacons.Adopt(l.Name)
+	n.Protocol.Disk = l.Salt
 	n.recallVoters(l)
 	f := &loadedFolder{label: l}
-	err := f.load(&n.Settings, n.env, &kept.durable)
+	err := f.load(&n.Settings, n.env, kept)
 	if cluster := f.cover.Identity.Cluster; cluster != 0 {
-		n.beacons.Adopt(lineage.Name{Founding: l.name.Founding, Cluster: cluster})
+		n.beacons.Adopt(lineage.Name{Founding: l.Name.Founding, Cluster: cluster})
 		err = cmp.Or(err, n.forgetChild())
 	}
 	if err != nil {
@@ -131,7 +133,7 @@ func (n *Node) load(kept *keptLabel) error {
 		return err
 	}
 	n.take(n.seatUnder(f.cover.Roster))
-	n.recallTime(l.lag)
+	n.recallTime(l.Lag)
 	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base), slog.Uint64("cluster", f.cover.Identity.Cluster))
 	n.standing.become(replaying)
 	n.hold(f)
@@ -144,7 +146,7 @@ func (n *Node) load(kept *keptLabel) error {
 
 // loadedFolder is a folder whose files are open, and whose saved state is in a machine.
 type loadedFolder struct {
-	label   label
+	label   label.Label
 	store   *checkpoint.Store
 	wal     *wal.Log
 	machine *quota.Machine
@@ -154,10 +156,10 @@ type loadedFolder struct {
 }
 
 // load keeps whatever it has opened or read, even if it fails.
-func (f *loadedFolder) load(s *Settings, env Env, labelled *format.Highest) (err error) {
-	options := s.Bounds.storeOptions()
-	options.ChainsCuts = func() bool { return labelled.Get() >= format.Eight }
-	options.GiveWay, options.LoadBytes, options.CheckLoad = env.GiveWay, s.Bounds.ChangesBytes/2, s.Bounds.holdAtLoad
+func (f *loadedFolder) load(s *Settings, env Env, kept *label.Kept) (err error) {
+	options := s.Bounds.StoreOptions()
+	options.ChainsCuts = func() bool { return kept.DurableFormat() >= format.Eight }
+	options.GiveWay, options.LoadBytes, options.CheckLoad = env.GiveWay, s.Bounds.ChangesBytes/2, s.Bounds.HoldAtLoad
 	options.Threads, options.RunBytes, options.Each = s.CleanupThreads, min(s.Bounds.ChangesBytes/8, 16*mib), env.Each
 	if f.store, err = checkpoint.Open(s.Folder, options); err != nil {
 		return err
@@ -165,7 +167,7 @@ func (f *loadedFolder) load(s *Settings, env Env, labelled *format.Highest) (err
 	if err := f.store.Trim(); err != nil {
 		return err
 	}
-	if f.wal, err = wal.Open(s.Folder, wal.Options{FileBytes: s.Bounds.LogFileBytes, MaxBytes: s.Bounds.LogBytes, Salt: f.label.salt}); err != nil {
+	if f.wal, err = wal.Open(s.Folder, wal.Options{FileBytes: s.Bounds.LogFileBytes, MaxBytes: s.Bounds.LogBytes, Salt: f.label.Salt}); err != nil {
 		return err
 	}
 	f.machine = quota.NewMachine(s.Bounds.Machine)
@@ -208,15 +210,15 @@ func (f *loadedFolder) close() {
 func (n *Node) replayLog() error {
 	head := n.paxos.Base()
 	n.room.tellProtocol()
-	if n.Bounds.arePlanned() {
-		n.log.wal.LimitReplay(n.Bounds.replayBytes(n.executor.Summary().Footprint(), n.Protocol.Replicas))
+	if n.Bounds.ArePlanned() {
+		n.log.wal.LimitReplay(n.Bounds.ReplayBytes(n.executor.Summary().Footprint(), n.Protocol.Replicas))
 	}
 	err := n.log.replay(n.applier.replayExtension, n.afterReplayedGroup)
 	if errors.Is(err, wal.ErrTooLarge) {
 		return errMemoryLowered
 	}
 	if err == nil {
-		n.executor.Do(func(m *quota.Machine) { err = n.Bounds.hold(m) }, nil)
+		n.executor.Do(func(m *quota.Machine) { err = n.Bounds.Hold(m) }, nil)
 		n.executor.Flush()
 	}
 	if err = cmp.Or(err, n.checkLogAtStart()); err != nil {
@@ -240,7 +242,7 @@ func (n *Node) afterReplayedGroup() error {
 		return err
 	}
 	var err error
-	n.executor.Guard(func() { err = n.Bounds.holdAtReplay(n.executor.Borrow()) })
+	n.executor.Guard(func() { err = n.Bounds.HoldAtReplay(n.executor.Borrow()) })
 	return cmp.Or(err, n.checkBatchesAtReplay(n.executor.Summary().Footprint()))
 }
 
@@ -259,9 +261,9 @@ func (n *Node) awaitCluster(name lineage.Name, canRefill bool) {
 		return
 	}
 	// The next Node raises the format to the cluster's, with the first frame that it hears.
-	l := label{format: n.Formats.Oldest, salt: n.rand().Uint64(), name: name}
-	if l.id, l.replicas = n.Handover.first.inLabel(); l.id == followerID || n.Handover.newest.Epoch != 0 {
-		l.noteVoters(n.Handover.newest, n.Self.Address)
+	l := label.Label{Format: n.Formats.Oldest, Salt: n.rand().Uint64(), Name: name}
+	if l.ID, l.Replicas = n.Handover.first.inLabel(); l.ID == label.FollowerID || n.Handover.newest.Epoch != 0 {
+		l.NoteVoters(n.Handover.newest, n.Self.Address)
 	}
 	n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
 }
@@ -269,7 +271,7 @@ func (n *Node) awaitCluster(name lineage.Name, canRefill bool) {
 // retire ends a Node that has been superseded.
 func (n *Node) retire() {
 	n.stop(paxos.ErrSuperseded)
-	n.background(StateWorker, n.label.retire, nil)
+	n.background(StateWorker, n.label.Retire, nil)
 }
 
 // putBackDeleted is a lone replica's last chance at files that were deleted under it: they end when
@@ -280,7 +282,7 @@ func (n *Node) putBackDeleted() {
 	}
 	err := errors.Join(n.log.wal.PutBack(), n.saved.store.PutBack())
 	if err == nil {
-		_, err = n.label.repair()
+		_, err = n.label.Repair()
 	}
 	if err != nil {
 		n.Log.Error("files were deleted from the folder, and cannot be made again", "cause", err)

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
@@ -11,7 +11,7 @@ import (
 // for. One that has lost its folder may not know how small that is, so each also watches its own keys.
 
 // assumeRooms is for the time until the peers are heard. One of which nothing is saved is taken to have the usual room.
-func (n *Node) assumeRooms(saved rooms, usual quota.Footprint) {
+func (n *Node) assumeRooms(saved label.Rooms, usual quota.Footprint) {
 	for id := range n.Protocol.Replicas {
 		if n.seat.votes() {
 			n.beacons.Rooms.Assume(id, cmp.Or(saved[id], usual))
@@ -20,11 +20,11 @@ func (n *Node) assumeRooms(saved rooms, usual quota.Footprint) {
 }
 
 func (n *Node) followRooms() {
-	var known rooms
+	var known label.Rooms
 	for id := range n.Protocol.Replicas {
 		known[id] = n.beacons.Rooms.Known(id)
 	}
-	n.label.noteRooms(known)
+	n.label.NoteRooms(known)
 	n.intake.confine()
 }
 
@@ -43,26 +43,9 @@ func (a *applier) stopIfBeyondBounds() {
 	}
 	var err error
 	a.weighing = true
-	a.executor.Do(func(m *quota.Machine) { err = a.Bounds.hold(m) }, func() {
+	a.executor.Do(func(m *quota.Machine) { err = a.Bounds.Hold(m) }, func() {
 		if a.weighing = false; err != nil {
 			a.stop(err)
 		}
 	})
-}
-
-// holdAtLoad fails long before a state that is far too large has been loaded. The log may yet make
-// the keys fewer, so they may borrow the front ends' memory, which nobody uses until then.
-func (b Bounds) holdAtLoad(m *quota.Machine) error {
-	if bytes := m.Footprint().MemoryBytes; bytes > b.Machine.MaxFootprint().MemoryBytes+b.FrontBytes {
-		return fmt.Errorf("the keys take more than %d bytes of memory, and --max-memory leaves room for %d: raise it", bytes, b.Machine.MaxMemoryBytes)
-	}
-	return nil
-}
-
-// holdAtReplay does not count what has ended.
-func (b Bounds) holdAtReplay(m *quota.Machine) error {
-	if b.holdAtLoad(m) != nil {
-		m.SweepAll()
-	}
-	return b.holdAtLoad(m)
 }

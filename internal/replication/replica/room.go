@@ -30,7 +30,7 @@ func (r *room) capacity() paxos.Capacity {
 		return paxos.Capacity{GroupBytes: math.MaxInt, LogBytes: math.MaxInt}
 	}
 	c := paxos.Capacity{
-		GroupBytes: r.Bounds.groupBytes(r.Protocol.Replicas),
+		GroupBytes: r.Bounds.GroupBytes(r.Protocol.Replicas),
 		LogBytes:   wal.LargestGroup(r.log.end, r.log.wal.Limit()) - int(r.Bounds.LogBytes/32),
 		Replacing:  r.standing != whole,
 	}
@@ -40,7 +40,7 @@ func (r *room) capacity() paxos.Capacity {
 	case r.saved.manager.Saving():
 		// While a delta is about to free the log, the reserve is left alone: it is
 		// needed afterwards, to reach the next barrier.
-		c.GroupBytes = min(c.GroupBytes, int(r.Bounds.maxUnsavedLogBytes())-int(r.log.end-r.log.start)-1)
+		c.GroupBytes = min(c.GroupBytes, int(r.Bounds.MaxUnsavedLogBytes())-int(r.log.end-r.log.start)-1)
 	}
 	return c
 }
@@ -56,7 +56,7 @@ func (r *room) mayApply(fast bool) bool {
 	case r.standing != whole, r.err != nil:
 		return false
 	case queued > 0:
-		return queued < min(r.Bounds.executorBytes(), r.saved.manager.RoomBytes())
+		return queued < min(r.Bounds.ExecutorBytes(), r.saved.manager.RoomBytes())
 	}
 	return !r.saved.manager.Full() || !fast && !r.saved.manager.Saving() && !r.paxos.AtBase()
 }

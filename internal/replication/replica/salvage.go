@@ -3,15 +3,16 @@ package replica
 import (
 	"log/slog"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 // saveLog replays the log as a start does, and cuts at its end.
-func saveLog(folder disk.Folder, l label, folderBytes int64, env Env) error {
+func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) error {
 	// The replica's own bounds are unknown. These hold any likely state, and cost only address space.
 	ample := 32*folderBytes + 8<<30
-	config := Config{ID: l.id, Peers: make([]string, l.replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: slog.New(slog.DiscardHandler)}
-	if l.id == followerID {
+	config := Config{ID: l.ID, Peers: make([]string, l.Replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: slog.New(slog.DiscardHandler)}
+	if l.ID == label.FollowerID {
 		config.ID, config.Follow = 0, true
 	}
 	s, err := config.settings()
@@ -22,7 +23,7 @@ func saveLog(folder disk.Folder, l label, folderBytes int64, env Env) error {
 	s.complete()
 	n := newNode(s, env)
 	defer n.Close()
-	if err := n.load(&keptLabel{folder: folder, supported: s.Formats, label: l}); err != nil || n.saved.hollow() {
+	if err := n.load(label.Keep(folder, s.Formats, l)); err != nil || n.saved.hollow() {
 		return err
 	}
 	n.room.tellProtocol()
@@ -30,9 +31,9 @@ func saveLog(folder disk.Folder, l label, folderBytes int64, env Env) error {
 	if err := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay); err != nil {
 		return err
 	}
-	id, _ := l.role()
+	id, _ := l.Role()
 	// A promotion compares bases, so a follower's counts even if only the time has moved it.
-	if n.Totals.applied == 0 && (id != followerID || n.paxos.Base() == savedBase) {
+	if n.Totals.applied == 0 && (id != label.FollowerID || n.paxos.Base() == savedBase) {
 		return nil
 	}
 	n.saved.cut(false)

@@ -44,7 +44,7 @@ type savedState struct {
 func (s *savedState) start() {
 	b := &s.Bounds
 	s.manager = checkpoint.NewManager(checkpoint.Config{
-		ChangesBytes: b.ChangesBytes, DeltaLogBytes: min(b.maxUnsavedLogBytes()/4, 64*mib),
+		ChangesBytes: b.ChangesBytes, DeltaLogBytes: min(b.MaxUnsavedLogBytes()/4, 64*mib),
 		CheckpointBytes: s.CheckpointBytes, LeastCheckpointBytes: min(b.DiskBytes/8, 512*mib),
 		BytesPerSecond: b.CleanupBytesPerSecond, ScrubPeriod: s.ScrubPeriod,
 		OnlyCopy: func() bool { return s.lone() && s.standing == whole },
@@ -123,7 +123,7 @@ func (s *savedState) saveDuringReplay() error {
 		s.cut(false)
 	}
 	mustSave := func() bool { return s.manager.Saving() && s.manager.Full() }
-	if bytes := s.keysBytes(); s.Bounds.arePlanned() && bytes > s.Bounds.DiskBytes && mustSave() {
+	if bytes := s.keysBytes(); s.Bounds.ArePlanned() && bytes > s.Bounds.DiskBytes && mustSave() {
 		// The log may yet delete them. But until then each delta would pass the bound, after a merge of them all.
 		return fmt.Errorf("the keys took %d bytes when they were last saved, so --max-disk is too low until the replica has saved fewer: raise it", bytes)
 	}

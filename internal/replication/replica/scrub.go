@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
@@ -44,7 +45,7 @@ func (s *scrubber) callRoll() {
 	}
 	s.rollCallAt, s.calling = s.now+timeouts.RollCallEvery, true
 	s.lookFor(LogWorker, s.wal.LacksFile, func() {
-		s.lookFor(StateWorker, func() bool { return s.store.LacksFile() || disk.IsMissing(s.Folder, labelFile) }, func() { s.calling = false })
+		s.lookFor(StateWorker, func() bool { return s.store.LacksFile() || disk.IsMissing(s.Folder, label.File) }, func() { s.calling = false })
 	})
 }
 
@@ -90,7 +91,7 @@ func (s *scrubber) scrub() {
 func (s *scrubber) scrubLabel() {
 	var damaged bool
 	s.background(StateWorker, func() (err error) {
-		damaged, err = s.label.repair()
+		damaged, err = s.label.Repair()
 		return err
 	}, func() {
 		s.scrubbing = false

@@ -24,9 +24,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock/sleep"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/peer"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -161,8 +163,8 @@ func Start(c Config) (*Server, error) {
 	s.takeScript = c.HearScript
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
 	found := c.peekAtLabel()
-	id, replicas := found.role()
-	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, id != followerID && replicas == 1); err != nil {
+	id, replicas := found.Role()
+	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, id != label.FollowerID && replicas == 1); err != nil {
 		return nil, err
 	}
 	s.settings.Home = disk.Home(c.Dir)
@@ -176,10 +178,10 @@ func Start(c Config) (*Server, error) {
 		return nil, err
 	}
 	s.transport.Store(transport)
-	if id == followerID {
+	if id == label.FollowerID {
 		id = roster.Nobody
 	}
-	s.ties.Store(&Ties{ID: id, Voters: found.roster()})
+	s.ties.Store(&Ties{ID: id, Voters: found.Roster()})
 	s.env = newRealEnv(transport, s.mailbox, c.System.WallClock)
 	s.env.tied = func(t *Ties) {
 		s.ties.Store(t)
@@ -192,10 +194,10 @@ func Start(c Config) (*Server, error) {
 	// The keys live outside Go's heap, which gets what is left. The heap is
 	// small, so letting it grow well beyond its live size makes collections rare.
 	b := settings.Bounds
-	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - programBytes/2)
+	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - bounds.ProgramBytes/2)
 	debug.SetGCPercent(400)
-	settings.Log.Info("starting", "id", id, "replicas", cmp.Or(len(found.roster().Members), len(c.Peers)),
-		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.maxUnsavedLogBytes())
+	settings.Log.Info("starting", "id", id, "replicas", cmp.Or(len(found.Roster().Members), len(c.Peers)),
+		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.MaxUnsavedLogBytes())
 	s.notReady.Store(health.Loading)
 	if !c.Follow {
 		s.deposePredecessor()
@@ -205,24 +207,24 @@ func Start(c Config) (*Server, error) {
 }
 
 // peekAtLabel returns the folder's, or else as much as the flags would put in it. Open says what is wrong with it.
-func (c Config) peekAtLabel() label {
+func (c Config) peekAtLabel() label.Label {
 	if folder, err := disk.OpenReadOnly(c.Dir); err == nil {
 		defer folder.Close()
-		if l, err := readLabel(folder, format.Supported); err == nil {
+		if l, err := label.Read(folder, format.Supported); err == nil {
 			return l
 		}
 	}
 	if c.Follow {
-		return label{id: followerID}
+		return label.Label{ID: label.FollowerID}
 	}
-	return label{id: c.ID, replicas: len(c.Peers)}
+	return label.Label{ID: c.ID, Replicas: len(c.Peers)}
 }
 
 // openMarker does without one if the default place will not serve. That costs no safety.
-func (s *Server) openMarker(c Config, l label) error {
+func (s *Server) openMarker(c Config, l label.Label) error {
 	// A folder keeps its place, whichever ids it has later.
-	place := marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: l.id}
-	if l.id == followerID {
+	place := marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: l.ID}
+	if l.ID == label.FollowerID {
 		place.Replica += int(crc32.ChecksumIEEE([]byte(s.settings.Self.Address)) >> 2)
 	}
 	file, err := marker.Open(place)
@@ -305,20 +307,20 @@ func (c Config) contact() roster.Contact {
 }
 
 // Bounds says how a replica with this configuration shares out its disk and memory.
-func (c Config) Bounds() (Bounds, error) {
+func (c Config) Bounds() (bounds.Bounds, error) {
 	if c.Follow {
-		return planFollowersBounds(c.MaxDiskBytes, c.MaxMemoryBytes)
+		return bounds.PlanFollower(c.MaxDiskBytes, c.MaxMemoryBytes)
 	}
-	return planBounds(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
+	return bounds.Plan(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
 }
 
 func (c Config) settings() (Settings, error) {
 	if err := checkMembership(c.ID, len(c.Peers)); err != nil && !c.Follow {
 		return Settings{}, err
 	}
-	bounds, err := c.Bounds()
-	bounds.Machine.MaxIDLife, bounds.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
-	bounds.Machine.Usage = c.Usage
+	plan, err := c.Bounds()
+	plan.Machine.MaxIDLife, plan.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
+	plan.Machine.Usage = c.Usage
 	return Settings{
 		Protocol: paxos.Config{
 			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart, ResumeEarly: c.ResumeEarly,
@@ -326,7 +328,7 @@ func (c Config) settings() (Settings, error) {
 			HashKey: keyed.Random(), Secret: keyed.Random(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
 		Peers: c.Peers, Follow: c.Follow, Self: c.contact(), SpareAfter: c.SpareAfter, Barred: c.Barred,
-		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
+		Formats: format.Supported, Bounds: plan, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp, BatchPace: timeouts.BatchPace,
 		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{generation: marker.Generation()}, Log: cmp.Or(c.Log, slog.Default()),
 		CleanupThreads: runtime.GOMAXPROCS(0) / 2, Generation: marker.Generation, Calendar: &clock.Calendar{Slept: sleep.Total},

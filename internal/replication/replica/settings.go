@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
@@ -18,6 +19,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
+)
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
 )
 
 // Settings are what a Node is opened with.
@@ -33,7 +39,7 @@ type Settings struct {
 	SpareAfter time.Duration
 	// Barred reports that its certificate is a follower's. It may be nil.
 	Barred func() bool
-	Bounds Bounds
+	Bounds bounds.Bounds
 	Folder disk.Folder
 	// Marker remembers how far the Folder has got.
 	Marker marker.Marker

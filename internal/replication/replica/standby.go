@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -108,12 +109,12 @@ func ReadStandby(dir string) (Standby, error) {
 
 // readPromotable accepts a folder without a label, which a promotion leaves if it is interrupted.
 func readPromotable(folder disk.Folder) (Standby, error) {
-	l, err := readLabel(folder, format.Supported)
+	l, err := label.Read(folder, format.Supported)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Standby{}, err
 	}
-	if id, replicas := l.role(); err == nil && id != followerID {
-		return Standby{}, fmt.Errorf("the folder belongs to %s, and only a follower can be promoted", owner(id, replicas))
+	if id, replicas := l.Role(); err == nil && id != label.FollowerID {
+		return Standby{}, fmt.Errorf("the folder belongs to %s, and only a follower can be promoted", label.OwnerName(id, replicas))
 	}
 	s, err := readStandby(folder)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -142,9 +143,9 @@ func vacateFollower(_ string, folder disk.Folder) error {
 
 // deposePredecessor is for the start of a voter's process. A promotion that never got as far as the new label deposes nobody.
 func (s *Server) deposePredecessor() {
-	own, _ := readLabel(s.settings.Folder, s.settings.Formats)
+	own, _ := label.Read(s.settings.Folder, s.settings.Formats)
 	switch old, err := readStandby(s.settings.Folder); {
-	case err == nil && old.Promoted && own.name.Foreign(old.Name):
+	case err == nil && old.Promoted && own.Name.Foreign(old.Name):
 		s.env.transport.Depose(old.Name, old.Voters)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		s.settings.Log.Error("this replica cannot fence the cluster that it once followed", "cause", err)

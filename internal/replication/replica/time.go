@@ -72,7 +72,7 @@ func (n *Node) rememberTime() {
 func (n *Node) saveLag() {
 	if lag, due := n.beacons.Time.LagToSave(); due && !n.savingLag {
 		n.savingLag = true
-		n.background(SpareWorker, func() error { return n.label.saveLag(lag) }, func() {
+		n.background(SpareWorker, func() error { return n.label.SaveLag(lag) }, func() {
 			n.savingLag = false
 			n.beacons.Time.SavedLag(lag)
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
@@ -126,7 +127,7 @@ func (n *Node) Vouch() (needed bool, err error) {
 		return false, nil
 	case !state.Verified && !state.Unverified:
 		return false, errors.New("its folder is known to be old or new, so it can only rejoin a majority of the others")
-	case !n.label.isAt(n.Home):
+	case !n.label.IsAt(n.Home):
 		return false, errCopy
 	}
 	n.Log.Warn("an operator has vouched that the folder is not an old copy")
@@ -144,9 +145,9 @@ func (n *Node) NoDiskToSpare() bool {
 // MarkFounded gives a folder that has just been founded its first marker, so that a bare
 // majority of such folders can start.
 func MarkFounded(folder disk.Folder, m marker.Marker) error {
-	l, err := readLabel(folder, format.Supported)
+	l, err := label.Read(folder, format.Supported)
 	if err != nil {
 		return fmt.Errorf("reading the label: %w", err)
 	}
-	return m.Set(marker.Mark{Folder: l.salt, LogEnd: wal.After(0, len(paxos.Founding()))})
+	return m.Set(marker.Mark{Folder: l.Salt, LogEnd: wal.After(0, len(paxos.Founding()))})
 }

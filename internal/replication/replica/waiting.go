@@ -52,7 +52,7 @@ func (w *waiting) due() time.Duration {
 // putsOff has the command that was judged last wait, if that may help, and there is room for it.
 func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
 	switch {
-	case d.Refusal == nil, in.lookups.bytes > in.Bounds.lookupBytes()/2:
+	case d.Refusal == nil, in.lookups.bytes > in.Bounds.LookupBytes()/2:
 		return false
 	case !d.NeedsClaim:
 		return in.putsOffToBid(d, c)

@@ -54,7 +54,7 @@ func (in *intake) yield(c *admit.Command, stamp command.Time) bool {
 		return true
 	}
 	w := yieldingWrite{*c, in.touches[i].Key}
-	if most := in.Bounds.lookupBytes(); in.yielding.bytes+w.bytes() > most/2 || in.lookups.bytes+w.bytes() > most {
+	if most := in.Bounds.LookupBytes(); in.yielding.bytes+w.bytes() > most/2 || in.lookups.bytes+w.bytes() > most {
 		return false
 	}
 	w.Body, w.key = slices.Clone(w.Body), slices.Clone(w.key)

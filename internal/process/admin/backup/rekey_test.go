@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -21,7 +22,7 @@ import (
 
 // restoreAndLoad returns the machine that a replica would start with, and the secrets in its folder.
 func restoreAndLoad(t *testing.T, file []byte, id int) (*quota.Machine, keyed.Secrets) {
-	dir, m := t.TempDir(), quota.NewMachine(quota.Config{Chunks: replica.Chunks})
+	dir, m := t.TempDir(), quota.NewMachine(quota.Config{Chunks: bounds.Chunks})
 	_, err := backup.Restore{Dir: dir, ID: id, Replicas: 3}.From(bytes.NewReader(file), unwatched)
 	must(t, err)
 	var cover paxos.Cover
@@ -61,7 +62,7 @@ func TestABackupOfFormat5GetsKeysThatOnlyItsHolderCanWorkOut(t *testing.T) {
 	var held [][]byte // the entries of each half move to its last chunk, in reverse
 	chunk := 0
 	reordered := rewritten(t, format5(t), func(entries [][]byte) [][]byte {
-		if held, chunk = append(held, entries...), chunk+1; chunk%replica.Chunks != 0 {
+		if held, chunk = append(held, entries...), chunk+1; chunk%bounds.Chunks != 0 {
 			return nil
 		}
 		entries, held = held, nil

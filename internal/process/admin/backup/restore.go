@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -172,7 +173,7 @@ func (s *restored) hash(clock command.Time) []byte {
 // chunks sorts the entries into the chunks that a machine with those secrets expects them in.
 // It gives the cut their size, and that machine's Digester.
 func (s *restored) chunks(secrets keyed.Secrets, cut *checkpoint.Cut) (chunks [][]byte, err error) {
-	config := quota.Config{Chunks: replica.Chunks}
+	config := quota.Config{Chunks: bounds.Chunks}
 	machine := quota.NewMachine(config)
 	defer machine.Close()
 	machine.SetSecrets(secrets)

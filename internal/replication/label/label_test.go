@@ -1,4 +1,4 @@
-package replica
+package label
 
 import (
 	"bytes"
@@ -14,12 +14,12 @@ import (
 // Version 0.1 takes a label with one more byte for damaged.
 func TestALabelNamesFastClocksOnlyFromFormatEight(t *testing.T) {
 	folder := disktest.NewMemory()
-	k := &keptLabel{folder: folder, supported: format.Supported, label: label{format: format.First, replicas: 5}}
+	k := &Kept{folder: folder, supported: format.Supported, label: Label{Format: format.First, Replicas: 5}}
 	save := func(lag clock.Lag) []byte {
-		if err := k.saveLag(lag); err != nil {
+		if err := k.SaveLag(lag); err != nil {
 			t.Fatal(err)
 		}
-		data, err := disk.ReadChecked(folder, labelFile)
+		data, err := disk.ReadChecked(folder, File)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,13 +31,13 @@ func TestALabelNamesFastClocksOnlyFromFormatEight(t *testing.T) {
 	if with := save(lag); !bytes.Equal(with, without) {
 		t.Errorf("a label of format 7 is %x, want %x", with, without)
 	}
-	if damaged, err := k.repair(); damaged || err != nil {
+	if damaged, err := k.Repair(); damaged || err != nil {
 		t.Errorf("the scrub finds it damaged: %v, %v", damaged, err)
 	}
-	if err := k.raise(format.Eight); err != nil {
+	if err := k.Raise(format.Eight); err != nil {
 		t.Fatal(err)
 	}
-	if l, err := readLabel(folder, format.Supported); err != nil || l.lag != lag {
-		t.Errorf("a label of format 8 has %+v, %v, want %+v", l.lag, err, lag)
+	if l, err := Read(folder, format.Supported); err != nil || l.Lag != lag {
+		t.Errorf("a label of format 8 has %+v, %v, want %+v", l.Lag, err, lag)
 	}
 }

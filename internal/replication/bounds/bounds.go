@@ -1,4 +1,5 @@
-package replica
+// Package bounds shares --max-disk and --max-memory out among the parts of a replica.
+package bounds
 
 import (
 	"fmt"
@@ -22,12 +23,12 @@ const (
 	// feedBytes is the same in every cluster too. On disk it comes out of the room for deltas.
 	feedBytes = 256 * kib
 
-	minDiskBytes   = 16 * mib
-	minMemoryBytes = 160 * mib
-	// The unsaved changes are at most one part in changesInDisk of the disk, which must have room for them.
-	changesInDisk = 10
-	// programBytes is set aside for the binary and the Go runtime.
-	programBytes = 48 * mib
+	MinDiskBytes   = 16 * mib
+	MinMemoryBytes = 160 * mib
+	// The unsaved changes are at most one part in ChangesInDisk of the disk, which must have room for them.
+	ChangesInDisk = 10
+	// ProgramBytes is set aside for the binary and the Go runtime.
+	ProgramBytes = 48 * mib
 	// overseeingBytes is set aside for the audit log, and for the one CLIENT LIST that is being written.
 	overseeingBytes = audit.MostBytes + 1*mib
 )
@@ -69,22 +70,22 @@ type Bounds struct {
 	CleanupBytesPerSecond int64
 }
 
-// planBounds gives an eighth of the disk to the log, and the rest to the saved
+// Plan gives an eighth of the disk to the log, and the rest to the saved
 // state, of which the keys may fill 60% of the disk. They may fill three quarters
 // of the memory. Small bounds leave the keys less. 4 GiB of each holds 22 million
 // keys of 64 bytes.
-func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
-	if diskBytes < minDiskBytes {
-		return Bounds{}, fmt.Errorf("--max-disk of %d bytes cannot hold the keys and a log: give at least %dMiB", diskBytes, minDiskBytes/mib)
+func Plan(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
+	if diskBytes < MinDiskBytes {
+		return Bounds{}, fmt.Errorf("--max-disk of %d bytes cannot hold the keys and a log: give at least %dMiB", diskBytes, MinDiskBytes/mib)
 	}
-	if memoryBytes < minMemoryBytes {
-		return Bounds{}, fmt.Errorf("--max-memory of %d bytes cannot hold the program and its keys: give at least %dMiB", memoryBytes, minMemoryBytes/mib)
+	if memoryBytes < MinMemoryBytes {
+		return Bounds{}, fmt.Errorf("--max-memory of %d bytes cannot hold the program and its keys: give at least %dMiB", memoryBytes, MinMemoryBytes/mib)
 	}
 	// In a small memory, the parts that have a least size take it from the keys. Some parts grow with
 	// the disk, and count as on the largest, so that raising --max-disk never leaves less room for keys.
 	b, largest := shareOut(diskBytes, memoryBytes, replicas), shareOut(1<<50, memoryBytes, replicas)
 	b.Machine.MaxMemoryBytes -= max(largest.peakMemoryBytes(int64(replicas))-memoryBytes, 0)
-	b.LaneAddedBytes = b.laneChangeBytes(replicas)
+	b.LaneAddedBytes = b.LaneChangeBytes(replicas)
 	return b, nil
 }
 
@@ -93,13 +94,13 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 	smallFiles := max(diskBytes/1024, 640*kib) + disk.PhysicalSectorBytes
 	log := min(max(diskBytes/8, 256*mib), diskBytes/100*28)
 	state := diskBytes - log - smallFiles
-	free := memoryBytes - programBytes
+	free := memoryBytes - ProgramBytes
 	// Buffers have least sizes, so they take more of a small memory.
 	buffers := max(free/4, min(free/100*40, 512*mib))
 	lane := min(log/20, buffers/32) / int64(replicas)
 	// The transport can hold four times its limit for each peer.
 	peerQueue := min(max(buffers/20/int64(replicas), mib), 32*mib)
-	changes := min(buffers/8, diskBytes/changesInDisk, 512*mib)
+	changes := min(buffers/8, diskBytes/ChangesInDisk, 512*mib)
 	// What unsettled commands add to the keys comes out of the room for buffers and deltas.
 	unsettled := changes / 2
 	front := min(free/10, buffers/3)
@@ -116,7 +117,7 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 		QueueBytes:     int(min(free/100, 16*mib)),
 		PeerQueueBytes: int(peerQueue),
 		FrontBytes:     front, ReplyReserveBytes: max(front/20, mib),
-		TenantBytes:    max(min((memoryBytes-2*programBytes)/16, 48*mib), memoryBytes/64),
+		TenantBytes:    max(min((memoryBytes-2*ProgramBytes)/16, 48*mib), memoryBytes/64),
 		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
 		ReadAheadBytes: int(min(buffers/12, 32*mib)),
 
@@ -124,110 +125,90 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 	}
 }
 
-// divideAmong is for a change of members. The room for keys stays as it is.
-func (b *Bounds) divideAmong(replicas int) {
-	if b.arePlanned() {
+// DivideAmong is for a change of members. The room for keys stays as it is.
+func (b *Bounds) DivideAmong(replicas int) {
+	if b.ArePlanned() {
 		planned := shareOut(b.DiskBytes, b.MemoryBytes, replicas)
-		b.LaneBytes, b.PeerQueueBytes, b.LaneAddedBytes = planned.LaneBytes, planned.PeerQueueBytes, b.laneChangeBytes(replicas)
+		b.LaneBytes, b.PeerQueueBytes, b.LaneAddedBytes = planned.LaneBytes, planned.PeerQueueBytes, b.LaneChangeBytes(replicas)
 	}
 }
 
-// planFollowersBounds leaves as much room for keys as voters with the same flags have, however many they are.
-func planFollowersBounds(diskBytes, memoryBytes int64) (Bounds, error) {
-	b, err := planBounds(diskBytes, memoryBytes, 1)
+// PlanFollower leaves as much room for keys as voters with the same flags have, however many they are.
+func PlanFollower(diskBytes, memoryBytes int64) (Bounds, error) {
+	b, err := Plan(diskBytes, memoryBytes, 1)
 	for replicas := 3; replicas <= paxos.MaxReplicas; replicas += 2 {
-		other, _ := planBounds(diskBytes, memoryBytes, replicas)
+		other, _ := Plan(diskBytes, memoryBytes, replicas)
 		b.Machine.MaxMemoryBytes = max(b.Machine.MaxMemoryBytes, other.Machine.MaxMemoryBytes)
 	}
 	return b, err
 }
 
-// roomIn is the room for keys that a voter offers in an epoch. The same flags give each size of cluster a slightly different one, and a process keeps what it
+// RoomIn is the room for keys that a voter offers in an epoch. The same flags give each size of cluster a slightly different one, and a process keeps what it
 // started with. So after a change all offer the least, and a voter that is left out can follow any others with its flags.
-func (b Bounds) roomIn(epoch uint64) quota.Footprint {
+func (b Bounds) RoomIn(epoch uint64) quota.Footprint {
 	room := b.Machine.Room()
-	if epoch == 0 || !b.arePlanned() {
+	if epoch == 0 || !b.ArePlanned() {
 		return room
 	}
 	for replicas := 1; replicas <= paxos.MaxReplicas; replicas += 2 {
-		other, _ := planBounds(b.DiskBytes, b.MemoryBytes, replicas)
+		other, _ := Plan(b.DiskBytes, b.MemoryBytes, replicas)
 		room = room.AtMost(other.Machine.Room())
 	}
 	return room
 }
 
 // isOwn reports whether a room is what these bounds offer, before a change of members or after one.
-func (b Bounds) isOwn(room quota.Footprint) bool { return room == b.roomIn(0) || room == b.roomIn(1) }
+func (b Bounds) isOwn(room quota.Footprint) bool { return room == b.RoomIn(0) || room == b.RoomIn(1) }
 
 func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*kib - 1) }
 
 // peakMemoryBytes is the sum of all parts at their limits.
 func (b Bounds) peakMemoryBytes(replicas int64) int64 {
 	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
-	lookups := 3 * int64(b.lookupBytes())          // in buffers that grow by doubling, and as much again that is spare
-	return programBytes + overseeingBytes + feedBytes + events.WaitingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
+	lookups := 3 * int64(b.LookupBytes())          // in buffers that grow by doubling, and as much again that is spare
+	return ProgramBytes + overseeingBytes + feedBytes + events.WaitingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
 		b.TenantBytes + int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
 }
 
-func (b Bounds) storeOptions() checkpoint.Options {
+func (b Bounds) StoreOptions() checkpoint.Options {
 	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes, ChunkChangesBytes: b.ChunkChangesBytes}
 }
 
-// hold fails if a bound has been lowered beneath what a machine holds already.
-// What has ended does not count. Sessions count at the most that they may take, or a start that
-// was let through could serve until they had grown, and the next one would fail.
-func (b Bounds) hold(m *quota.Machine) error {
-	if b.roomFor(m.FootprintWithFullSessions()) != nil {
-		m.SweepAll()
-	}
-	return b.roomFor(m.FootprintWithFullSessions())
-}
-
-func (b Bounds) roomFor(size quota.Footprint) error {
-	switch limit := b.Machine; {
-	case size.SnapshotBytes > limit.MaxSnapshotBytes:
-		return fmt.Errorf("the keys may take %d bytes on disk, and --max-disk leaves room for %d: raise it", size.SnapshotBytes, limit.MaxSnapshotBytes)
-	case size.MemoryBytes > limit.MaxMemoryBytes:
-		return fmt.Errorf("the keys may take %d bytes of memory, and --max-memory leaves room for %d: raise it", size.MemoryBytes, limit.MaxMemoryBytes)
-	}
-	return nil
-}
-
-// executorBytes limits the executor's queue. By default that is about 10,000 commands: enough to
+// ExecutorBytes limits the executor's queue. By default that is about 10,000 commands: enough to
 // ride out a pause of its thread, and few enough that a replica which cannot keep up is soon behind.
-func (b Bounds) executorBytes() int64 { return min(b.ChangesBytes/4, 4*mib) }
+func (b Bounds) ExecutorBytes() int64 { return min(b.ChangesBytes/4, 4*mib) }
 
-// groupBytes limits the batches in one write to the log. So much gathers only if
+// GroupBytes limits the batches in one write to the log. So much gathers only if
 // the disk has stalled: it is twice what an acceptor takes of all lanes.
-func (b Bounds) groupBytes(replicas int) int { return 4 * replicas * b.LaneBytes }
+func (b Bounds) GroupBytes(replicas int) int { return 4 * replicas * b.LaneBytes }
 
-// lookupBytes limits the commands that are set aside for a look at their keys.
-func (b Bounds) lookupBytes() int { return b.QueueBytes / 4 }
+// LookupBytes limits the commands that are set aside for a look at their keys.
+func (b Bounds) LookupBytes() int { return b.QueueBytes / 4 }
 
-// laneChangeBytes is one lane's part of what the changes can run over by, and of Machine.UnsettledBytes.
-func (b Bounds) laneChangeBytes(replicas int) int { return int(b.ChangesBytes) / 2 / replicas }
+// LaneChangeBytes is one lane's part of what the changes can run over by, and of Machine.UnsettledBytes.
+func (b Bounds) LaneChangeBytes(replicas int) int { return int(b.ChangesBytes) / 2 / replicas }
 
-// laneBytesWithin is no more than the LaneBytes of any replica that has that room for keys, since its bounds
+// LaneBytesWithin is no more than the LaneBytes of any replica that has that room for keys, since its bounds
 // are larger than its room. It is zero if that room is this replica's own.
-func (b Bounds) laneBytesWithin(room quota.Footprint, replicas int) int {
+func (b Bounds) LaneBytesWithin(room quota.Footprint, replicas int) int {
 	if b.isOwn(room) {
 		return 0
 	}
-	return max(shareOut(room.SnapshotBytes, room.MemoryBytes+programBytes, replicas).LaneBytes, 1)
+	return max(shareOut(room.SnapshotBytes, room.MemoryBytes+ProgramBytes, replicas).LaneBytes, 1)
 }
 
-// laneAddedBytesWithin is the LaneAddedBytes of the least bounds that have that room for keys.
-func (b Bounds) laneAddedBytesWithin(room quota.Footprint, replicas int) int {
+// LaneAddedBytesWithin is the LaneAddedBytes of the least bounds that have that room for keys.
+func (b Bounds) LaneAddedBytesWithin(room quota.Footprint, replicas int) int {
 	if b.isOwn(room) {
 		return b.LaneAddedBytes
 	}
 	roomOf := func(diskBytes, memoryBytes int64) quota.Footprint {
-		plan, _ := planBounds(diskBytes, memoryBytes, replicas)
+		plan, _ := Plan(diskBytes, memoryBytes, replicas)
 		return plan.Machine.Room()
 	}
-	diskBytes := leastThat(minDiskBytes, b.DiskBytes, func(bytes int64) bool { return roomOf(bytes, b.MemoryBytes).SnapshotBytes >= room.SnapshotBytes })
-	memoryBytes := leastThat(minMemoryBytes, b.MemoryBytes, func(bytes int64) bool { return roomOf(diskBytes, bytes).MemoryBytes >= room.MemoryBytes })
-	return shareOut(diskBytes, memoryBytes, replicas).laneChangeBytes(replicas)
+	diskBytes := leastThat(MinDiskBytes, b.DiskBytes, func(bytes int64) bool { return roomOf(bytes, b.MemoryBytes).SnapshotBytes >= room.SnapshotBytes })
+	memoryBytes := leastThat(MinMemoryBytes, b.MemoryBytes, func(bytes int64) bool { return roomOf(diskBytes, bytes).MemoryBytes >= room.MemoryBytes })
+	return shareOut(diskBytes, memoryBytes, replicas).LaneChangeBytes(replicas)
 }
 
 // leastThat searches from least to most in whole mebibytes, and rounds down.
@@ -236,10 +217,10 @@ func leastThat(least, most int64, suffices func(bytes int64) bool) int64 {
 	return least + int64(steps)*mib
 }
 
-// arePlanned is false for the simulator's toy sizes, which are smaller than one command.
-func (b Bounds) arePlanned() bool { return b.LaneAddedBytes != 0 }
+// ArePlanned is false for the simulator's toy sizes, which are smaller than one command.
+func (b Bounds) ArePlanned() bool { return b.LaneAddedBytes != 0 }
 
-// maxUnsavedLogBytes is how much of the log new commands may fill. The rest is kept
+// MaxUnsavedLogBytes is how much of the log new commands may fill. The rest is kept
 // for what frees it again: every lane's unsettled batches, the way to the next
 // barrier, and the restatement there.
-func (b Bounds) maxUnsavedLogBytes() int64 { return b.LogBytes / 4 * 3 }
+func (b Bounds) MaxUnsavedLogBytes() int64 { return b.LogBytes / 4 * 3 }
