@@ -28,3 +28,7 @@ That also deleted the list of libraries that probe for a cluster, the reading of
 2011 made a script pass `0.1` where it had passed `0.10000000000000001`, from the moment that a replica ran the new release. But a script can name a field or a member by such a number. During an upgrade it would have counted in two fields, by the replica that ran it, and again after a rollback. The spelling now changes at the activation.
 
 New commands that only write old kinds of value, such as `INCREX`, do not wait. An old replica refuses them, and no program for 0.1 sends them.
+
+## What following the guide found
+
+`import` skipped a sorted set of 20,000 members with "more work than one may", and left its last 338 members behind. A word of `ZADD` that looks like a long number, or has an exponent, counts 2,000 steps, and the importer writes a time in milliseconds with an exponent. So no real log of over about 500 entries could be copied. The test had small scores, and hashes for members. A part now has at most 128 members, and a key that was copied in part is named as such.

@@ -146,8 +146,13 @@ func write(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
 		finishes, commands = append(finishes, transact(ctx, p, commands)), nil
 	}
 	return func() (err error) {
+		wroteSome := false
 		for _, finish := range finishes {
-			err = cmp.Or(err, finish())
+			failure := finish()
+			err, wroteSome = cmp.Or(err, failure), wroteSome || failure == nil
+		}
+		if err != nil && wroteSome {
+			return fmt.Errorf("%w (only a part of %q was copied)", err, e.key)
 		}
 		return err
 	}

@@ -118,10 +118,12 @@ func (f form) readByScan(ctx context.Context, p redis.Pipeliner, key string) ([]
 // parts cuts a value's words into as many as one command can write.
 func (f form) parts(words []string) (parts [][]any) {
 	const partBytes, mostOverheadBytes = 40 << 10, 5 // for a word; a score takes nine bytes however it is spelled
+	// Any word of a ZADD that looks like a long number, or has an exponent, counts as 1/500 of the work that a command may do.
+	const zaddWords = 256
 	size := partBytes
 	for element := range slices.Chunk(words, f.width) {
 		bytes := bytesOf(element) + f.width*mostOverheadBytes
-		if size += bytes; size > partBytes {
+		if size += bytes; size > partBytes || f.write == "ZADD" && len(parts[len(parts)-1]) >= zaddWords {
 			parts, size = append(parts, nil), bytes
 		}
 		for _, word := range element {

@@ -212,3 +212,14 @@ func TestSetsAndLargeCollectionsAreCopied(t *testing.T) {
 		}
 	}
 }
+
+// Such scores and members cost a command much work.
+func TestALogOfTimesIsCopied(t *testing.T) {
+	t.Parallel()
+	from := dial(t, localtest.Redis(t), 0)
+	to := dial(t, startTarget(t, 1), 0)
+	do(t, from, "EVAL", "for i = 1, 3000 do redis.call('ZADD', 'log', 1.8e12 + i, ('%040d'):format(i)) end return 1", 0)
+	if result, problems := run(t, from, to, func() {}, "*"); result != (Result{Copied: 1, Verified: 1}) {
+		t.Errorf("%+v %q", result, problems)
+	}
+}
