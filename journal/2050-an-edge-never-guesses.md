@@ -32,3 +32,5 @@ New commands that only write old kinds of value, such as `INCREX`, do not wait. 
 ## What following the guide found
 
 `import` skipped a sorted set of 20,000 members with "more work than one may", and left its last 338 members behind. A word of `ZADD` that looks like a long number, or has an exponent, counts 2,000 steps, and the importer writes a time in milliseconds with an exponent. So no real log of over about 500 entries could be copied. The test had small scores, and hashes for members. A part now has at most 128 members, and a key that was copied in part is named as such.
+
+The test of pages in a split failed every time, before it came to the split: 500 pushes in one script are more work than a command may do. It now pushes the same entries at once.

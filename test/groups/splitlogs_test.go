@@ -9,7 +9,9 @@ import (
 
 func TestPagesGoWithTheirKeysInASplit(t *testing.T) {
 	t.Parallel()
-	const grow = `for i = 1, 500 do redis.call('rpush', KEYS[1], redis.sha1hex(ARGV[1] .. i)) end
+	const grow = `local entries = {}
+		for i = 1, 500 do entries[i] = redis.sha1hex(ARGV[1] .. i) end
+		redis.call('rpush', KEYS[1], unpack(entries))
 		return #table.concat(redis.call('lrange', KEYS[1], 0, -1)) / 20000`
 	c := localtest.Start(t, oneCluster(1))
 	growAll := func(round int) {
