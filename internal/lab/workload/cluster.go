@@ -65,13 +65,19 @@ type Cluster struct {
 	Diverged []string `json:"diverged,omitempty"`
 }
 
+// checkpoint names one in a store. Each group numbers its own.
+type checkpoint struct {
+	slots  string
+	number int64
+}
+
 func (r *Result) cluster() *Cluster {
 	if len(r.Samples) == 0 {
 		return nil
 	}
 	c := &Cluster{}
 	var fast, classic int64
-	first, compared, fresh := map[int64]*Sample{}, map[int64]bool{}, map[int64]bool{}
+	first, compared, fresh := map[checkpoint]*Sample{}, map[checkpoint]bool{}, map[checkpoint]bool{}
 	r.eachPair(func(earlier, s *Sample) {
 		// A restart, or no answer, sets the counts back.
 		if earlier.Role != "" && s.Fast >= earlier.Fast && s.Classic >= earlier.Classic {
@@ -81,13 +87,14 @@ func (r *Result) cluster() *Cluster {
 		if s.CheckpointID == 0 || s != earlier && s.State == earlier.State {
 			return
 		}
-		other := first[s.CheckpointID]
+		id := checkpoint{s.Slots, s.CheckpointID}
+		other := first[id]
 		if other == nil {
-			if first[s.CheckpointID] = s; s != earlier {
-				fresh[s.CheckpointID] = true
+			if first[id] = s; s != earlier {
+				fresh[id] = true
 			}
 		} else if other.Replica != s.Replica {
-			if compared[s.CheckpointID] = true; other.CheckpointDigest != s.CheckpointDigest {
+			if compared[id] = true; other.CheckpointDigest != s.CheckpointDigest {
 				c.Diverged = append(c.Diverged, fmt.Sprintf("checkpoint %d is %s on %s but %s on %s",
 					s.CheckpointID, other.CheckpointDigest, other.Replica, s.CheckpointDigest, s.Replica))
 			}

@@ -68,6 +68,26 @@ func TestWaitsSplitByWhatReplicasDid(t *testing.T) {
 	}
 }
 
+func TestCheckpointsAreComparedWithinEachGroup(t *testing.T) {
+	var r Result
+	sample := func(replica, slots, digest string) {
+		s := Sample{Replica: replica}
+		s.parse("role:voter\r\ncheckpoint_id:7\r\nslots:" + slots + "\r\ncheckpoint_digest:" + digest)
+		r.Samples = append(r.Samples, s)
+	}
+	sample("a0", "0-8191", "x")
+	sample("a1", "0-8191", "x")
+	sample("b0", "8192-16383", "y")
+	sample("b1", "8192-16383", "y")
+	if c := r.cluster(); c.Compared != 2 || len(c.Diverged) != 0 {
+		t.Errorf("groups that each agree: %+v", c)
+	}
+	sample("b2", "8192-16383", "x")
+	if c := r.cluster(); len(c.Diverged) != 1 {
+		t.Errorf("a replica that differs from its group: %+v", c)
+	}
+}
+
 func TestAThousandGeneratorsFitIn60MB(t *testing.T) {
 	r := synthetic(100*time.Second, time.Second/300, func(time.Duration) time.Duration {
 		return time.Duration(3e6 * math.Exp(0.6*rand.NormFloat64()))

@@ -27,6 +27,8 @@ type State struct {
 	CheckpointActive bool   `json:"checkpoint_active,omitempty"`
 	CheckpointID     int64  `json:"checkpoint_id,omitempty"`
 	CheckpointDigest string `json:"checkpoint_digest,omitempty"`
+	// Slots are those of the replica's group, in a store that has groups.
+	Slots string `json:"slots,omitempty"`
 }
 
 const watchEvery = 50 * time.Millisecond
@@ -83,6 +85,6 @@ func (s *Sample) parse(info string) {
 		n, _ := strconv.ParseInt(fields[name], 10, 64)
 		return n
 	}
-	s.State = State{fields["role"], number("coordinator") == 1, number("checkpoint_active") == 1, number("checkpoint_id"), fields["checkpoint_digest"]}
+	s.State = State{fields["role"], number("coordinator") == 1, number("checkpoint_active") == 1, number("checkpoint_id"), fields["checkpoint_digest"], fields["slots"]}
 	s.Fast, s.Classic, s.DiskBytes = number("commands_fast"), number("commands_classic"), number("disk_bytes")
 }
