@@ -16,10 +16,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
 
-// ReadBack reads every group and every tally, once the load has stopped.
+// ReadBack reads every group, tally and long log, once the load has stopped.
 func (ld *Load) ReadBack() {
 	ld.readGroups(cluster.Replicas, func(g *group, requests []*history.Request) { g.record = append(g.record, requests...) })
 	ld.readTallies(cluster.Replicas, func(i int, reply string) { ld.judgeTally(i, reply, ld.tallies.least[i].Load(), 1, 2, 3, 6, 18, 91) })
+	ld.readLogs(cluster.Replicas, ld.readLog)
 	ld.ledger.Of(51).Expect(ld.Insist(cluster.Replicas, "SET", "new", "1") == "OK", "there is no room for a new key, though the filler's have ended")
 }
 

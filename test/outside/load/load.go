@@ -2,6 +2,7 @@
 //
 //   - Groups of a few keys get every kind of request, and go to package history.
 //   - Tallies are many counters that only rise, so arithmetic can judge them.
+//   - Long logs are one large collection of each kind, which all clients move on together.
 //   - Probes ask each process for the same hot keys, and so also show who is answering.
 //   - Trials are requests that are aimed at one weak spot each.
 //   - A filler makes keys until the store is full. With users, others keep two tenants at their limits.
@@ -44,6 +45,7 @@ type Load struct {
 	fronts  *fronts
 	groups  groups
 	tallies tallies
+	logs    [len(logKinds)]logSteps
 	backups backups
 	serial  atomic.Int64
 	lull    atomic.Bool
@@ -72,6 +74,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 		ld.clients.Go(func() { ld.visitGroups(ctx, id) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, 20*time.Millisecond, ld.probe) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, 5*config.Rest, ld.raiseTallies) })
+		ld.clients.Go(func() { ld.repeat(ctx, id, 150*time.Millisecond, ld.moveALog) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, time.Second, ld.readLongReplies) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, 40*time.Millisecond, ld.fill) })
 		if c.Secure {

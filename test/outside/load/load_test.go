@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -73,6 +74,33 @@ func TestALifeThatWasCutShortIsCaught(t *testing.T) {
 		}
 		if fitsOneLife(write, looks, 50*ms) != c.fits {
 			t.Errorf("a key that was alive from %v to %v is judged wrongly", c.from, c.to)
+		}
+	}
+}
+
+func TestAWrongLogIsCaught(t *testing.T) {
+	span := func(from, to int) (entries []string) {
+		for n := from; n <= to; n++ {
+			entries = append(entries, fmt.Sprint(n))
+		}
+		return entries
+	}
+	for i, c := range []struct {
+		steps     int
+		entries   []string
+		list, set bool
+	}{
+		{0, nil, true, true},
+		{1000, span(401, 1000), true, true},
+		{1002, span(1001, 1002), true, true},
+		{2, []string{"2", "1"}, false, true},
+		{2, []string{"1", "0"}, false, false},
+		{700, span(101, 699), false, false},
+		{700, span(100, 700), false, false},
+		{1002, span(403, 1002), false, false},
+	} {
+		if (logKind{ordered: true}).holds(c.steps, c.entries) != c.list || (logKind{}).holds(c.steps, c.entries) != c.set {
+			t.Errorf("case %d is misjudged", i)
 		}
 	}
 }
