@@ -57,16 +57,21 @@ func (n *Node) tellKeptTime(to int, cluster uint64, b *beacon.Beacon) {
 
 // rememberTime follows each round of beacons.
 func (n *Node) rememberTime() {
-	if r := n.beacons.Time.Reckoning(); r.Floor != 0 && n.Stopwatch != nil {
-		times := marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor), Tentative: r.Tentative}
-		if r.Anchor {
-			times.Cluster = n.Name().Cluster
-		}
-		if err := n.Stopwatch.Set(times); err != nil {
+	if n.beacons.Time.Reckoning().Floor != 0 && n.Stopwatch != nil {
+		if err := n.Stopwatch.Set(n.timesToKeep); err != nil {
 			n.stop(fmt.Errorf("marker: %w", err))
 		}
 	}
 	n.saveLag()
+}
+
+func (n *Node) timesToKeep() marker.Times {
+	r := n.beacons.Time.Reckoning()
+	times := marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor), Tentative: r.Tentative}
+	if r.Anchor {
+		times.Cluster = n.Name().Cluster
+	}
+	return times
 }
 
 func (n *Node) saveLag() {

@@ -78,9 +78,16 @@ func (s *Stopwatch) OfCluster(cluster uint64) Times {
 	return s.atBoot.plus(s.uptime())
 }
 
-// Set starts the Stopwatch anew.
-func (s *Stopwatch) Set(t Times) error {
-	s.atBoot = t.plus(-s.uptime())
+// Set starts the Stopwatch anew, from the Times that read returns. A pause may come between that and the look at the
+// uptime, and the next process would be behind by as much. So the Times go back only by what no pause can explain.
+func (s *Stopwatch) Set(read func() Times) error {
+	was, before := s.atBoot, s.uptime()
+	t := read()
+	most := t.plus(-before)
+	if s.atBoot = t.plus(-s.uptime()); was.Folder == t.Folder {
+		s.atBoot.Calendar = max(s.atBoot.Calendar, min(was.Calendar, most.Calendar))
+		s.atBoot.Floor = max(s.atBoot.Floor, min(was.Floor, most.Floor))
+	}
 	return s.write()
 }
 

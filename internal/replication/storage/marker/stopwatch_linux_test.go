@@ -23,7 +23,7 @@ func TestAStopwatchRunsOnUntilAReboot(t *testing.T) {
 		return s
 	}
 	began := time.Now()
-	if err := open().Set(Times{Folder: 7, Calendar: 2e18, Floor: 1e18}); err != nil {
+	if err := open().Set(func() Times { return Times{Folder: 7, Calendar: 2e18, Floor: 1e18} }); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(10 * time.Millisecond)
@@ -76,4 +76,26 @@ func TestAStopwatchLeavesOutAContainersOffset(t *testing.T) {
 		t.Fatal(err)
 	}
 	leavesOut(-time.Minute)
+}
+
+func TestAPauseDoesNotSetAStopwatchBack(t *testing.T) {
+	var now time.Duration
+	s := NewStopwatch(func() time.Duration { return now })
+	right := func() Times { return Times{Folder: 7, Calendar: 2e18, Floor: 1e18}.plus(now) }
+	for _, step := range []struct{ off, pause, want time.Duration }{
+		{off: 0, pause: 5, want: -5}, // with nothing to go by, it errs behind
+		{off: 0, pause: 0, want: 0},
+		{off: 0, pause: time.Minute, want: 0},
+		{off: -30, pause: 5, want: -30},
+		{off: 30, pause: 5, want: 25},
+	} {
+		err := s.Set(func() Times {
+			read := right().plus(step.off)
+			now += step.pause
+			return read
+		})
+		if got := s.Get(7); err != nil || got != right().plus(step.want) {
+			t.Fatalf("after %+v it is off by %v (%v)", step, time.Duration(got.Floor-right().Floor), err)
+		}
+	}
 }
