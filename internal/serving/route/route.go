@@ -218,6 +218,9 @@ func (r *Router) Flush(now time.Duration, perform func(group int, out *session.E
 		if g.next <= now || len(r.groups) == 1 {
 			out := g.flush(now, len(r.inUse) > 1 && g.inUse())
 			perform(i, out)
+			for _, run := range out.Runs {
+				r.passToChildren(now, g, run)
+			}
 			for _, answer := range out.Answers {
 				r.answer(now, g, answer)
 			}
@@ -244,7 +247,7 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 	if len(r.inUse) > 1 {
 		replies = blameGroup(replies)
 	}
-	if replies = r.gather(now, answer.Source.User(), s, replies); len(replies) > 0 {
+	if replies = s.gather(replies); len(replies) > 0 {
 		s.Deliver(replies)
 	}
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,6 +90,28 @@ func TestAnIDIsForgottenInAChildThatWasFoundedMeanwhile(t *testing.T) {
 	release()
 	if s.expect(forget, "0"); !forgotten {
 		t.Error("the child keeps the id")
+	}
+}
+
+// The parent runs it before the split, and its reply comes after. The child has that state, and uses the id again.
+func TestAChildDoesNotRepeatWhatItsParentRanBeforeTheSplit(t *testing.T) {
+	s := newSplitting(t)
+	s.plan()
+	release := s.hold()
+	forget := s.send(command.KindForget, "id")
+	s.run(time.Millisecond)
+	_, inherited, _, _ := s.parent.unread.Next()
+	s.child.store.Do(slices.Clone(inherited))
+	s.pass(slot.VerbCede)
+	s.connect(1)
+	charge := func() string {
+		return s.child.store.Do(command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 60_000))).String()
+	}
+	charge()
+	release()
+	s.expect(forget, "0")
+	if again := charge(); again != "1" {
+		t.Errorf("a repeat under the id gets %s", again)
 	}
 }
 

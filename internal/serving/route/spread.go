@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -17,7 +18,6 @@ type spread struct {
 	anyWillDo bool
 	// sentTo may lack a group that a split has founded meanwhile.
 	sentTo []*Group
-	cmd    command.Command
 }
 
 var replyPartly = command.AppendError(nil, command.CodeUnknown, "not every group answered, so it may have taken effect in some and not in others; send it again")
@@ -26,7 +26,7 @@ var replyPlansDiffer = command.AppendError(nil, command.CodeTryAgain, "the group
 
 func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
 	serving := slices.DeleteFunc(slices.Clone(r.inUse), func(g *Group) bool { return !g.serves() })
-	all := &spread{due: len(serving), anyWillDo: cmd.IsAcknowledgement(), sentTo: serving, cmd: slices.Clone(cmd)}
+	all := &spread{due: len(serving), anyWillDo: cmd.IsAcknowledgement(), sentTo: serving}
 	if len(serving) == 0 || len(serving) < len(r.inUse) && !all.anyWillDo {
 		return command.GroupDown
 	}
@@ -40,8 +40,23 @@ func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (re
 	return nil
 }
 
+// passToChildren sends what a parent has run to the children that it has founded since that was placed.
+func (r *Router) passToChildren(now time.Duration, parent *Group, run session.Run) {
+	s, ok := run.Source.Owner.(*Source)
+	if !ok || s.spread[run.Tag] == nil {
+		return
+	}
+	all := s.spread[run.Tag]
+	for _, g := range r.inUse {
+		if g.parent == parent && !slices.Contains(all.sentTo, g) {
+			all.sentTo, all.due = append(all.sentTo, g), all.due+1
+			r.pass(now, g, s, submit.Pack(nil).Append(run.Tag, run.Numbered), submit.Terms{User: run.Source.User()})
+		}
+	}
+}
+
 // gather holds back the replies to a spread command until the last, which then speaks for all.
-func (r *Router) gather(now time.Duration, user string, s *Source, replies submit.Pack) submit.Pack {
+func (s *Source) gather(replies submit.Pack) submit.Pack {
 	if len(s.spread) == 0 {
 		return replies
 	}
@@ -51,12 +66,6 @@ func (r *Router) gather(now time.Duration, user string, s *Source, replies submi
 			return reply
 		}
 		all.reply = all.merged(slices.Clone(reply))
-		for _, g := range r.inUse {
-			if !all.anyWillDo && g.claim.Born != 0 && !slices.Contains(all.sentTo, g) {
-				all.sentTo, all.due = append(all.sentTo, g), all.due+1
-				r.pass(now, g, s, submit.Pack(nil).Append(tag, all.cmd), submit.Terms{User: user})
-			}
-		}
 		if all.due--; all.due > 0 {
 			return nil
 		}

@@ -192,6 +192,7 @@ type Effects struct {
 	Pings     []int // replicas to ask for a Pong
 	Answers   []Answer
 	Moved     []Moved
+	Runs      []Run
 	// Next is when to call Flush again, if no input comes first.
 	Next time.Duration
 	// Hold is a time before which new commands would only wait for the pace or
@@ -228,6 +229,7 @@ func (c *Client) Flush(now time.Duration) *Effects {
 	c.queue.Resume() // only a reply makes room for what was passed over, so it needs no wake-up
 	c.collect(now)
 	out.Moved, c.moves.list = c.moves.list, nil
+	out.Runs, c.moves.runs = c.moves.runs, nil
 	return out
 }
 

@@ -20,9 +20,18 @@ type Moved struct {
 	Terms   submit.Terms
 }
 
+// Run is a command for every group, which this one has answered. It may have run before a split or after it.
+// A child that is sent it under the same number can tell, since it has inherited the session's replies.
+type Run struct {
+	Source   *Source
+	Tag      uint64
+	Numbered command.Command
+}
+
 // moves is what the client knows of splits.
 type moves struct {
 	list []Moved
+	runs []Run
 	// newbornUntil is a moment after its own group got its slots.
 	newbornUntil time.Duration
 	// These are from DoubtEarlier.
@@ -46,6 +55,14 @@ func (c *Client) handBack(now time.Duration, cmd *pending) {
 		c.queue.Disown(cmd.source)
 		c.forget(cmd)
 	}
+}
+
+func (m *moves) noteRun(cmd *pending) {
+	numbered := slices.Clone(cmd.body)
+	if s := cmd.session; s != nil {
+		numbered = command.AppendNumbered(nil, cmd.body, s.id, cmd.number, s.finished.first)
+	}
+	m.runs = append(m.runs, Run{cmd.source, cmd.tag, numbered})
 }
 
 // Succeed is for the client of a group that has just got slots from the parent's. Tries that

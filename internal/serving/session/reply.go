@@ -93,6 +93,9 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		} else if isOwn {
 			own.confirmAcknowledgement(cmd.body)
 		}
+		if command.Command(cmd.body).IsForEveryGroup() {
+			c.moves.noteRun(cmd)
+		}
 		if cmd.mayBeMisdated() {
 			c.stats.Unknown++
 			reply = replyMisdated

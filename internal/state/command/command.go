@@ -139,6 +139,12 @@ func (c Command) WithoutStrict() Command {
 	return c
 }
 
+// IsForEveryGroup reports TH.FORGET or TH.PLAN, numbered or not. Ids and plans belong to no slot.
+func (c Command) IsForEveryGroup() bool {
+	body := c.Body()
+	return body.Kind() == KindForget || body.Kind() == KindPlan
+}
+
 // IsStrict reports whether c came from Strict.
 func (c Command) IsStrict() bool { return c[0]&strictBit != 0 }
 

@@ -122,7 +122,7 @@ func (s *Store) Of(cmd command.Command) Slot {
 		return s.OfKey(key)
 	}
 	r := cmd.Body()
-	if r.Kind() == command.KindForget || r.Kind() == command.KindPlan || cmd.IsAcknowledgement() {
+	if cmd.IsForEveryGroup() || cmd.IsAcknowledgement() {
 		return Every
 	}
 	found := Any
