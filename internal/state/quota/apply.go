@@ -153,7 +153,8 @@ func (m *Machine) meetsDeadline(key *table.Key) bool {
 // change runs an add or a write.
 func (m *Machine) change(j *job) {
 	switch {
-	case m.changePlainCounter(j):
+	case j.Mode == command.ModeAdd && m.changePlainCounter(&j.Parts[0].Op, j.Mode):
+	case j.Mode != command.ModeAdd && m.writePlainly(j.Parts):
 	case j.Mode == command.ModeAdd:
 		m.blindAdd(&j.Parts[0].Op)
 	case m.hasHeldUpPart(j.Parts):

@@ -62,12 +62,15 @@ func (b *bucket) debt(c *cell) Int128 {
 		wait = max(wait, 1) // a new rate takes no removalStep, so it must not remove the key
 		return product(int64(math.Round(min(wait, float64(command.MaxPeriodMs*command.Millisecond)))), b.ticksPerNs)
 	}
-	debt := product(int64(c.ends-c.now), b.ticksPerNs)
 	if c.marked {
-		return debt
+		return b.ticksIn(c.ends-c.now, 0)
 	}
-	// The rounding may have been counted under a higher limit.
-	return debt.minus(wide(min(c.amount, b.ticksPerNs-1)))
+	return b.ticksIn(c.ends-c.now, c.amount)
+}
+
+// ticksIn is the reverse of duration. The rounding may have been counted under a higher limit.
+func (b *bucket) ticksIn(d command.Time, rounding int64) Int128 {
+	return product(int64(d), b.ticksPerNs).minus(wide(min(rounding, b.ticksPerNs-1)))
 }
 
 func (b *bucket) changesRate(c *cell) bool { return c.worth != b.worth && c.worth != 0 && b.worth != 0 }

@@ -114,8 +114,8 @@ func (ks *keyspace) noteBlindAdd(op *command.Op, last command.Time, left int64) 
 }
 
 // notePlainAdd is for the short cut, which also takes an add that runs as a write.
-func (e *evaluator) notePlainAdd(j *job, last command.Time, left int64) {
-	if op := &j.Parts[0].Op; j.Mode == command.ModeAdd {
+func (e *evaluator) notePlainAdd(op *command.Op, mode command.Mode, last command.Time, left int64) {
+	if mode == command.ModeAdd {
 		e.noteBlindAdd(op, last, left)
 	} else if left <= 0 && left-op.N > 0 {
 		e.noteExhaustion(op.Key, max(e.stamp, e.clock, last), wide(left))

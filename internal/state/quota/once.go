@@ -114,7 +114,9 @@ func (e *evaluator) once(p command.Parts) {
 	switch first := decodeRemembered(e.table.Get(key)); {
 	case first.reply == nil || first.deadline <= earliest && !first.pins(e.clock):
 		start := len(e.out)
-		e.write(body)
+		if !e.writePlainly(body) {
+			e.write(body)
+		}
 		if len(e.out)-start > maxOnceReplyBytes { // only in a commit, and no runner makes such a one
 			e.out = command.AppendError(e.out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
 		}

@@ -35,6 +35,23 @@ func (rec *recorder) changedPlainCounter(key *table.Key, last command.Time, bala
 		dst = le.AppendUint64(append(dst, byte(EntryCounter)|tagTime), uint64(last))
 	}
 	rec.changes.open = endValue(binary.AppendVarint(dst, balance), start)
+	rec.addToWriteSum(key, uint64(balance))
+}
+
+// changedPlainLimit is a short cut to changedKey. It takes the bytes that the table has.
+func (rec *recorder) changedPlainLimit(key *table.Key, b []byte) {
+	if !SavesChanges {
+		return
+	}
+	limit := decodePlainLimit(b)
+	dst := append(appendName(rec.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes), spaceKeys, key.Name), 0, b[0]|tagTime)
+	start := len(dst) - 1
+	dst = binary.AppendUvarint(le.AppendUint64(le.AppendUint64(dst, uint64(limit.last)), uint64(limit.ends)), uint64(limit.amount))
+	if isPlain(b, EntryBucket) {
+		dst = appendUint56(dst, uint64(worthOfPlainBucket(b)))
+	}
+	rec.changes.open = endValue(dst, start)
+	rec.addToWriteSum(key, uint64(limit.amount))
 }
 
 func (rec *recorder) changedHold(key *table.Key, h hold) {

@@ -39,12 +39,24 @@ func (e *evaluator) tallyAll(all *checks, granted bool) {
 			continue
 		}
 		account := e.usage.Of(op.Key)
-		if !slices.Contains(counted, account) {
-			counted = append(counted, account)
-			account.CountVerdict(granted)
-		}
-		if !all.verdicts[i].room() {
+		if counted = countOnce(counted, account, granted); !all.verdicts[i].room() {
 			account.CountRefusedKey(op.Key)
 		}
 	}
+}
+
+// tallyGranted is tallyAll for the short cut.
+func (e *evaluator) tallyGranted(checks command.Parts) {
+	counted := make([]*usage.Account, 0, command.MaxChecks)
+	for i := range checks {
+		counted = countOnce(counted, e.usage.Of(checks[i].Key), true)
+	}
+}
+
+func countOnce(counted []*usage.Account, account *usage.Account, granted bool) []*usage.Account {
+	if slices.Contains(counted, account) {
+		return counted
+	}
+	account.CountVerdict(granted)
+	return append(counted, account)
 }

@@ -117,7 +117,10 @@ func (v *value) packs() bool {
 }
 
 // isPlainCounter reports whether an encoded value is a counter that time cannot change.
-func isPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(EntryCounter) }
+func isPlainCounter(b []byte) bool { return isPlain(b, EntryCounter) }
+
+// isPlain reports whether an encoded value is of that kind, and has nothing else in its tag.
+func isPlain(b []byte, kind EntryKind) bool { return len(b) > 0 && b[0] == byte(kind) }
 
 // hasTurnover reports whether an encoded value is a bucket that counts its [Turnover].
 func hasTurnover(b []byte) bool { return b[0]&^tagMarked == byte(EntryBucket)|tagTurnover }
@@ -135,10 +138,27 @@ func decodePlainCounter(b []byte) (last command.Time, balance int64) {
 }
 
 func encodePlainCounter(b []byte, last command.Time, balance int64) {
-	b[0] = byte(EntryCounter)
 	le.PutUint64(b[1:], uint64(last))
 	le.PutUint64(b[9:], uint64(balance))
 }
+
+// plainLimit is what a charge changes in a plain bucket or window.
+type plainLimit struct {
+	last, ends command.Time
+	amount     int64
+}
+
+func decodePlainLimit(b []byte) plainLimit {
+	return plainLimit{ends: command.Time(le.Uint64(b[17:])), amount: int64(le.Uint64(b[9:])), last: timeOfValue(b)}
+}
+
+func (l plainLimit) encode(b []byte) {
+	le.PutUint64(b[17:], uint64(l.ends))
+	le.PutUint64(b[9:], uint64(l.amount))
+	le.PutUint64(b[1:], uint64(l.last))
+}
+
+func worthOfPlainBucket(b []byte) Worth { return Worth(le.Uint64(b[25:])) }
 
 // tableLayout is layout, or the packed form where that will do.
 func (v *value) tableLayout() (tag byte, size int) {

@@ -23,9 +23,11 @@ func (windowMeter) report(dst command.Reply, op *command.Op, c *cell, v verdict)
 	return appendLimitVerdict(dst, v, max(op.Limit-windowUse(op, c), 0), windowReset(op, c))
 }
 
-func untilWindowEnds(op *command.Op, c *cell) command.Time {
+func untilWindowEnds(op *command.Op, c *cell) command.Time { return untilPeriodEnds(op, c.now) }
+
+func untilPeriodEnds(op *command.Op, now command.Time) command.Time {
 	period := command.Time(op.PeriodMs) * command.Millisecond
-	return period - c.now%period
+	return period - now%period
 }
 
 func (windowMeter) wait(op *command.Op, c *cell) command.Time {

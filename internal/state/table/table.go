@@ -175,7 +175,7 @@ func (k *Key) Equal(other *Key) bool {
 	return k.position == other.position && k.space == other.space && bytes.Equal(k.Name, other.Name)
 }
 
-// Get returns the key's value, which the caller must not change, or nil.
+// Get returns the key's value, or nil. A caller that changes it must call Reseal, before any other use of the table.
 // To read more of it than CheckedValueBytes, call CheckWhole.
 func (t *Table) Get(k *Key) []byte {
 	if !t.locate(k) {
@@ -207,11 +207,14 @@ func (t *Table) CheckWhole(k *Key) {
 func (t *Table) Put(k *Key, value []byte) {
 	if t.locate(k) && len(k.value) == len(value) {
 		copy(k.value, value)
-		record(t.memory[k.slot.offset():]).seal()
+		t.Reseal(k)
 	} else {
 		t.putAnew(k, value)
 	}
 }
+
+// Reseal follows a change to the bytes that Get has just returned.
+func (t *Table) Reseal(k *Key) { record(t.memory[k.slot.offset():]).seal() }
 
 // putAnew makes a record for a key that has been located. It takes over the slot of any that the key has.
 func (t *Table) putAnew(k *Key, value []byte) {
