@@ -14,7 +14,7 @@ type expiries struct {
 	// next is the first tick that may have any.
 	next  int64
 	count int64
-	// owed is how many should be taken, to keep ahead of those that are added.
+	// owed is how many should be taken, to keep up with those that are added.
 	owed int
 	// Any that is not listed ends between these times.
 	unlistedFrom, unlistedTo command.Time
@@ -43,9 +43,15 @@ func (x *expiries) add(at table.Position, ends, clock command.Time) (listed bool
 		list = new([]table.Position)
 		x.byTick[tick] = list
 	}
-	*list, x.count, x.owed = append(*list, at), x.count+1, x.owed+2
+	*list, x.count, x.owed = append(*list, at), x.count+1, x.owed+1
+	if x.lags(clock) {
+		x.owed++
+	}
 	return true
 }
+
+// lags reports that some may have waited for longer than steady traffic leaves them. The agreed clock ends a barrier's worth at once.
+func (x *expiries) lags(clock command.Time) bool { return x.next < int64((clock-2*clockAge)/expiryTick) }
 
 // leaveOut notes that some which end between two times are not listed.
 func (x *expiries) leaveOut(from, to, clock command.Time) {
@@ -107,10 +113,11 @@ func (ks *keyspace) limitExpiries() {
 	}
 }
 
-// keepAheadOfExpiries deletes twice as fast as commands add, while anything has ended.
-func (s *collector) keepAheadOfExpiries() {
+// keepUpWithExpiries deletes as fast as commands add, or twice as fast if it lags. At an even
+// pace each new record takes the place of an old one. Any faster, and others must be moved there.
+func (s *collector) keepUpWithExpiries() {
 	for ; s.expiries.owed >= len(s.keys); s.expiries.owed -= len(s.keys) {
-		s.deleteExpired()
+		s.replacing = s.deleteExpired()
 	}
 	s.limitExpiries()
 }

@@ -26,7 +26,7 @@ type sweeper struct {
 func (m *Machine) keepPace() {
 	s := &m.sweeper
 	s.busy = true
-	s.records.keepAheadOfExpiries()
+	s.records.keepUpWithExpiries()
 	if m.pagesPut > 0 { // those that take the place of dropped ones show no growth
 		s.records.sweepDropped(2 * m.pagesPut)
 		m.pagesPut = 0
@@ -79,6 +79,7 @@ func (m *Machine) sweepWhatIsOwed() {
 func (m *Machine) Sweep() (more bool) {
 	// On average a step sees about this much, which takes tens of microseconds.
 	const stepRecords, stepSessions = 256, 64
+	const restsAfterNothing = 8
 	// A tenant's garbage lies all over the table, and may fill its share long before growth has
 	// driven the sweeper round. Its growth cannot set the pace, or a small share would take the processor.
 	haste, pressed := 1, m.ledger.isPressed()
@@ -87,13 +88,18 @@ func (m *Machine) Sweep() (more bool) {
 	}
 	s, visited, reclaimed := &m.sweeper, 0, 0
 	// What is listed goes first. A page would find a few of those, and seem worth following with another.
-	expiring := s.records.deleteExpiredUpTo(stepRecords)
+	// But a burst of deletions would only undo the even pace at which commands replace them.
+	atLeisure := s.busy && !pressed && !m.Shedding() && !m.isAboutToRefuse()
+	replaced := atLeisure && s.records.replacing && !m.expiries.lags(m.clock)
+	expiring := !replaced && s.records.deleteExpiredUpTo(stepRecords)
 	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
 	// is followed by steps that rest, unless it has shown that there is much to reclaim.
 	if s.resting -= haste * stepRecords; s.resting <= 0 && !expiring {
 		reclaimed = s.records.sweepWhereDue(max(haste*stepRecords, longPageRecords))
 		visited = s.records.visited
-		s.resting = max(visited, m.config.Chunks)
+		if s.resting = max(visited, m.config.Chunks); atLeisure && reclaimed == 0 {
+			s.resting *= restsAfterNothing
+		}
 	}
 	// The table is walked in hash order, so these records are a fair sample of it.
 	rich := reclaimed*10 > visited || reclaimed > 0 && m.isNearlyFull() || m.Shedding()
@@ -109,7 +115,7 @@ func (m *Machine) Sweep() (more bool) {
 		return true
 	}
 	yields := s.busy && !pressed && !m.isNearlyFull() && !m.place.hurries()
-	s.busy = false
+	s.busy, s.records.replacing = false, false
 	return !yields && (rich || expiring || m.deadlines.dropped != 0 || len(m.dropped) > 0)
 }
 
@@ -123,3 +129,7 @@ func (m *Machine) SweepAll() {
 }
 
 func (ks *keyspace) isNearlyFull() bool { return ks.recordsFootprint().partOf(ks.roomInUse()) > 0.9 }
+
+func (ks *keyspace) isAboutToRefuse() bool {
+	return ks.recordsFootprint().partOf(ks.roomInUse()) > 1-1.0/shortestLap
+}
