@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // descents go down many trees of deadlines together, a level at a time, so that their misses of the cache overlap.
@@ -34,20 +35,31 @@ func (ks *keyspace) expectHolds() {
 			ks.descend(op, jointEnd)
 		case op.Kind == command.KindReserve:
 			ks.descend(op, command.Never)
+			ks.expectToNoteEnd(ks.holdKeyOf(op))
 		case op.Kind == command.KindSettle:
 			if b := ks.table.Get(ks.holdKeyOf(op)); b != nil {
 				ks.descend(op, decodeHold(b).deadline)
 			}
 		}
 	}
+	ks.table.FetchExpected()
 	ks.descents.finish(&ks.deadlines.nodePool)
 }
 
 func (ks *keyspace) descend(op *command.Op, toward command.Time) {
 	var v value
-	if v.decode(ks.table.Get(ks.keyOf(op))); v.holds.root != 0 {
+	key := ks.keyOf(op)
+	if v.decode(ks.table.Get(key)); v.holds.root != 0 {
 		ks.descents.open = append(ks.descents.open, descent{v.holds.root, toward})
 	}
+	if v.holds.soonest == v.holds.latest { // its first hold may come, or its last one go
+		ks.table.ExpectResize(key)
+		ks.expectToNoteEnd(key)
+	}
+}
+
+func (ks *keyspace) expectToNoteEnd(key *table.Key) {
+	ks.descents.burst.Add(uintptr(unsafe.Pointer(ks.quietUntil(key.Position()))))
 }
 
 // finish checks no node, so it must end whatever they hold.

@@ -42,8 +42,12 @@ func (o *outlook) startOf(stretch uint64) uint64 { return stretch << o.shift }
 
 // noteEnd must be told of a record that may become garbage sooner than it would have.
 func (ks *keyspace) noteEnd(at table.Position, ends command.Time) {
-	until := &ks.outlook.quietUntil[ks.outlook.stretchOf(ks.table.CursorOf(at))]
+	until := ks.quietUntil(at)
 	*until = min(*until, ends)
+}
+
+func (ks *keyspace) quietUntil(at table.Position) *command.Time {
+	return &ks.outlook.quietUntil[ks.outlook.stretchOf(ks.table.CursorOf(at))]
 }
 
 // firstEnd is when the sweeper may first find something to reclaim from a value.

@@ -59,7 +59,22 @@ func (t *Table) expectRecord(k *Key, segment offset) {
 		t.burst.AddRun(t.address(k.likely.offset()), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)
 	}
 	if segment != 0 && (k.likely == 0 || k.Name == nil) {
-		t.expectChecks(segment, home(k.position.tag()))
+		t.expectChange(segment, k.position)
+	}
+}
+
+// ExpectResize asks for what it takes to give a key's record another size. That comes with the next FetchExpected.
+func (t *Table) ExpectResize(k *Key) {
+	if segment := t.segmentOffset(k.position); segment != 0 {
+		t.expectChange(segment, k.position)
+	}
+}
+
+// expectChange is for a record that may come or go.
+func (t *Table) expectChange(segment offset, at Position) {
+	t.expectChecks(segment, home(at.tag()))
+	if sums := t.crowding.bytes; sums != nil {
+		t.burst.Add(uintptr(unsafe.Pointer(&sums[at.chunk()])))
 	}
 }
 
