@@ -92,6 +92,9 @@ func (m *Machine) runGroup(batches []Batch) {
 		if m.answers {
 			batch.Reply(j.index, m.out)
 		}
+		if len(m.descents.open) > 0 {
+			m.descents.step(&m.deadlines.nodePool)
+		}
 	}
 	m.endStreak()
 	m.jobs = m.jobs[:0]

@@ -21,7 +21,7 @@ type descent struct {
 
 // expectHolds brings in the nodes that the commands of the plan are likely to pass, once their records have been fetched.
 func (ks *keyspace) expectHolds() {
-	if ks.deadlines.nodes == 0 {
+	if ks.descents.open = ks.descents.open[:0]; ks.deadlines.nodes == 0 {
 		return
 	}
 	jointEnd := command.Never
@@ -43,7 +43,7 @@ func (ks *keyspace) expectHolds() {
 		}
 	}
 	ks.table.FetchExpected()
-	ks.descents.finish(&ks.deadlines.nodePool)
+	ks.descents.burst.Fetch()
 }
 
 func (ks *keyspace) descend(op *command.Op, toward command.Time) {
@@ -51,6 +51,7 @@ func (ks *keyspace) descend(op *command.Op, toward command.Time) {
 	key := ks.keyOf(op)
 	if v.decode(ks.table.Get(key)); v.holds.root != 0 {
 		ks.descents.open = append(ks.descents.open, descent{v.holds.root, toward})
+		ks.descents.burst.Add(uintptr(unsafe.Pointer(ks.deadlines.unchecked(v.holds.root))))
 	}
 	if v.holds.soonest == v.holds.latest { // its first hold may come, or its last one go
 		ks.table.ExpectResize(key)
@@ -62,20 +63,19 @@ func (ks *keyspace) expectToNoteEnd(key *table.Key) {
 	ks.descents.burst.Add(uintptr(unsafe.Pointer(ks.quietUntil(key.Position()))))
 }
 
-// finish checks no node, so it must end whatever they hold.
-func (d *descents) finish(pool *nodePool) {
-	const deepest = 32
-	for depth := 0; len(d.open) > 0; depth++ {
-		for _, each := range d.open {
+// step goes down one level, and asks for the next. Commands run between the steps, while that arrives.
+// So the trees may have changed, and it checks no node.
+func (d *descents) step(pool *nodePool) {
+	left := d.open[:0]
+	for _, each := range d.open {
+		if !pool.has(each.at) {
+			continue
+		}
+		if each.at = pool.unchecked(each.at).toward(each.toward); pool.has(each.at) {
+			left = append(left, each)
 			d.burst.Add(uintptr(unsafe.Pointer(pool.unchecked(each.at))))
 		}
-		d.burst.Fetch()
-		left := d.open[:0]
-		for _, each := range d.open {
-			if each.at = pool.unchecked(each.at).toward(each.toward); depth < deepest && pool.has(each.at) {
-				left = append(left, each)
-			}
-		}
-		d.open = left
 	}
+	d.open = left
+	d.burst.Fetch()
 }
