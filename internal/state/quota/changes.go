@@ -11,6 +11,8 @@ type Changes struct {
 	CheckedBlocks
 	bytes      int64
 	blockBytes int
+	// copied are not in the blocks yet.
+	copied copiedOutcomes
 }
 
 // CheckedBlocks hold changes that may wait in memory for many minutes.
@@ -33,7 +35,7 @@ func CutChange(block []byte) (chunk int, name, value, rest []byte) {
 	return int(le.Uint16(block)), name, value, rest
 }
 
-// Bytes is the size of the changes.
+// Bytes is the size of the changes, or a little more.
 func (c *Changes) Bytes() int64 { return c.bytes }
 
 // changeLog gathers Changes. All that a command pays for checkpoints is to
@@ -48,7 +50,7 @@ type changeLog struct {
 	sessionBytes int64
 }
 
-// What is left for a barrier to list takes about a millisecond, at most.
+// What is left for a cut takes under a millisecond.
 const mostUnlistedSessions, mostUnlistedBytes = 1024, 2 << 20
 
 func newChangeLog(config Config) (l changeLog) {
@@ -61,8 +63,7 @@ func newChangeLog(config Config) (l changeLog) {
 // begin starts a change whose entry takes at most the given size. The caller
 // appends that to the result, and stores it in open.
 func (l *changeLog) begin(chunk, entryBytes int) []byte {
-	l.makeRoom(chunkBytes+entryBytes, &l.blockPool)
-	return le.AppendUint16(l.open, uint16(chunk))
+	return l.tape.begin(chunk, entryBytes, &l.blockPool)
 }
 
 // ChangedBytes is at least the size of what TakeChanges would return.
@@ -74,13 +75,14 @@ func (m *Machine) ChangedBytes() int64 {
 // TakeChanges returns what has changed since the last call, for another
 // goroutine to read. It copies only the last few changes to sessions, and the last block.
 func (m *Machine) TakeChanges() *Changes {
-	l := &m.changes
-	m.listSessions()
+	l, counted, copied := &m.changes, m.ChangedBytes(), copiedOutcomes{hashKey: m.hashKeys.outcomes}
+	m.listSessions(func(s *session, p *page, floor uint64) { m.copyOutcomes(&copied, s, p, floor) })
+	copied.mostBytes = min(copied.mostBytes, counted-m.ChangedBytes())
 	if m.feed != nil {
 		m.feed.SaveLoose(m.changedEvents)
 	}
 	l.closeBlock(&l.blockPool)
-	taken := &Changes{l.CheckedBlocks, l.closedBytes, l.blockBytes}
+	taken := &Changes{l.CheckedBlocks, l.closedBytes + copied.mostBytes, l.blockBytes, copied}
 	l.tape = tape{}
 	return taken
 }

@@ -17,6 +17,7 @@ type Bands struct {
 	ends []int
 
 	from    *Changes
+	chunks  int
 	undealt int // so many of its first blocks
 	pool    blockPool
 	tapes   []tape
@@ -37,7 +38,7 @@ func (c *Changes) Bands(chunks int) *Bands {
 	const mostBands, leastBandBlocks, mostMet, bytesForMet = 64, 16, 1 << 14, 128
 	shift := bits.Len(uint(chunks-1) / uint(min(max(len(c.Blocks)/leastBandBlocks, 1), mostBands)))
 	return &Bands{
-		from: c, undealt: len(c.Blocks), pool: blockPool{blockBytes: c.blockBytes}, shift: shift,
+		from: c, chunks: chunks, undealt: len(c.Blocks), pool: blockPool{blockBytes: c.blockBytes}, shift: shift,
 		tapes: make([]tape, (chunks-1)>>shift+1), met: make([]metChange, min(1<<bits.Len(uint(c.bytes/bytesForMet)), mostMet)),
 	}
 }
@@ -47,6 +48,13 @@ func (b *Bands) Dealt() bool { return b.tapes == nil }
 
 // Deal goes through about so many bytes of the changes. It says how many, and how many of those it has left out.
 func (b *Bands) Deal(aboutBytes int64) (readBytes, replacedBytes int64, intact bool) {
+	if b.from.copied.pages != nil {
+		spareBytes, intact := b.from.listCopied(b.chunks)
+		if !intact {
+			return 0, 0, false
+		}
+		b.undealt, readBytes, replacedBytes = len(b.from.Blocks), spareBytes, spareBytes
+	}
 	for ; b.undealt > 0 && readBytes < aboutBytes; b.undealt-- {
 		if !b.from.Intact(b.undealt - 1) {
 			return readBytes, replacedBytes, false

@@ -22,6 +22,11 @@ func (t *tape) seal() {
 	t.openCheck, t.sealedBytes = crc32.Update(t.openCheck, castagnoli, t.open[t.sealedBytes:]), len(t.open)
 }
 
+func (t *tape) begin(chunk, entryBytes int, pool *blockPool) []byte {
+	t.makeRoom(chunkBytes+entryBytes, pool)
+	return le.AppendUint16(t.open, uint16(chunk))
+}
+
 // makeRoom readies open for a change of at most that size.
 func (t *tape) makeRoom(bytes int, pool *blockPool) {
 	if len(t.open)+bytes+aheadBytes > t.fetchedBytes {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
@@ -442,7 +443,11 @@ func (ks *keyspace) ChunkOf(e *Entry) int {
 func (ks *keyspace) holdChunk(key *table.Key) int { return ks.config.Chunks + key.Chunk() }
 
 func (ks *keyspace) outcomeChunk(id *command.SessionID, number, fingerprint uint64) int {
+	return outcomeChunk(ks.hashKeys.outcomes, ks.config.Chunks, id, number, fingerprint)
+}
+
+func outcomeChunk(key keyed.Key, chunks int, id *command.SessionID, number, fingerprint uint64) int {
 	var space [outcomeNameBytes]byte
 	name := le.AppendUint64(le.AppendUint64(append(space[:0], id[:]...), number), fingerprint)
-	return ks.config.Chunks + int(ks.hashKeys.outcomes.Sum(name)&uint64(ks.config.Chunks-1))
+	return chunks + int(key.Sum(name)&uint64(chunks-1))
 }

@@ -51,7 +51,9 @@ func (x *expiries) add(at table.Position, ends, clock command.Time) (listed bool
 }
 
 // lags reports that some may have waited for longer than steady traffic leaves them. The agreed clock ends a barrier's worth at once.
-func (x *expiries) lags(clock command.Time) bool { return x.next < int64((clock-2*clockAge)/expiryTick) }
+func (x *expiries) lags(clock command.Time) bool {
+	return x.next < int64((clock-2*clockAge)/expiryTick)
+}
 
 // leaveOut notes that some which end between two times are not listed.
 func (x *expiries) leaveOut(from, to, clock command.Time) {

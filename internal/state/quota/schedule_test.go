@@ -36,6 +36,9 @@ func newBusyReplica(t *testing.T, w *world) *busyReplica {
 func (r *busyReplica) cut() {
 	r.at, r.since = r.Moment(), nil
 	changes := r.TakeChanges()
+	if spareBytes, intact := changes.listCopied(len(r.disk)); spareBytes < 0 || !intact {
+		panic("the copied outcomes are damaged, or larger than they were counted")
+	}
 	acknowledged, filter := NewAcknowledged(r.at), FilterForChanges(r.at)
 	for _, block := range changes.Blocks {
 		for len(block) > 0 {

@@ -42,7 +42,7 @@ func (m *Machine) changedSession(s *session) {
 	}
 	l := &m.changes
 	if len(l.sessions) >= mostUnlistedSessions {
-		m.listSessions()
+		m.listSessions(m.listOutcomes)
 	}
 	if !s.changed {
 		s.changed, l.sessions, l.sessionBytes = true, append(l.sessions, s), l.sessionBytes+2+sessionEntryBytes
@@ -50,17 +50,20 @@ func (m *Machine) changedSession(s *session) {
 	}
 }
 
-func (m *Machine) listSessions() {
+// pageLister sees to it that a page's new outcomes beyond the floor get among the changes.
+type pageLister func(s *session, p *page, floor uint64)
+
+func (m *Machine) listSessions(listPage pageLister) {
 	l := &m.changes
 	for _, s := range l.sessions {
-		m.listSession(s)
+		m.listSession(s, listPage)
 	}
 	clear(l.sessions)
 	l.sessions, l.sessionBytes = l.sessions[:0], 0
 }
 
 // listSession adds a session and its new outcomes to the changes.
-func (m *Machine) listSession(s *session) {
+func (m *Machine) listSession(s *session, listPage pageLister) {
 	s.verify()
 	s.changed = false
 	s.seal()
@@ -71,7 +74,7 @@ func (m *Machine) listSession(s *session) {
 	}
 	first, _ := s.search(floor + 1)
 	for i := first; i < len(s.pages); i++ {
-		m.listOutcomes(s, &s.pages[i], floor)
+		listPage(s, &s.pages[i], floor)
 	}
 }
 
