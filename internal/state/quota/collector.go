@@ -16,7 +16,7 @@ type collector struct {
 	mostListed int64
 	// amidGarbage means that the last page had much, and allQuiet that sweepWhereDue last found none due.
 	amidGarbage, allQuiet bool
-	// replacing means that commands have had expiries deleted since the last Sweep.
+	// replacing means that commands have kept up with expiries since the last Sweep.
 	replacing bool
 
 	// Of the page in hand: how many records it has, and which are garbage,

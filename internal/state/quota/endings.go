@@ -2,8 +2,8 @@ package quota
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -39,13 +39,21 @@ func (l *endings) find(x ending) (block, at int) {
 	if last := len(l.bounds) - 1; last > 4 && l.bounds[last-4].before(x) {
 		block = last - 3
 	}
-	bounds := l.bounds[block:]
-	block += sort.Search(len(bounds), func(i int) bool { return !bounds[i].before(x) })
-	if block < len(l.blocks) {
-		list := l.blocks[block]
-		at = sort.Search(len(list), func(i int) bool { return !list[i].before(x) })
+	if block += countBefore(l.bounds[block:], x); block < len(l.blocks) {
+		at = countBefore(l.blocks[block], x)
 	}
 	return block, at
+}
+
+// countBefore is a binary search with no branch on its comparisons, which no processor could foresee. No time is negative.
+func countBefore(sorted []ending, x ending) (count int) {
+	for left := len(sorted); left > 0; left /= 2 {
+		middle := &sorted[count+left/2]
+		_, before := bits.Sub64(middle.place, x.place, 0)
+		_, before = bits.Sub64(uint64(middle.time), uint64(x.time), before)
+		count += (left - left/2) & -int(before)
+	}
+	return count
 }
 
 func (l *endings) add(x ending) {
@@ -105,6 +113,21 @@ func (l *endings) from(x ending) iter.Seq[ending] {
 					return
 				}
 			}
+		}
+	}
+}
+
+// blocksThrough yields all that end by a time, a few at once.
+func (l *endings) blocksThrough(time command.Time) iter.Seq[[]ending] {
+	return func(yield func([]ending) bool) {
+		block, at := l.find(ending{time: time + 1})
+		for _, list := range l.blocks[:block] {
+			if !yield(list) {
+				return
+			}
+		}
+		if at > 0 {
+			yield(l.blocks[block][:at])
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"iter"
+	"slices"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
@@ -78,4 +80,35 @@ func (d *descents) step(pool *nodePool) {
 	}
 	d.open = left
 	d.burst.Fetch()
+}
+
+// fetchedThrough yields the endings up to a time, once their records and those of their counters have been brought in.
+func (ks *keyspace) fetchedThrough(list *endings, last command.Time) iter.Seq[ending] {
+	return func(yield func(ending) bool) {
+		var keys []table.Key
+		for block := range list.blocksThrough(last) {
+			keys = slices.Grow(keys, len(block))
+			ks.fetchEndings(block, keys[:len(block)])
+			for _, each := range block {
+				if !yield(each) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (ks *keyspace) fetchEndings(block []ending, keys []table.Key) {
+	for i, each := range block {
+		ks.table.ExpectAt(&keys[i], each.position())
+	}
+	ks.table.FetchExpected()
+	for i, each := range block {
+		ks.table.VisitAt(each.position(), spaceHolds, func(name, _ []byte) {
+			counter, _ := splitHoldName(name)
+			ks.table.Hash(&keys[i], spaceKeys, counter)
+			ks.table.Expect(&keys[i])
+		})
+	}
+	ks.table.FetchExpected()
 }

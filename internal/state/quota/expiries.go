@@ -119,7 +119,8 @@ func (ks *keyspace) limitExpiries() {
 // pace each new record takes the place of an old one. Any faster, and others must be moved there.
 func (s *collector) keepUpWithExpiries() {
 	for ; s.expiries.owed >= len(s.keys); s.expiries.owed -= len(s.keys) {
-		s.replacing = s.deleteExpired()
+		s.deleteExpired()
+		s.replacing = true
 	}
 	s.limitExpiries()
 }

@@ -18,6 +18,8 @@ const mostLapsesAtAWrite = 256
 // In an ending, a few bits of a hash of the hold's key lie above the position of its record.
 const positionBits = 44
 
+func (e ending) position() table.Position { return table.Position(e.place % (1 << positionBits)) }
+
 // ownerBits only spares a write some looks at other keys' holds that end in the same nanosecond. So a few words of the key will do.
 func ownerBits(key []byte) uint64 {
 	const odd = 0x9e3779b97f4a7c15
@@ -67,7 +69,7 @@ func (ks *keyspace) noteLapsesAt(at ending, count *lapseCount, ownerOf func(hold
 		return
 	}
 	count.last = at
-	ks.table.VisitAt(table.Position(at.place%(1<<positionBits)), spaceHolds, func(both, b []byte) {
+	ks.table.VisitAt(at.position(), spaceHolds, func(both, b []byte) {
 		key, name := splitHoldName(both)
 		if h := decodeHold(b); h.deadline == at.time && ownerBits(key)>>positionBits == at.place>>positionBits && ks.serves(key) {
 			if v := ownerOf(both); v != nil && v.owns(h, v.last) && v.deadline() > h.deadline {
@@ -82,15 +84,15 @@ func (ks *keyspace) noteLapsesAt(at ending, count *lapseCount, ownerOf func(hold
 func (ks *keyspace) noteLapsesThrough(clock command.Time) {
 	count := lapseCount{left: events.MostAtABarrier + 1}
 	var owner value
-	for at := range ks.openHolds.from(ending{}) {
-		if at.time > clock || count.left <= 0 {
+	for at := range ks.fetchedThrough(&ks.openHolds, clock) {
+		if count.left <= 0 {
 			break
 		}
 		ks.noteLapsesAt(at, &count, func(name []byte) *value { owner = ks.owner(name); return &owner })
 	}
 	count.last = ending{}
-	for at := range ks.jointHolds.from(ending{}) {
-		if at.time > clock || count.left <= 0 {
+	for at := range ks.fetchedThrough(&ks.jointHolds, clock) {
+		if count.left <= 0 {
 			break
 		}
 		ks.noteJointLapsesAt(at, &count)
@@ -118,7 +120,7 @@ func (ks *keyspace) noteJointLapsesAt(at ending, count *lapseCount) {
 		return
 	}
 	count.last = at
-	ks.table.VisitAt(table.Position(at.place), spaceOnce, func(name, b []byte) {
+	ks.table.VisitAt(at.position(), spaceOnce, func(name, b []byte) {
 		if record := decodeRemembered(b); record.end() == at.time {
 			count.left -= ks.noteJointLapse(name, record, at.time)
 		}
