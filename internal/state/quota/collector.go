@@ -16,8 +16,8 @@ type collector struct {
 	mostListed int64
 	// amidGarbage means that the last page had much, and allQuiet that sweepWhereDue last found none due.
 	amidGarbage, allQuiet bool
-	// replacing means that commands have kept up with expiries since the last Sweep.
-	replacing bool
+	// leftToCommands is for how many more steps Sweep may count on commands to keep up with expiries.
+	leftToCommands int
 
 	// Of the page in hand: how many records it has, and which are garbage,
 	// each as a space and then a name.

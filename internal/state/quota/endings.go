@@ -45,12 +45,13 @@ func (l *endings) find(x ending) (block, at int) {
 	return block, at
 }
 
-// countBefore is a binary search with no branch on its comparisons, which no processor could foresee. No time is negative.
+// countBefore is a binary search with no branch on its comparisons, which no processor could foresee.
 func countBefore(sorted []ending, x ending) (count int) {
+	const signBit = 1 << 63
 	for left := len(sorted); left > 0; left /= 2 {
 		middle := &sorted[count+left/2]
 		_, before := bits.Sub64(middle.place, x.place, 0)
-		_, before = bits.Sub64(uint64(middle.time), uint64(x.time), before)
+		_, before = bits.Sub64(uint64(middle.time)^signBit, uint64(x.time)^signBit, before)
 		count += (left - left/2) & -int(before)
 	}
 	return count

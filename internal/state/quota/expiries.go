@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"cmp"
+
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -24,6 +26,9 @@ type expiries struct {
 const expiryTicks = int64(3600 * command.Second / expiryTick)
 
 const expiryTick = command.Second / 16
+
+// stepsLeftToCommands of Sweep outlast the gaps in steady traffic.
+const stepsLeftToCommands = 16
 
 // spareExpiries may be listed however few records there are.
 const spareExpiries = 256
@@ -118,16 +123,21 @@ func (ks *keyspace) limitExpiries() {
 // keepUpWithExpiries deletes as fast as commands add, or twice as fast if it lags. At an even
 // pace each new record takes the place of an old one. Any faster, and others must be moved there.
 func (s *collector) keepUpWithExpiries() {
-	for ; s.expiries.owed >= len(s.keys); s.expiries.owed -= len(s.keys) {
-		s.deleteExpired()
-		s.replacing = true
+	for s.expiries.owed >= len(s.keys) {
+		s.expiries.owed -= cmp.Or(s.deleteExpired(), len(s.keys))
+		s.leftToCommands = stepsLeftToCommands
 	}
 	s.limitExpiries()
 }
 
-// deleteExpired deletes a few, and reports whether there may be more. Like a command's,
+// leavesExpiriesToCommands reports that a burst of deletions would only undo that even pace.
+func (s *collector) leavesExpiriesToCommands() bool {
+	return s.leftToCommands > 0 && !s.expiries.lags(s.clock)
+}
+
+// deleteExpired deletes a few, and returns how many it has taken from the lists. Like a command's,
 // its deletions leave the pace as it is. So ids that only take the place of others drive no lap.
-func (s *collector) deleteExpired() (more bool) {
+func (s *collector) deleteExpired() (taken int) {
 	ended := s.expiries.take(len(s.keys), s.clock)
 	for i, at := range ended {
 		s.table.ExpectAt(&s.keys[i], at)
@@ -140,13 +150,13 @@ func (s *collector) deleteExpired() (more bool) {
 			s.noteEnd(ended[i], s.clock) // it may be there, behind another
 		}
 	}
-	return len(ended) > 0
+	return len(ended)
 }
 
 // deleteExpiredUpTo is deleteExpired for about so many.
 func (s *collector) deleteExpiredUpTo(most int) (more bool) {
 	for more = true; more && most > 0; most -= len(s.keys) {
-		more = s.deleteExpired()
+		more = s.deleteExpired() > 0
 	}
 	return more
 }

@@ -52,3 +52,24 @@ func TestIDsThatAreForgottenDoNotPileUpAmongTheExpiries(t *testing.T) {
 		t.Errorf("%d ends are listed for one id", m.expiries.count)
 	}
 }
+
+func TestSweepLeavesEndedIDsToCommandsOnlyWhileThoseKeepComing(t *testing.T) {
+	const ids = 1000
+	m := NewMachine(Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
+	for i := range ids {
+		apply(m, parse(fmt.Sprintf("once i%d 1000 add k 1", i)), epoch)
+	}
+	m.Barrier(epoch + idGrace)
+	m.sweeper.records.deleteExpired()
+	m.Barrier(epoch + idGrace + command.Second)
+	m.sweeper.resting = 1 << 30 // no page finds them
+	if m.Sweep(); m.table.Records() != 1+ids {
+		t.Errorf("%d records are left just after the commands", m.table.Records())
+	}
+	for range 2 * stepsLeftToCommands {
+		m.Sweep()
+	}
+	if m.table.Records() != 1 {
+		t.Errorf("%d records are left in an idle store", m.table.Records())
+	}
+}

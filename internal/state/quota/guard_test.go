@@ -155,3 +155,23 @@ func TestChangesAreCheckedFromTheMomentTheyAreMade(t *testing.T) {
 		}
 	}
 }
+
+func TestOutcomesThatACutHasCopiedAreChecked(t *testing.T) {
+	for name, harm := range map[string]func(*copiedOutcomes){
+		"nothing":  func(*copiedOutcomes) {},
+		"a reply":  func(c *copiedOutcomes) { c.pages[0].log[len(c.pages[0].log)-1] ^= 1 },
+		"a number": func(c *copiedOutcomes) { c.pages[0].index++ },
+		"an id":    func(c *copiedOutcomes) { c.pages[0].session[3] ^= 1 },
+		"a floor":  func(c *copiedOutcomes) { c.pages[0].floor++ },
+		"the key":  func(c *copiedOutcomes) { c.hashKey = c.hashKey.Derive("other") },
+	} {
+		m := NewMachine(Config{Chunks: 2})
+		apply(m, parse("0#1/0 debit k 1"), epoch)
+		changes := m.TakeChanges()
+		harm(&changes.copied)
+		readBytes, _, intact := changes.Bands(m.config.SavedChunks()).Deal(changes.Bytes())
+		if intact != (name == "nothing") || intact && readBytes != changes.Bytes() {
+			t.Errorf("with harm to %s, intact is %t after %d of %d bytes", name, intact, readBytes, changes.Bytes())
+		}
+	}
+}

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -34,6 +35,82 @@ func TestShortCutAgreesWithGeneralPath(t *testing.T) {
 						t.Errorf("%v of %d on %d: got %v and %x, want %v and %x", kind, n, balance, reply, state, wantReply, wantState)
 					}
 				}
+			}
+		}
+	}
+}
+
+// nearlyPlain draws a command that a short cut takes, one that it only just leaves, or one that makes a key unfit for it.
+func (w *world) nearlyPlain() (line string, isCharge bool) {
+	counter := func() string { return pick(w, "a:c", "a:d", "b:c", "b:d") }
+	amount := func() int64 { return pick[int64](w, 0, 1, 1, 1, 1, 2, 2, 3) }
+	option := func() string { return pick(w, "", "", "", "", "", "", "", "", "force", "refund") }
+	debit := func() string { return fmt.Sprintf("debit %s %d %s", counter(), amount(), option()) }
+	rate := pick(w, "7 10", "7 10", "7 10", "7 10", "14 20", "3 10", "7 3", fmt.Sprint("1 ", int64(command.MaxPeriodMs)))
+	switch w.IntN(10) {
+	case 0, 1, 2:
+		return fmt.Sprintf("take a:t %d %s %s %s", amount(), rate, pick(w, "", "", "4", "1000"), option()), true
+	case 3, 4:
+		return fmt.Sprintf("window a:w %d %s %s", amount(), rate, option()), true
+	case 5:
+		return debit(), true
+	case 6, 7:
+		return "all " + debit() + ", " + debit(), true
+	case 8:
+		return fmt.Sprintf("set %s %d %s", counter(), w.IntN(12), pick(w, "", "", "", "5")), false
+	}
+	key := pick(w, counter(), "a:t", "a:w")
+	return pick(w, "del "+key, "del a:t", "watch "+key+" 1", "reserve "+counter()+" h 1 5", "hold j 5 take a:t 1 7 10"), false
+}
+
+// tracesOnKeys describes all that commands have done to keys since the last call.
+func tracesOnKeys(m *Machine) string {
+	text := fmt.Sprintln(m.writes.sum, m.feedSize(), m.feed.SavedBytes(), tallied(m.config.Usage))
+	for _, key := range []string{"a:c", "a:d", "b:c", "b:d", "a:t", "a:w"} {
+		v := m.valueOf([]byte(key))
+		if v.holds.root = 0; v.deadline() > m.clock {
+			text += fmt.Sprintln(key, v)
+		}
+	}
+	for _, block := range m.TakeChanges().Blocks {
+		for len(block) > 0 {
+			chunk, name, value, rest := CutChange(block)
+			if block = rest; name[0] == byte(spaceKeys) {
+				text += fmt.Sprintf("%d %x\n", chunk, FilterForChanges(m.Moment()).Append(nil, name, value))
+			}
+		}
+	}
+	return text
+}
+
+func TestShortCutsLeaveWhatTheGeneralPathLeaves(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		config := Config{Chunks: 2, FeedBytes: 1 << 20, Usage: meterOf("a", "b")}
+		short := NewMachine(config)
+		config.Usage = meterOf("a", "b")
+		w, general, now := newWorld(seed), NewMachine(config), epoch
+		for step := range 200 {
+			if now += pick(w, 0, 1, 333_333, command.Millisecond-now%command.Millisecond, 4*command.Millisecond); w.IntN(20) == 0 {
+				short.Barrier(now)
+				general.Barrier(now)
+			}
+			line, isCharge := w.nearlyPlain()
+			c, stamp := parse(line), now-pick(w, 0, 0, 0, 3*command.Millisecond)
+			if c.Validate() != nil {
+				continue
+			}
+			_, want, _ := apply(general, groupOf(command.KindMulti, c), stamp).CutArray()
+			if isCharge && w.IntN(4) == 0 {
+				c = onceOf(fmt.Sprint(step), 60_000, c)
+			} else if c.Mode() != command.ModeWrite {
+				c = c.Strict()
+			}
+			got := apply(short, c, stamp)
+			short.SweepAll()
+			general.SweepAll()
+			if left, wantLeft := tracesOnKeys(short), tracesOnKeys(general); !bytes.Equal(got, want) || left != wantLeft {
+				t.Fatalf("seed %d, step %d: %v got %v and left\n%swant %v and\n%s", seed, step, c, got, left, want, wantLeft)
 			}
 		}
 	}

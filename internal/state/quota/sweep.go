@@ -88,16 +88,14 @@ func (m *Machine) Sweep() (more bool) {
 	}
 	s, visited, reclaimed := &m.sweeper, 0, 0
 	// What is listed goes first. A page would find a few of those, and seem worth following with another.
-	// But a burst of deletions would only undo the even pace at which commands replace them.
-	atLeisure := s.busy && !pressed && !m.Shedding() && !m.isAboutToRefuse()
-	replaced := atLeisure && s.records.replacing && !m.expiries.lags(m.clock)
-	expiring := !replaced && s.records.deleteExpiredUpTo(stepRecords)
+	wantsRoom := pressed || m.Shedding() || m.isAboutToRefuse()
+	expiring := (wantsRoom || !s.records.leavesExpiriesToCommands()) && s.records.deleteExpiredUpTo(stepRecords)
 	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
 	// is followed by steps that rest, unless it has shown that there is much to reclaim.
 	if s.resting -= haste * stepRecords; s.resting <= 0 && !expiring {
 		reclaimed = s.records.sweepWhereDue(max(haste*stepRecords, longPageRecords))
 		visited = s.records.visited
-		if s.resting = max(visited, m.config.Chunks); atLeisure && reclaimed == 0 {
+		if s.resting = max(visited, m.config.Chunks); reclaimed == 0 && s.busy && !wantsRoom {
 			s.resting *= restsAfterNothing
 		}
 	}
@@ -115,7 +113,7 @@ func (m *Machine) Sweep() (more bool) {
 		return true
 	}
 	yields := s.busy && !pressed && !m.isNearlyFull() && !m.place.hurries()
-	s.busy, s.records.replacing = false, false
+	s.busy, s.records.leftToCommands = false, max(s.records.leftToCommands-1, 0)
 	return !yields && (rich || expiring || m.deadlines.dropped != 0 || len(m.dropped) > 0)
 }
 
