@@ -103,7 +103,7 @@ func (m *Machine) applyUpkeep(batch *Batch, i int) {
 	if c := batch.Commands[i]; c.Kind() == command.KindClaims {
 		m.applyClaims(c)
 	} else if bytes, _ := c.FeedBytes(); m.hasFeed() {
-		m.feed.Resize(min(bytes, mostFeedBytes))
+		m.resizeFeed(bytes)
 	}
 	if batch.Reply != nil {
 		batch.Reply(i, command.AppendOK(m.out[:0]))

@@ -208,6 +208,13 @@ func (ks *keyspace) grownFeed() Footprint {
 	return Footprint{bytes, bytes}
 }
 
+// resizeFeed drives no sweeping. The room comes in one leap, for which commands would have to wait, and it never becomes garbage.
+func (m *Machine) resizeFeed(bytes int64) {
+	before := m.grownFeed()
+	m.feed.Resize(min(bytes, mostFeedBytes))
+	m.sweeper.records.pace.waive(m.grownFeed().minus(before))
+}
+
 func (ks *keyspace) feedSize() (size events.Size) {
 	if ks.feed != nil {
 		size = ks.feed.Size()

@@ -224,3 +224,16 @@ func BenchmarkRefusals(b *testing.B) {
 		})
 	}
 }
+
+func TestALargerFeedHoldsNoCommandUpForALap(t *testing.T) {
+	m := NewMachine(Config{Chunks: 16, MaxMemoryBytes: 16 << 20, FeedBytes: 1024})
+	for i := range 20_000 {
+		apply(m, parse(fmt.Sprintf("set k%d 1 1000", i)), epoch)
+	}
+	m.Barrier(at(2000))
+	before := m.table.Records()
+	apply(m, command.ResizeFeed(1<<20), at(2000))
+	if swept := before - m.table.Records(); swept > 0 || m.feedSize().Bytes != 1<<20 {
+		t.Errorf("a feed of %d bytes has cost a sweep of %d records", m.feedSize().Bytes, swept)
+	}
+}

@@ -61,7 +61,7 @@ func TestSweepLeavesEndedIDsToCommandsOnlyWhileThoseKeepComing(t *testing.T) {
 	}
 	m.Barrier(epoch + idGrace)
 	m.sweeper.records.deleteExpired()
-	m.Barrier(epoch + idGrace + command.Second)
+	m.Barrier(epoch + idGrace + command.Second + expiryTick)
 	m.sweeper.resting = 1 << 30 // no page finds them
 	if m.Sweep(); m.table.Records() != 1+ids {
 		t.Errorf("%d records are left just after the commands", m.table.Records())

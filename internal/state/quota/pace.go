@@ -34,6 +34,9 @@ func (p *sweepPace) charge(size, limit Footprint) (grown Footprint) {
 	return grown
 }
 
+// waive lets some growth go free of charge.
+func (p *sweepPace) waive(growth Footprint) { p.paid = p.paid.plus(growth) }
+
 // advanced counts a step of the sweeper. No more than one step can be paid in
 // advance: earlier ones say nothing about what has ended since.
 func (p *sweepPace) advanced(laps float64) { p.owedLaps = max(p.owedLaps, 0) - laps }
