@@ -56,6 +56,7 @@ func TestIDsThatAreForgottenDoNotPileUpAmongTheExpiries(t *testing.T) {
 func TestSweepLeavesEndedIDsToCommandsOnlyWhileThoseKeepComing(t *testing.T) {
 	const ids = 1000
 	m := NewMachine(Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
+	m.Barrier(epoch)
 	for i := range ids {
 		apply(m, parse(fmt.Sprintf("once i%d 1000 add k 1", i)), epoch)
 	}
