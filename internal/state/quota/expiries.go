@@ -18,6 +18,8 @@ type expiries struct {
 	count int64
 	// owed is how many should be taken, to keep up with those that are added.
 	owed int
+	// cutsLast says from which end of a list some were last taken.
+	cutsLast bool
 	// Any that is not listed ends between these times.
 	unlistedFrom, unlistedTo command.Time
 }
@@ -85,14 +87,25 @@ func (x *expiries) ending(clock command.Time) int64 {
 func (x *expiries) take(most int, clock command.Time) []table.Position {
 	for ; x.count > 0 && x.next <= int64(clock/expiryTick); x.next++ {
 		if list := x.byTick[x.next]; list != nil {
-			taken := (*list)[:min(most, len(*list))]
-			if *list, x.count = (*list)[len(taken):], x.count-int64(len(taken)); len(*list) == 0 {
+			taken := x.cut(list, min(most, len(*list)))
+			if x.count -= int64(len(taken)); len(*list) == 0 {
 				delete(x.byTick, x.next)
 			}
 			return taken
 		}
 	}
 	return nil
+}
+
+// cut takes from each end of a list in turn. Records that lived long lie at one and the others at the other, and new ones come mixed.
+func (x *expiries) cut(list *[]table.Position, count int) (taken []table.Position) {
+	all := *list
+	if x.cutsLast = !x.cutsLast; x.cutsLast {
+		*list, taken = all[:len(all)-count], all[len(all)-count:]
+	} else {
+		taken, *list = all[:count], all[count:]
+	}
+	return taken
 }
 
 // keepWithin forgets all if most stand for records that are gone. So the
