@@ -51,6 +51,8 @@ const (
 	batchCommands    = 48
 	// A round is a batch from each proposer.
 	roundCommands = proposers * batchCommands
+	// fixedBytes is about what an empty table takes, at any scale.
+	fixedBytes = 32 << 20
 )
 
 type replay struct {
@@ -85,7 +87,7 @@ func newReplay(b *testing.B, name string) *replay {
 		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()), keys: paxos.NewKeys(keyed.Random()),
 	}
 	m := quota.NewMachine(quota.Config{
-		Chunks: bounds.Chunks, OffHeap: true, FeedBytes: *replayFeed, MaxMemoryBytes: int64(*replayScale * *replayGiB * (1 << 30)),
+		Chunks: bounds.Chunks, OffHeap: true, FeedBytes: *replayFeed, MaxMemoryBytes: fixedBytes + int64(*replayScale**replayGiB*(1<<30)),
 		MaxIDLife: quota.DefaultMaxIDLife, MaxHoldLife: quota.DefaultMaxHoldLife,
 	})
 	r.admission = m.NewAdmission(0, proposers)
@@ -108,12 +110,16 @@ func (r *replay) load(m *quota.Machine) {
 		p := &r.source.streams[i]
 		for index := range p.Keys {
 			m.Apply([]command.Command{r.translate(p.encodeInitial(r.text[:0], uint32(index)))}, r.now, nil)
-			saveChanges(m)
+			r.keepHouse(m)
 		}
 	}
 }
 
-func saveChanges(m *quota.Machine) {
+// keepHouse stops a replay that outgrows its bound. Nothing here refuses a command, and beyond the bound the sweeper makes lap after lap.
+func (r *replay) keepHouse(m *quota.Machine) {
+	if m.Fullness() >= 1 {
+		r.b.Fatal("the store is full; raise -replay.gib")
+	}
 	if m.ChangedBytes() > 64<<20 {
 		m.Recycle(m.TakeChanges())
 	}
@@ -194,7 +200,7 @@ func (r *replay) round() {
 	}
 	if r.executor.WantsBarrier() || r.now >= r.executor.Summary().Clock+command.Second {
 		r.executor.Barrier(r.now)
-		r.executor.Do(saveChanges, nil)
+		r.executor.Do(r.keepHouse, nil)
 	}
 	r.executor.Flush()
 	r.admission.Release(&allotment)
