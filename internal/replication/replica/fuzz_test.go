@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
@@ -43,7 +44,7 @@ func sampleFrames() [][]byte {
 
 func FuzzParseFrame(f *testing.F) {
 	for _, data := range sampleFrames() {
-		if _, err := ParseFrame(data, &paxos.Decoder{}, format.Supported); err != nil {
+		if _, err := ParseFrame(data, NewDecoder(keyed.Key{}), format.Supported); err != nil {
 			f.Fatalf("the sample of kind %d: %v", data[0], err)
 		}
 		f.Add(data)
@@ -51,7 +52,7 @@ func FuzzParseFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		frame, err := ParseFrame(data, &paxos.Decoder{}, format.Supported)
+		frame, err := ParseFrame(data, NewDecoder(keyed.Key{}), format.Supported)
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > 256*uint64(len(data))+1<<20 {
 			t.Fatalf("%d bytes of input took %d bytes of memory", len(data), used)
@@ -59,7 +60,7 @@ func FuzzParseFrame(f *testing.F) {
 		if err != nil || frame.body == nil {
 			return
 		}
-		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), &paxos.Decoder{}, format.Supported); err == nil {
+		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), NewDecoder(keyed.Key{}), format.Supported); err == nil {
 			t.Fatal("a frame was accepted with a byte too many")
 		}
 	})

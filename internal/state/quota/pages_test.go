@@ -50,7 +50,9 @@ func (w *world) editList(d *Draft, key []byte) {
 type foldedChanges []map[string][]byte
 
 func (f foldedChanges) fold(m *Machine) state {
-	for _, block := range m.TakeChanges().Blocks {
+	changes := m.TakeChanges()
+	changes.listCopied(len(f))
+	for _, block := range changes.Blocks {
 		for len(block) > 0 {
 			chunk, name, value, rest := CutChange(block)
 			f[chunk][string(name)], block = value, rest
