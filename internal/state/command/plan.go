@@ -93,13 +93,21 @@ func GetPlan(name []byte) Op { return Op{Kind: KindPlan, Key: name, Flags: FlagG
 func DeletePlan(name []byte) Op { return Op{Kind: KindPlan, Key: name} }
 
 func (op *Op) validatePlan() error {
-	var p Plan
 	switch {
 	case !validPlanName(op.Key):
 		return errPlanName
 	case op.Flags == 0 || op.Flags == FlagGet:
 		return nil
-	case op.Flags != FlagPlan || !p.Decode(op.Facts):
+	case op.Flags != FlagPlan:
+		return errMalformed
+	}
+	return ValidatePlan(op.Facts)
+}
+
+// ValidatePlan says what is wrong with an encoded plan.
+func ValidatePlan(encoded []byte) error {
+	var p Plan
+	if !p.Decode(encoded) {
 		return errMalformed
 	}
 	return p.validate()

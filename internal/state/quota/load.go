@@ -97,6 +97,11 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 			sessions = append(sessions, *e)
 			m.table.Hash(&key, spaceSessions, e.Session[:])
 		case EntryOnce:
+			if plan := e.remembered().contents(command.TypePlan); len(plan) > 0 {
+				if err := command.ValidatePlan(plan); err != nil {
+					return fmt.Errorf("a stored plan: %w", err)
+				}
+			}
 			m.table.Hash(&key, spaceOnce, e.Key)
 			b := batch.Add(&key, rememberedBytes+len(e.Reply))
 			e.remembered().encode(b)
