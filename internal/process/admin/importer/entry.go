@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -114,7 +115,7 @@ func askValue(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
 		}
 		const never, gone = -1, -2
 		ms, err := life.Int64()
-		switch e.obstacle = excess(e.kind, 0, bytesOf(e.words)); {
+		switch e.obstacle = excess(e.kind, 0, leastStoredBytes(e.kind, e.words)); {
 		case ms == gone || len(e.words) == 0:
 			return redis.Nil
 		case slices.ContainsFunc(e.words, func(word string) bool { return len(word) > command.MaxValueBytes }):
@@ -126,22 +127,34 @@ func askValue(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
 	}
 }
 
-// write replaces a key at one moment, so that it is never seen empty or without its end. A large collection then grows to its full size.
-func write(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
-	f, lifeMs := forms[e.kind], int64(0)
-	if !e.endsBefore.IsZero() {
-		lifeMs = max(1, e.endsBefore.UnixMilli()-time.Now().UnixMilli())
+func writeAll(ctx context.Context, server *redis.Client, entries []entry) error {
+	asked := time.Now()
+	now, err := server.Time(ctx).Result()
+	if err != nil {
+		return err
 	}
-	if e.kind == "string" && lifeMs > 0 {
-		return p.Do(ctx, f.write, e.key, e.words[0], "PX", lifeMs).Err
+	return forEach(ctx, server, entries, func(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
+		return write(ctx, p, e, now.Sub(asked))
+	})
+}
+
+// write replaces a key at one moment, so that it is never seen empty or without its end. A large collection then grows to its full size.
+// The end is a moment on the target's clock, which is ahead of ours by so much. A life would grow by the time that the write waits behind others.
+func write(ctx context.Context, p redis.Pipeliner, e *entry, ahead time.Duration) func() error {
+	f, ends, endMs := forms[e.kind], !e.endsBefore.IsZero(), e.endsBefore.Add(ahead).UnixMilli()
+	if ends && endMs < 0 {
+		endMs = math.MaxInt64 // it has overflowed, and the target says that it is too far ahead
+	}
+	if e.kind == "string" && ends {
+		return p.Do(ctx, f.write, e.key, e.words[0], "PXAT", endMs).Err
 	} else if e.kind == "string" {
 		return p.Do(ctx, f.write, e.key, e.words[0]).Err
 	}
 	var finishes []func() error
 	commands := [][]any{{"DEL", e.key}}
 	for _, part := range f.parts(e.words) {
-		if commands = append(commands, append([]any{f.write, e.key}, part...)); lifeMs > 0 {
-			commands = append(commands, []any{"PEXPIRE", e.key, lifeMs})
+		if commands = append(commands, append([]any{f.write, e.key}, part...)); ends {
+			commands = append(commands, []any{"PEXPIREAT", e.key, endMs})
 		}
 		finishes, commands = append(finishes, transact(ctx, p, commands)), nil
 	}
@@ -180,7 +193,7 @@ func transact(ctx context.Context, p redis.Pipeliner, commands [][]any) (finish 
 	}
 }
 
-// slack is how far a copy's end may be from its original's. A life counts from when its write runs, which a busy cluster delays.
+// slack is how far a copy's end may be from its original's. We know the target's clock only roughly.
 const slack = 5 * time.Second
 
 // difference says how a copy differs from its original, if it does.

@@ -120,10 +120,13 @@ func (f form) parts(words []string) (parts [][]any) {
 	const partBytes, mostOverheadBytes = 40 << 10, 5 // for a word; a score takes nine bytes however it is spelled
 	// Any word of a ZADD that looks like a long number, or has an exponent, counts as 1/500 of the work that a command may do.
 	const zaddWords = 256
-	size := partBytes
+	size, mostWords := partBytes, 4096 // which is half of what a command may have
+	if f.write == "ZADD" {
+		mostWords = zaddWords
+	}
 	for element := range slices.Chunk(words, f.width) {
 		bytes := bytesOf(element) + f.width*mostOverheadBytes
-		if size += bytes; size > partBytes || f.write == "ZADD" && len(parts[len(parts)-1]) >= zaddWords {
+		if size += bytes; size > partBytes || len(parts[len(parts)-1]) >= mostWords {
 			parts, size = append(parts, nil), bytes
 		}
 		for _, word := range element {
@@ -131,6 +134,16 @@ func (f form) parts(words []string) (parts [][]any) {
 		}
 	}
 	return parts
+}
+
+// leastStoredBytes is never more than what the target counts for a value, so that none that fits is skipped.
+func leastStoredBytes(kind string, words []string) int {
+	const scoreBytes = 8
+	total := bytesOf(words)
+	for i := 0; kind == "zset" && i < len(words); i += 2 {
+		total += scoreBytes - 1 - len(words[i])
+	}
+	return total
 }
 
 func bytesOf(words []string) int {

@@ -142,7 +142,7 @@ func (j *job) atTarget(ctx context.Context, try func() error) error {
 }
 
 func (j *job) copy(ctx context.Context, originals []entry) error {
-	if err := j.atTarget(ctx, func() error { return forEach(ctx, j.to, originals, write) }); err != nil {
+	if err := j.atTarget(ctx, func() error { return writeAll(ctx, j.to, originals) }); err != nil {
 		return err
 	}
 	j.mu.Lock()

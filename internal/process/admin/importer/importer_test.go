@@ -223,3 +223,33 @@ func TestALogOfTimesIsCopied(t *testing.T) {
 		t.Errorf("%+v %q", result, problems)
 	}
 }
+
+func TestCollectionsAtTheLimitsAreCopied(t *testing.T) {
+	t.Parallel()
+	from := dial(t, localtest.Redis(t), 0)
+	to := dial(t, startTarget(t, 1), 0)
+	do(t, from, "EVAL", `
+		for i = 1, 20000 do
+			redis.call('ZADD', 'long scores', 1.8e9 + i / 7, redis.sha1hex(i) .. ('x'):rep(50))
+			redis.call('RPUSH', 'empty elements', '')
+		end
+		return 1`, 0)
+	if result, problems := run(t, from, to, func() {}, "*"); result != (Result{Copied: 2, Verified: 2}) {
+		t.Errorf("%+v %q", result, problems)
+	}
+}
+
+func TestAWriteThatWaitsEndsNoLater(t *testing.T) {
+	t.Parallel()
+	to, end := dial(t, startTarget(t, 1), 0), time.Now().Add(time.Hour)
+	const ahead = time.Minute
+	for _, kind := range []string{"string", "list"} {
+		pipeline := to.Pipeline()
+		write(t.Context(), pipeline, &entry{key: kind, kind: kind, words: []string{"x"}, endsBefore: end}, ahead)
+		time.Sleep(50 * time.Millisecond)
+		pipeline.Exec(t.Context())
+		if got, want := do(t, to, "PEXPIRETIME", kind), fmt.Sprint(end.Add(ahead).UnixMilli()); got != want {
+			t.Errorf("the %s ends at %s, and not at %s", kind, got, want)
+		}
+	}
+}
