@@ -19,7 +19,7 @@ var (
 	errFrameSize   = errors.New("ERR Protocol error: too big request")
 )
 
-// maxArgs is above what any command accepts, so that too many keys get that
+// maxArgs is above the keys that any command accepts, so that too many get that
 // command's own error, and the connection lives.
 const maxArgs = 8192
 
