@@ -119,6 +119,16 @@ func TestACollectionStopsAtItsLimits(t *testing.T) {
 	l.expect("ERR the keys of one command may hold at most 524288 bytes in all, and 4194304 more in large collections", "return 1", "a b c")
 }
 
+func TestAUnionThatIsTooLargeNamesTheLimitOnWrites(t *testing.T) {
+	t.Parallel()
+	l := newLogbook(t)
+	for i := range 3 {
+		l.expect("1", "return redis.call('zadd', KEYS[1], 0, ARGV[1]:rep(40000))", "log", i)
+	}
+	l.expect("ERR the writes and the reply of one command may take at most 65536 bytes and 1024 operations",
+		"return redis.call('zunionstore', KEYS[2], 1, KEYS[1])", "log copy")
+}
+
 func TestFormat7HasNoSetsAndNoPages(t *testing.T) {
 	l := newLogbook(t)
 	l.m.SetFormat(format.Eight - 1)

@@ -402,6 +402,8 @@ func (w *worker) runOnValues(dst command.Reply, cmd *values.Command, args [][]by
 		w.abort("ERR a value may take at most %d bytes", w.draft.MaxValueBytes())
 	case string(v.Bytes) == values.TextTooMany:
 		w.abortTooMany()
+	case string(v.Bytes) == values.TextTooMuch:
+		w.abortTooLarge()
 	}
 	return dst
 }

@@ -71,7 +71,7 @@ func (c *call) readUnionInputs(keys [][]byte) (inputs []unionInput, err error) {
 		// No commit could carry the union with a set of twice a value's size.
 		size := collection.Bytes(v.Pages)
 		if bytes += size; bytes > mostUnionValues*c.ks.MaxValueBytes() || size > 2*c.ks.MaxValueBytes() {
-			return nil, errTooLarge
+			return nil, errTooMuch
 		}
 		source := collection.Open(layouts[v.Type], v.Pages)
 		for _, e := range source.Range(0, source.Len()) {

@@ -163,6 +163,9 @@ const TextTooLarge = "the value would be larger than a value may be"
 // TextTooMany is that of a collection that would outgrow [Keyspace.MaxCollectionBytes], or have too many entries.
 const TextTooMany = "the collection would be larger than a collection may be"
 
+// TextTooMuch is that of a command that would write more than one commit can carry.
+const TextTooMuch = "the command would write more than a command may"
+
 // redisError is an error whose text clients may depend on.
 type redisError string
 
@@ -178,6 +181,7 @@ const (
 	errNoSuchKey   redisError = "no such key"
 	errTooLarge    redisError = TextTooLarge
 	errTooMany     redisError = TextTooMany
+	errTooMuch     redisError = TextTooMuch
 )
 
 // call is one run of a command.
