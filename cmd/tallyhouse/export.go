@@ -21,8 +21,18 @@ func exportCommand() *cobra.Command {
   kind      value                         expires
   counter   balance, open holds deducted  its time to live, if it has one
   window    used so far                   the window's end
+  sliding   what still counts             when nothing does
   bucket                                  when it is full again
-  hold      amount held                   when that comes back`,
+  hold      amount held                   when that comes back
+  books     used in one period            that period's end
+  string    its text                      its time to live, if it has one
+  list, set its elements                  the same
+  hash      each field, then its value    the same
+  zset      each member, then its score   the same
+
+In CSV, a collection's value is itself a line of CSV, and the kind of a key in
+database 2 ends in @2. In JSON, the last four have "items" in place of "value",
+and a field that is not UTF-8 is in base64, under its name with "_base64".`,
 		Example: "  tallyhouse export march.backup --prefix usage: > usage.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
