@@ -589,6 +589,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1831: [More threads for the executor](1831-more-threads-for-the-executor.md)
 - 2030: [What each kind of command costs](2030-what-each-kind-of-command-costs.md)
 - 2031: [The executor's longest tasks](2031-the-executors-longest-tasks.md)
+- 2070: [The executor in a real replica](2070-the-executor-in-a-real-replica.md)
 - 1890: [Changing the voters](1890-changing-the-voters.md)
 - 1891: [Spares](1891-spares.md)
 - 1930: [Where plans and books live](1930-where-plans-and-books-live.md)
