@@ -29,6 +29,7 @@ type beaconNet struct {
 	nodes  []*Exchange
 	clocks []*clocks
 	onWay  []sentBeacon
+	delay  time.Duration
 	voting bool
 	agreed command.Time
 	// mute sends nothing, and abstains does not vote, if they are set.
@@ -42,7 +43,7 @@ type sentBeacon struct {
 }
 
 func newBeaconNet(t *testing.T) *beaconNet {
-	net := &beaconNet{T: t}
+	net := &beaconNet{T: t, delay: beaconDelay}
 	for id := range 3 {
 		c := &clocks{}
 		n := NewExchange(Config{ID: id, Replicas: 3, Timeouts: timeouts.Protocol{Heartbeat: 10 * time.Millisecond}, Clocks: c, Calendar: &clock.Calendar{}, Rand: rand.New(rand.NewPCG(uint64(id), 0))})
@@ -68,7 +69,7 @@ func (net *beaconNet) settle(skews ...time.Duration) {
 				n.Send(clock.now, News{Voting: net.voting && n != net.abstains}, net.agreed, func(to int, b Beacon) {
 					var w wire.Writer
 					b.Write(&w, format.Supported.Newest)
-					net.onWay = append(net.onWay, sentBeacon{id, to, clock.now + beaconDelay, w})
+					net.onWay = append(net.onWay, sentBeacon{id, to, clock.now + net.delay, w})
 				})
 			}
 		}

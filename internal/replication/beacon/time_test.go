@@ -1,9 +1,11 @@
 package beacon
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -117,4 +119,34 @@ func TestANewDiskJoinsOnlyOnceItHasReadMostVotersAndSavedItsLag(t *testing.T) {
 	if save(); !n.Time.MayJoin(noon) {
 		t.Error("it may not join, though it has read both and saved its lag")
 	}
+}
+
+// The rebooted machine takes the time from a message, and the other concedes to it.
+func TestTimeIsRightOnceASlowClockHasLeftABareMajority(t *testing.T) {
+	net := newBeaconNet(t)
+	lag := func() time.Duration { return time.Duration(net.clocks[1].Wall() - net.nodes[1].Time.Stamp(0)) }
+	net.voting, net.agreed = true, noon
+	net.settle(0, 0, 0)
+	net.agreed, net.mute = net.clocks[0].Wall(), net.nodes[2]
+	net.settle(0, 0, 0)
+	saved, _ := net.nodes[0].Time.LagToSave()
+	net.agreed, net.nodes[0] = net.clocks[0].Wall()-command.Second, successor(net.nodes[0])
+	net.nodes[0].Time.Recall(saved, clock.Reckoning{})
+	if net.settle(-5*time.Second, 0, 0); lag() > 2*beaconDelay+10*time.Millisecond {
+		t.Fatalf("time lags by %v, which is well over a round trip", lag())
+	}
+	net.delay = time.Millisecond
+	net.settle(-5*time.Second, 0, 0)
+	net.mute = nil
+	net.settle(0, 0, 0)
+	knownbug.Expect(t, "A slow clock that reboots into a bare majority makes time lag for a while.", func() error {
+		if lag() != 0 {
+			return fmt.Errorf("every clock is right, and time lags by %v", lag())
+		}
+		return nil
+	})
+	for range 5 {
+		net.settle(0, 0, 0)
+	}
+	net.wantStampsOutBy(0, 0, 0)
 }
