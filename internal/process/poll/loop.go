@@ -80,7 +80,9 @@ func (l *Loop) Adopt(socket net.Conn) *Conn { return l.adopt(socket, false) }
 func (l *Loop) AdoptLink(socket net.Conn) *Conn { return l.adopt(socket, true) }
 
 func (l *Loop) adopt(socket net.Conn, isLink bool) *Conn {
-	if l == nil {
+	if adopted, ok := socket.(*Conn); ok { // by way of a Bare
+		return adopted
+	} else if l == nil {
 		return Plain(socket)
 	}
 	return l.system.adopt(socket, isLink)

@@ -53,11 +53,27 @@ func (s *set) adopt(conn net.Conn) *Conn {
 	if err != nil {
 		return Plain(conn)
 	}
+	var from *origin
+	var emptyAt time.Duration
+	if w, ok := conn.(*Watched); ok {
+		from, emptyAt = &w.origin, time.Duration(w.emptyAt.Load())
+	}
+	adopted := s.enrol(fd, conn.LocalAddr(), conn.RemoteAddr(), from, emptyAt)
+	if adopted == nil {
+		unix.Close(fd)
+		return Plain(conn)
+	}
+	conn.Close()
+	return adopted
+}
+
+// enrol takes over a descriptor, unless it returns nil. If that has an origin, none of its input came before emptyAt.
+func (s *set) enrol(fd int, local, remote net.Addr, from *origin, emptyAt time.Duration) *Conn {
 	t := newTask(s, fd)
 	if s == s.system.forLinks {
 		t.inflow = &s.system.inflow
 	}
-	t.conn.local, t.conn.remote = conn.LocalAddr(), conn.RemoteAddr()
+	t.conn.local, t.conn.remote = local, remote
 	s.roll.Lock()
 	defer s.roll.Unlock()
 	if len(s.vacant) == 0 {
@@ -65,15 +81,13 @@ func (s *set) adopt(conn net.Conn) *Conn {
 	}
 	t.number = s.vacant[len(s.vacant)-1]
 	if s.closing || s.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLPRI, t.number) != nil {
-		unix.Close(fd)
-		return Plain(conn)
+		return nil
 	}
-	if w, ok := conn.(*Watched); ok {
-		t.watched, t.emptyAt = w, time.Duration(w.emptyAt.Load())
+	if from != nil {
+		t.origin, t.emptyAt = from, emptyAt
 		clients.add(&t.socket, fd)
 	}
 	t.addedAt = now()
-	conn.Close()
 	s.tasks[t.number], s.vacant = t, s.vacant[:len(s.vacant)-1]
 	s.system.alive.Add(1)
 	if s.count.Add(1) == 1 {
@@ -90,7 +104,7 @@ func (s *set) forget(t *task) {
 	s.roll.Unlock()
 	t.conn.writing.Lock()
 	t.conn.queue = nil
-	unix.Close(t.fd)
+	closeSocket(t.fd)
 	t.conn.writing.Unlock()
 	s.count.Add(-1)
 	s.system.alive.Done()

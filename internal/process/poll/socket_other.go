@@ -23,3 +23,5 @@ func (s *socket) arrival(notBefore time.Duration) Arrival {
 func isCutOff(int) bool { return false }
 
 func limitHandshakes(uintptr) {}
+
+func bequeathOptions(uintptr) {}

@@ -62,7 +62,12 @@ func (e *epoll) adopt(conn net.Conn, isLink bool) *Conn {
 	if isLink {
 		return e.forLinks.adopt(conn)
 	}
-	return slices.MinFunc(e.forClients, func(a, b *set) int { return cmp.Compare(a.count.Load(), b.count.Load()) }).adopt(conn)
+	return e.emptiest().adopt(conn)
+}
+
+// emptiest returns the set for a new client.
+func (e *epoll) emptiest() *set {
+	return slices.MinFunc(e.forClients, func(a, b *set) int { return cmp.Compare(a.count.Load(), b.count.Load()) })
 }
 
 func (e *epoll) look() bool            { return e.home.look() }

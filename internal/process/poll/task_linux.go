@@ -61,8 +61,8 @@ type task struct {
 	// quietAt is when the look before that one began, or zero. Looks count from addedAt.
 	quietAt atomic.Int64
 	addedAt time.Duration
-	// watched is what it was accepted as, or nil.
-	watched *Watched
+	// origin is nil unless its listener is watched.
+	origin *origin
 	// mayHaveStopped means that the next read may stop short at an urgent byte.
 	mayHaveStopped atomic.Bool
 
@@ -319,14 +319,14 @@ func (t *task) receiveDated(p []byte) (int, error) {
 }
 
 func (t *task) notBefore() time.Time {
-	if t.watched == nil {
+	if t.origin == nil {
 		return time.Time{}
 	}
 	return epoch.Add(t.readAfter)
 }
 
 func (t *task) arrival() Arrival {
-	if t.watched == nil {
+	if t.origin == nil {
 		return Arrival{}
 	}
 	if !t.datesReads {
@@ -336,8 +336,8 @@ func (t *task) arrival() Arrival {
 }
 
 func (t *task) need(a Arrival) Arrival {
-	if t.watched != nil {
-		t.watched.needOfListener(a)
+	if t.origin != nil {
+		t.origin.needOfListener(a)
 	}
 	return t.set.system.vigil.note(a)
 }

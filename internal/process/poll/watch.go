@@ -32,6 +32,7 @@ func Watch(l net.Listener) net.Listener {
 	watched := &watchedListener{TCPListener: tcp, raw: raw}
 	raw.Control(askForDates)
 	raw.Control(limitHandshakes)
+	raw.Control(bequeathOptions)
 	watched.look()
 	return watched
 }
@@ -70,12 +71,11 @@ func (l *watchedListener) Accept() (net.Conn, error) {
 // Watched is a connection from a listener that Watch returned.
 type Watched struct {
 	*net.TCPConn
-	raw      syscall.RawConn
-	listener *watchedListener
+	raw syscall.RawConn
+	origin
 	// No byte that is unread came before emptyAt. It is acceptedAfter at first.
-	emptyAt       atomic.Int64
-	acceptedAfter time.Duration
-	enlist        sync.Once
+	emptyAt atomic.Int64
+	enlist  sync.Once
 
 	// These belong to whoever reads.
 	socket  socket
@@ -89,7 +89,7 @@ func (l *watchedListener) watch(conn *net.TCPConn, emptyAt time.Duration) (net.C
 		return nil, errors.Join(err, conn.Close())
 	}
 	_ = conn.SetKeepAliveConfig(keepAlive) // it fails only if the connection has ended
-	w := &Watched{TCPConn: conn, raw: raw, listener: l, acceptedAfter: emptyAt}
+	w := &Watched{TCPConn: conn, raw: raw, origin: origin{l, emptyAt}}
 	w.emptyAt.Store(int64(emptyAt))
 	return w, nil
 }
@@ -103,9 +103,15 @@ func (w *Watched) Need(a Arrival) Arrival {
 	return watcher.vigil.note(a)
 }
 
-func (w *Watched) needOfListener(a Arrival) {
-	if a.Earliest.Sub(epoch) == w.acceptedAfter {
-		w.listener.vigil.note(a)
+// origin is the listener that a connection came from, and when that was last seen without it.
+type origin struct {
+	listener      *watchedListener
+	acceptedAfter time.Duration
+}
+
+func (o *origin) needOfListener(a Arrival) {
+	if a.Earliest.Sub(epoch) == o.acceptedAfter {
+		o.listener.vigil.note(a)
 	}
 }
 

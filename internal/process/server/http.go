@@ -20,7 +20,7 @@ func (n *node) serveHTTP(b backend) {
 		Handler: n.screen(n.routes(b)), IsQuick: web.IsQuick, Loop: n.loop,
 		Places: n.connections, Bytes: n.requestBytes, TLS: n.guard.Certs.Server(), Log: n.Log,
 	})
-	port := limit.Lobby(poll.Watch(n.httpPort), lobbySize())
+	port := limit.Lobby(poll.Watch(n.httpPort), lobbySize(), n.loop)
 	n.countConnections("http", n.http.Stats)
 	n.collect(func(m admin.Scrape) {
 		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Stats().Held))

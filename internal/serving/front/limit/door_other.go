@@ -5,12 +5,14 @@ package limit
 import (
 	"net"
 	"runtime"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 )
 
 // Door needs Linux, which tells of a port's queue.
 func Door(port net.Listener) net.Listener { return port }
 
 // Lobby does too.
-func Lobby(port net.Listener, _ int) net.Listener { return port }
+func Lobby(port net.Listener, _ int, _ *poll.Loop) net.Listener { return port }
 
 func giveWay(net.Listener) { runtime.Gosched() }

@@ -2,6 +2,8 @@ package limit
 
 import (
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +21,7 @@ const (
 )
 
 // Lobby lets the newest connection in first while there is a crowd, of which it holds up to size. The port must be from poll.Watch.
+// Its connections are for the Adopt of that loop, which may be nil.
 //
 // In order of arrival, each caller in a crowd is about to give up when its turn comes. It closes the connection and dials
 // another, and so the crowd stays. The newest are answered in time, and keep their connections for the next requests.
@@ -26,9 +29,11 @@ const (
 // A Door gets there by leaving most dials unanswered. That does not suit HTTP's clients: short of connections, they give
 // each to the request that has waited longest, and lose it when that gives up a moment later.
 // So the lobby empties the kernel's queue before it lets anybody in, and spends as little as it can on those who leave.
-func Lobby(port net.Listener, size int) net.Listener {
+//
+// The address with the fewest guests goes before the others. So a probe, or a client that is not in the storm, does not wait for it.
+func Lobby(port net.Listener, size int, loop *poll.Loop) net.Listener {
 	if watched, ok := port.(barePort); ok {
-		return &lobby{barePort: watched, size: size}
+		return &lobby{barePort: watched, size: size, loop: loop, parties: map[netip.Addr]*party{}}
 	}
 	return port
 }
@@ -42,10 +47,13 @@ type barePort interface {
 type lobby struct {
 	barePort
 	size int
+	loop *poll.Loop
 
 	mu sync.Mutex
 	// guests are in order of arrival.
 	guests []guest
+	// parties has the addresses that have guests.
+	parties map[netip.Addr]*party
 	// turns counts those that have been let in.
 	turns   uint
 	sweptAt time.Time
@@ -56,7 +64,11 @@ type lobby struct {
 type guest struct {
 	poll.Bare
 	since time.Time
+	party *party
 }
+
+// party counts the guests from one address.
+type party struct{ size int }
 
 // isSpare means that its client keeps it for later requests, and has made none on it, or has only just.
 // Such a one is no lost turn, and would never leave by itself.
@@ -72,19 +84,16 @@ func (l *lobby) Accept() (net.Conn, error) {
 		if !ok {
 			return l.barePort.Accept()
 		}
-		if conn, err := g.Conn(); err == nil {
+		if conn, err := g.Conn(l.loop); err == nil {
 			return conn, nil
 		}
 	}
 }
 
-// next reports false if there are no guests, and no crowd outside.
+// next reports false if there are no guests, and nobody outside.
 func (l *lobby) next() (guest, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.guests) == 0 && queuedAt(l) <= narrowest {
-		return guest{}, false
-	}
 	for l.fill(); len(l.guests) > 0; {
 		crowd := len(l.guests) > narrowest
 		due := len(l.guests) == l.size || time.Since(l.guests[0].since) > longestInLobby
@@ -108,7 +117,13 @@ func (l *lobby) fill() {
 		if !ok {
 			return
 		}
-		l.guests = append(l.guests, guest{bare, time.Now()})
+		p := l.parties[bare.From()]
+		if p == nil {
+			p = new(party)
+			l.parties[bare.From()] = p
+		}
+		p.size++
+		l.guests = append(l.guests, guest{bare, time.Now(), p})
 	}
 }
 
@@ -122,6 +137,7 @@ func (l *lobby) sweep() {
 	for i, hasLeft := range l.census.HaveLeft(l.bares...) {
 		if hasLeft {
 			l.guests[i].Close()
+			l.uncount(l.guests[i])
 		} else {
 			staying = append(staying, l.guests[i])
 		}
@@ -129,13 +145,34 @@ func (l *lobby) sweep() {
 	l.guests = staying
 }
 
-func (l *lobby) take(oldest bool) (g guest) {
-	if last := len(l.guests) - 1; oldest {
-		g, l.guests = l.guests[0], l.guests[1:]
+func (l *lobby) take(oldest bool) guest {
+	at := 0
+	if !oldest {
+		at = l.newestOfSmallestParty()
+	}
+	g := l.guests[at]
+	if l.uncount(g); at == 0 {
+		l.guests = l.guests[1:]
 	} else {
-		g, l.guests = l.guests[last], l.guests[:last]
+		l.guests = slices.Delete(l.guests, at, at+1)
 	}
 	return g
+}
+
+func (l *lobby) newestOfSmallestParty() int {
+	best := len(l.guests) - 1
+	for at, least := best, l.guests[best].party.size; at >= 0 && least > 1; at-- {
+		if size := l.guests[at].party.size; size < least {
+			best, least = at, size
+		}
+	}
+	return best
+}
+
+func (l *lobby) uncount(g guest) {
+	if g.party.size--; g.party.size == 0 {
+		delete(l.parties, g.From())
+	}
 }
 
 // Close closes the port first, so that no more guests come.

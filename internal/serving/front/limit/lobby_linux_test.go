@@ -13,7 +13,7 @@ import (
 )
 
 func newLobby(t *testing.T, size int) *lobby {
-	l := Lobby(newDoor(t).kernelPort, size).(*lobby)
+	l := Lobby(newDoor(t).kernelPort, size, nil).(*lobby)
 	t.Cleanup(func() { l.Close() })
 	return l
 }
@@ -73,6 +73,26 @@ func TestThoseWhoLeaveAtOnceMakeRoomBehindOneWhoStays(t *testing.T) {
 	time.Sleep(sweepEvery)
 	if requests := nextTwo(t, l); !slices.Contains(requests, "newest") || queuedAt(l) > 0 {
 		t.Errorf("%q got in first, and %d are left outside", requests, queuedAt(l))
+	}
+}
+
+func TestACallerFromAQuietAddressPassesACrowd(t *testing.T) {
+	l := newLobby(t, 4*crowd)
+	gather(t, l, crowd, "earlier")
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	quiet, err := dialer.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer quiet.Close()
+	quiet.Write([]byte("quiet"))
+	await(t, "it has connected", func() bool { return queuedAt(l) == crowd+1 })
+	gather(t, l, crowd, "later")
+	if requests := nextTwo(t, l); !slices.Contains(requests, "quiet") {
+		t.Errorf("these got in first: %q", requests)
+	}
+	if l.Close(); len(l.parties) > 0 {
+		t.Errorf("it still counts %d addresses", len(l.parties))
 	}
 }
 
