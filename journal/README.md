@@ -620,6 +620,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1872: [HTTP on the loop](1872-http-on-the-loop.md)
 - 1873: [Loaders make way](1873-loaders-make-way.md)
 - 1874: [Refusing dials](1874-refusing-dials.md)
+- 2100: [Cheaper dials, and quiet addresses first](2100-cheaper-dials-and-quiet-addresses.md)
 - 1814: [A restart, timed again](1814-a-restart-timed-again.md)
 - 2020: [The main job after the second rebuild](2020-the-main-job-after-the-second-rebuild.md)
 - 2000: [One master at one address](2000-one-master-at-one-address.md)
