@@ -625,6 +625,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 2020: [The main job after the second rebuild](2020-the-main-job-after-the-second-rebuild.md)
 - 2000: [One master at one address](2000-one-master-at-one-address.md)
 - 2050: [An edge never guesses its address](2050-an-edge-never-guesses.md)
+- 2080: [The brief's run on separate machines, traced](2080-the-briefs-run-traced.md)
 - 2090: [Groups on separate machines](2090-groups-on-separate-machines.md)
 - 2048: [A child repeated its parent's command](2048-a-child-repeated-its-parents-command.md)
 - 2040: [The assumptions that had no proof](2040-the-assumptions-that-had-no-proof.md)
