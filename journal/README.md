@@ -629,3 +629,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 2090: [Groups on separate machines](2090-groups-on-separate-machines.md)
 - 2048: [A child repeated its parent's command](2048-a-child-repeated-its-parents-command.md)
 - 2040: [The assumptions that had no proof](2040-the-assumptions-that-had-no-proof.md)
+- 2110: [Rarer elections cost more than they save](2110-rarer-elections-cost-more.md)
+- 2111: [A new voter began with the credit of an idle one](2111-a-new-voter-began-with-no-credit.md)
+- 2112: [Faults at 70% of the peak](2112-faults-at-seventy-percent.md)
