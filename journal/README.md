@@ -632,3 +632,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 2110: [Rarer elections cost more than they save](2110-rarer-elections-cost-more.md)
 - 2111: [A new voter began with the credit of an idle one](2111-a-new-voter-began-with-no-credit.md)
 - 2112: [Faults at 70% of the peak](2112-faults-at-seventy-percent.md)
+- 2120: [A move from Redis, tried from outside](2120-a-move-from-redis-tried-from-outside.md)
