@@ -635,3 +635,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 2120: [A move from Redis, tried from outside](2120-a-move-from-redis-tried-from-outside.md)
 - 2060: [The fault suite on the rebuilt store](2060-the-fault-suite-on-the-rebuilt-store.md)
 - 2130: [The final timing](2130-the-final-timing.md)
+- 2140: [The last check of version 0.2](2140-the-last-check-of-0.2.md)
