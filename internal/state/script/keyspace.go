@@ -81,6 +81,8 @@ func (k *keyspace) Put(name []byte, v values.Value) {
 	switch k.work += len(v.Data); {
 	case v.ExpiresMs < 0:
 		k.Delete(name)
+	case v.Held:
+		k.draft.Amend(k.stored(name), v.Data, v.ExpiresMs)
 	case v.Type.IsCollection():
 		k.draft.PutCollection(k.stored(name), entryKinds[v.Type], v.Pages, v.ExpiresMs)
 	default:

@@ -26,8 +26,10 @@ func TestPlansAndBooks(t *testing.T) {
 		SELECT 1                          → OK
 		TH.BOOKS b 0                      → ["0" []]
 		TH.SPEND x 1 THEN b PLAN pro      → [1 19 1 600 0 1]
-		TH.PURGE BOOKS b 0                → ["0" 2]
+		TH.PURGE BOOKS b 0                → ["0" 1]
 		TH.SPEND b 0 PLAN pro             → [1 20 0 600 0]
+		SELECT 0                          → OK
+		TH.SPEND b 0 PLAN pro             → [1 11 0 600 0]
 		TH.PLAN SET pro ALLOWANCE         → -ERR ALLOWANCE is missing
 		TH.PLAN SET pro ALLOWANCE -1      → -ERR the allowance must not be negative
 		TH.PLAN SET pro EVERY YEAR        → -ERR EVERY takes DAY, WEEK, MONTH or milliseconds, not 'YEAR'

@@ -137,11 +137,22 @@ func purgePages(r *request, l command.Listing) error {
 
 // removeListed returns how many of the items were still there.
 func removeListed(r *request, l command.Listing, items [][]byte) (removed int64, err error) {
+	if l.Of == command.Books { // only those that TH.BOOKS shows
+		items = slices.DeleteFunc(items, func(item []byte) bool { return databaseOf(item) != r.database })
+	}
 	left, err := removeEach(r, items, l.Removal)
 	if err == nil && len(left) > 0 && l.Of == command.Holds {
 		left, err = removeEach(r, left, command.ReleaseOf)
 	}
 	return int64(len(items) - len(left)), err
+}
+
+// databaseOf is that of a listed item's key.
+func databaseOf(item command.Reply) int {
+	_, fields, _ := item.CutArray()
+	key, _, _ := fields.Next()
+	database, _ := command.SplitKey(key.Bytes)
+	return database
 }
 
 // removeEach returns the items that their commands did not find.

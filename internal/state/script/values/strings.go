@@ -110,7 +110,8 @@ func (c *call) store(data []byte, o stringOptions) (stored bool, err error) {
 	if o.expiry == keepTTL {
 		expires = c.value.ownExpiry()
 	}
-	c.ks.Put(c.key, Value{Type: String, Data: bytes.Clone(data), ExpiresMs: expires})
+	knewValue := o.comparison != nil && o.comparison.equal && !c.value.Wide
+	c.ks.Put(c.key, Value{Type: String, Data: bytes.Clone(data), ExpiresMs: expires, Held: c.value.Held && knewValue})
 	return true, nil
 }
 

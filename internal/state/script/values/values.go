@@ -38,6 +38,7 @@ type Value struct {
 	// Wide is true of a counter past 64 bits, which would be a mere string under another name.
 	Wide bool
 	// Held is true of a counter with open holds. Only a counter can have those, and only under its own name.
+	// A value that is put with it was worked out from that counter, and keeps its holds.
 	Held bool
 }
 
@@ -215,7 +216,7 @@ func (c *call) write(t Type, data []byte) error {
 	if err := c.value.mayBecome(data); err != nil {
 		return err
 	}
-	c.ks.Put(c.key, Value{Type: t, Data: data, ExpiresMs: c.value.ExpiresMs})
+	c.ks.Put(c.key, Value{Type: t, Data: data, ExpiresMs: c.value.ExpiresMs, Held: c.value.Held})
 	return nil
 }
 
