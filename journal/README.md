@@ -636,3 +636,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 2060: [The fault suite on the rebuilt store](2060-the-fault-suite-on-the-rebuilt-store.md)
 - 2130: [The final timing](2130-the-final-timing.md)
 - 2140: [The last check of version 0.2](2140-the-last-check-of-0.2.md)
+
+## The bugs of 0.2, and their mends
+
+- 3002: [A top-up made a debt of a held allowance](3002-a-top-up-made-a-debt-of-a-hold.md)
+- 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
