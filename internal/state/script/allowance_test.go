@@ -28,7 +28,7 @@ func TestChangingABalanceKeepsWhatIsHeldOfItsAllowance(t *testing.T) {
 			for _, args := range []string{
 				"'SET', k, 20", "'TH.HOLD', 'h', 9000, 'SPEND', k, 500, 'PLAN', 'pro'", change, "'TH.CLOSE', 'h', 'SPEND', k, 100, 'PLAN', 'pro'", "'GET', k",
 			} {
-				call := new(Builder).Eval([]byte("local k = KEYS[1] return redis.call("+args+")"), [][]byte{[]byte("k")}, nil, false)
+				call := new(Builder).Eval([]byte("local k = KEYS[1] return redis.call("+args+")"), [][]byte{[]byte("k"), []byte("h")}, nil, false)
 				replies = append(replies, local.Run(m, call, epoch).String())
 			}
 			if !strings.HasPrefix(replies[3], "[1 ") || replies[4] != want {
