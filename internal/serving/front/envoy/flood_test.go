@@ -274,7 +274,7 @@ func TestAFloodRefusesNoHeldUpRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
 	if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
 		t.Fatal(err)
 	}
-	callAs(conn, "", "shop", "staff=bob")
+	callAs(conn, "", "shop", "staff="+strings.Repeat("x", 100<<10))
 	stream.SendMsg(makeRequest("shop", "staff=ann"))
 	knownbug.Expect(t, "In a flood, a call whose request is held up is refused, whatever its rules are.", func() error {
 		var response rls.RateLimitResponse
@@ -435,4 +435,34 @@ func TestACallThatEnvoyGivesUpOnGetsNobodyPastALimit(t *testing.T) {
 		_, err := client.ShouldRateLimit(ctx, makeRequest("shop", "user=ann"))
 		return err
 	})
+}
+
+// TCP and TLS may end a read anywhere in what a client wrote at once.
+func TestAShedCallWaitsForARequestThatComesInALaterRead(t *testing.T) {
+	const mostCalls = 4096
+	c := dialRaw(t, start(t, mixed, Config{})) // whose reads are short
+	go func() {
+		for i := range mostCalls + 10 {
+			writeHeaders(c.frames, i, shouldRateLimit)
+		}
+		message, _ := proto.Marshal(makeRequest("shop", "staff="+strings.Repeat("x", 100<<10)))
+		for piece := range slices.Chunk(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...), 16<<10) {
+			c.frames.WriteData(2*mostCalls+1, false, piece)
+		}
+	}()
+	for {
+		switch frame, err := c.frames.ReadFrame(); f := frame.(type) {
+		case nil:
+			t.Fatal(err)
+		case *http2.DataFrame:
+			if f.StreamID != 2*mostCalls+1 {
+				continue
+			}
+			response := new(rls.RateLimitResponse)
+			if proto.Unmarshal(f.Data()[5:], response); response.OverallCode != rls.RateLimitResponse_OK {
+				t.Errorf("a call for an unlimited rule got %v", response)
+			}
+			return
+		}
+	}
 }

@@ -123,9 +123,10 @@ func TestAReportWithoutRoomInTheEdgeIsKeptIfItsKeyIsKnown(t *testing.T) {
 		t.Errorf("a report that was shed got %s", got)
 	}
 	f.awaitReports(t)
-	if keys, _ := f.backend.Keys(t.Context()); keys != 1 || f.balance(annsAccount) != `"-5"` || f.lost(lostUnread) < 2 {
-		t.Errorf("there are %d keys, the balance is %s, and %d calls were unread", keys, f.balance(annsAccount), f.lost(lostUnread))
+	if keys, _ := f.backend.Keys(t.Context()); keys != 1 || f.balance(annsAccount) != `"-5"` {
+		t.Errorf("there are %d keys, and the balance is %s", keys, f.balance(annsAccount))
 	}
+	eventually(t, "a call whose request never came is counted", func() bool { return f.lost(lostUnread) >= 2 })
 }
 
 func TestAReportOutlivesItsConnection(t *testing.T) {

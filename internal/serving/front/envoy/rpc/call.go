@@ -70,6 +70,8 @@ type Call struct {
 	// response that flow control holds back.
 	partial, unsent []byte
 	skimming        *skimming
+	// waitsUntil is how far into its connection's input a shed call waits for its request.
+	waitsUntil int64
 	// credit is what the client has added to the call's first window, less what we have sent.
 	credit int64
 	// charge is the call's part of its connection's account.
@@ -155,6 +157,7 @@ func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte
 
 // receiveShed waits for no more than the message.
 func (call *Call) receiveShed(data []byte, last bool) (whole bool) {
+	call.waitsUntil += int64(len(data))
 	if call.skim(data); !last && call.skimming.missing() > 0 {
 		return false
 	}

@@ -61,11 +61,11 @@ func newInput(c *Conn, stream io.Reader, handler Handler) *input {
 // Read is called when all that was read before has been handled.
 func (in *input) Read(p []byte) (int, error) {
 	c := in.conn
-	in.shed.endPassed()
+	in.shed.endOvertaken()
 	in.handler.Flush()
 	c.place.EndTurn()
 	n, err := in.readStream(p)
-	in.shed.read(n == len(p))
+	in.shed.read += int64(n)
 	in.arrived = time.Now()
 	in.haste.read(in.arrived, n == len(p))
 	c.mu.Lock()
@@ -96,7 +96,7 @@ func (in *input) readStream(p []byte) (int, error) {
 				return n, nil
 			}
 		}
-		in.shed.endOldest(1)
+		in.shed.endOldest()
 		in.handler.Flush()
 	}
 	return in.stream.Read(p)
@@ -135,7 +135,6 @@ func (in *input) readLoop() error {
 	frames.SetReuseFrames()
 	for {
 		if !in.conn.mayRead() {
-			in.shed.endOldest(len(in.shed.calls) - 1) // the latest one's request may be the next frame
 			in.handler.Flush()
 			if in.conn.place.EndTurn(); !in.conn.awaitRoom() || !in.conn.place.BeginTurn() {
 				return io.ErrClosedPipe

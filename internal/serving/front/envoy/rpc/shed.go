@@ -5,22 +5,27 @@ import "slices"
 // maxShedCalls may wait for their requests. Nothing pays for them, and they are beyond maxCalls.
 const maxShedCalls = 256
 
+// maxOvertakingBytes of other calls' frames may come while a shed call waits.
+const maxOvertakingBytes = 2 * maxFrameBytes
+
 // shedCalls are those that were shed at their headers, and wait for their requests. It belongs to the goroutine that reads.
 //
-// They wait only for what has come already, except for the latest, whose request is most likely in the next
-// frames. The others' are held up behind newer calls, and a client that gave up on one would admit it.
+// A client that gave up on one would admit it. So none waits for long (see readStream), nor once its request
+// is seen to be held up behind others. The latest has no newer call to be held up by.
+// Where one read ends says nothing of that: TCP and TLS split what a client wrote wherever they like.
 type shedCalls struct {
 	conn    *Conn
 	handler Handler
 	calls   []*Call // oldest first
-	// more means that the latest read filled its buffer. The calls up to that stream began before it.
-	more   bool
-	before uint32
+	// read counts the connection's bytes.
+	read int64
 }
 
 func (s *shedCalls) add(call *Call) {
-	s.calls = append(s.calls, call)
-	s.endOldest(len(s.calls) - maxShedCalls)
+	call.waitsUntil = s.read + maxOvertakingBytes
+	if s.calls = append(s.calls, call); len(s.calls) > maxShedCalls {
+		s.endOldest()
+	}
 }
 
 // remove is for any call whose request has come.
@@ -30,37 +35,35 @@ func (s *shedCalls) remove(call *Call) {
 	}
 }
 
-func (s *shedCalls) read(filled bool) {
-	if s.more = filled; len(s.calls) > 0 {
-		s.before = s.calls[len(s.calls)-1].stream
-	}
-}
-
-// endPassed is called when all that was read has been handled. If the buffer was too
-// short for what had come, the calls that began in it wait for one more.
-func (s *shedCalls) endPassed() {
-	passed := 0
-	for passed < len(s.calls)-1 && (!s.more || s.calls[passed].stream <= s.before) {
-		passed++
-	}
-	s.endOldest(passed)
-}
-
-// endOldest has so many calls answered without their requests.
-func (s *shedCalls) endOldest(count int) {
-	if count <= 0 {
+// endOvertaken is called when all that was read has been handled.
+func (s *shedCalls) endOvertaken() {
+	if len(s.calls) == 0 {
 		return
 	}
-	for _, call := range s.calls[:count] {
-		s.conn.mu.Lock()
-		waits := call.stage == receiving
-		if waits {
-			call.stage = handling
+	latest := s.calls[len(s.calls)-1]
+	s.calls = slices.DeleteFunc(s.calls, func(call *Call) bool {
+		overtaken := call != latest && s.read >= call.waitsUntil
+		if overtaken {
+			s.end(call)
 		}
-		s.conn.mu.Unlock()
-		if waits {
-			s.handler.Handle(call, nil)
-		}
+		return overtaken
+	})
+}
+
+func (s *shedCalls) endOldest() {
+	s.end(s.calls[0])
+	s.calls = slices.Delete(s.calls, 0, 1)
+}
+
+// end has a call answered without its request.
+func (s *shedCalls) end(call *Call) {
+	s.conn.mu.Lock()
+	waits := call.stage == receiving
+	if waits {
+		call.stage = handling
 	}
-	s.calls = slices.Delete(s.calls, 0, count)
+	s.conn.mu.Unlock()
+	if waits {
+		s.handler.Handle(call, nil)
+	}
 }
