@@ -641,3 +641,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 
 - 3002: [A top-up made a debt of a held allowance](3002-a-top-up-made-a-debt-of-a-hold.md)
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
+- 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
