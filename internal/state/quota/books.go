@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -142,7 +143,10 @@ func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
 	a.found, a.hadPeriod = record.deadline, a.open.end != 0
 	// Only a restore that puts the time back can make it earlier than the open period.
 	now := c.nowMs()
-	if a.turned = now >= a.open.end || now < a.open.start; a.turned {
+	a.turned = now >= a.open.end || now < a.open.start
+	if a.turned && ks.format >= format.Nine {
+		a.turnOrResume(&p.Calendar, now)
+	} else if a.turned {
 		a.turnTo(&p.Calendar, now)
 	} else if p.LongestMs() > a.longestMs {
 		a.lengthen(&p.Calendar, now)

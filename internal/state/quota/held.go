@@ -216,22 +216,6 @@ func (e *Entry) HeldParts(yield func(HeldPart) bool) {
 	}
 }
 
-// MoveGenerations is for a restore that moves the time, from which generations are made.
-func (e *Entry) MoveGenerations(move func(command.Time) command.Time) {
-	moved := func(generation uint64) uint64 { return uint64(max(move(command.Time(generation)), 1)) }
-	if e.Generation != 0 {
-		e.Generation = moved(e.Generation)
-	}
-	if e.remembered().isOpenHold() {
-		e.Reply = bytes.Clone(e.Reply)
-	}
-	for b := range e.remembered().heldBudgets {
-		d := b.draw()
-		d.generation = moved(d.generation)
-		b.set(d)
-	}
-}
-
 // remembered is the record of an id, and zero for any other entry.
 func (e *Entry) remembered() remembered {
 	if e.Kind != EntryOnce {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -198,6 +199,9 @@ func (first remembered) isOpenHold() bool {
 // review finds out how much of each draw is still held.
 func (j *jointHold) review() {
 	for _, i := range j.order.limits {
+		if j.e.format >= format.Nine && j.draws[i].countsInRewoundWindow(&j.ops[i], &j.cells[i]) {
+			continue
+		}
 		j.draws[i].review(&j.ops[i], &j.cells[i])
 	}
 	for _, i := range j.order.budgets {

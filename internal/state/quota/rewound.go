@@ -13,26 +13,34 @@ const lifeSteps = 1 << 14
 
 func isRewound(ends command.Time) bool { return ends%command.Millisecond != 0 }
 
-// MarkRewound is for an entry whose times have been put back, as has the backup's clock.
-func (e *Entry) MarkRewound(clock command.Time) {
-	life := e.Deadline - max(clock, e.Time)
-	if e.Kind != EntryWindow || life < command.Millisecond || isRewound(e.Deadline) {
-		return
+// markRewound is for an end that has been put back, as has the time now.
+func markRewound(end, now command.Time) command.Time {
+	if end-now < command.Millisecond || isRewound(end) {
+		return end
 	}
-	units, doublings := ceilMs(life), int64(0)
+	units, doublings := ceilMs(end-now), int64(0)
 	for ; units >= lifeSteps; doublings++ {
 		units = (units + 1) / 2
 	}
-	e.Deadline -= command.Time(doublings*lifeSteps + units)
+	return end - command.Time(doublings*lifeSteps+units)
 }
 
 // useEnds is when a window's use stops counting for the op.
-func useEnds(op *command.Op, c *cell) command.Time {
-	if !isRewound(c.ends) || op.PeriodMs == 0 {
-		return c.ends
+func useEnds(op *command.Op, c *cell) command.Time { return endForPeriod(c.ends, op.PeriodMs) }
+
+// endForPeriod is the end itself, unless that is rewound.
+func endForPeriod(end command.Time, periodMs int64) command.Time {
+	if !isRewound(end) || periodMs == 0 {
+		return end
 	}
-	mark := command.Millisecond - c.ends%command.Millisecond
-	takenAt := max(c.ends+mark-(mark%lifeSteps)<<(mark/lifeSteps)*command.Millisecond, 0)
-	period := command.Time(op.PeriodMs) * command.Millisecond
-	return min(c.ends, takenAt-takenAt%period+period)
+	mark := command.Millisecond - end%command.Millisecond
+	takenAt := max(end+mark-(mark%lifeSteps)<<(mark/lifeSteps)*command.Millisecond, 0)
+	period := command.Time(periodMs) * command.Millisecond
+	return min(end, takenAt-takenAt%period+period)
+}
+
+// countsInRewoundWindow reports that a draw was made before a rewind, and that the use of that time
+// still counts. The window's end cannot show that, since the first grant puts it back on the calendar.
+func (d *draw) countsInRewoundWindow(op *command.Op, c *cell) bool {
+	return c.kind == EntryWindow && isRewound(d.at) && c.now < endForPeriod(d.at, op.PeriodMs)
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -52,11 +51,9 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if r.Rewind != nil {
 		by = *r.Rewind
 	}
-	s := restored{rewound: by > 0}
+	var s restored
 	cut, summary, err := b.read(progress, func(e *quota.Entry, _ bool) error {
-		if by == 0 || rewind(e, by) {
-			s.add(e)
-		}
+		s.add(e)
 		return nil
 	})
 	if err == nil && !r.Alone {
@@ -89,11 +86,12 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	}
 	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Restored().Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
+	shift := quota.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite)}
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
 			summary.Taken.Format(time.RFC3339), by)
 	}
-	chunks, err := s.chunks(cover.Identity.Secrets, &cut)
+	chunks, err := s.chunks(cover.Identity.Secrets, shift, &cut)
 	if err != nil {
 		return summary, err
 	}
@@ -109,37 +107,20 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 // firstGeneration is older than any that a machine would give a set of holds.
 const firstGeneration = 1
 
-func rewind(e *quota.Entry, by time.Duration) (kept bool) {
-	back := func(t command.Time) command.Time {
-		if by < 0 && t != 0 { // which is no time
-			return t.Plus(command.Time(-by))
-		}
-		return max(min(t, t-command.Time(by)), 0)
-	}
-	// A window ends by the calendar. An end that is put forward may lie in the next one, and its use would count for all of that.
-	if e.Kind != quota.EntryWindow || by > 0 {
-		e.Deadline = back(e.Deadline)
-	}
-	if e.Time = back(e.Time); e.ExpiresMs != 0 {
-		e.ExpiresMs = max(min(e.ExpiresMs, math.MaxInt64+min(by.Milliseconds(), 0))-by.Milliseconds(), 1)
-	}
-	e.MoveGenerations(back)
-	return e.Kind != quota.EntrySession && e.Kind != quota.EntryOutcome && e.Kind != quota.EntryClaims
-}
-
 // restored gathers a backup's entries.
 type restored struct {
 	blocks [][]byte
 	// former means that they are of format 5 or less.
 	former bool
-	// rewound means that their times have been put back.
-	rewound bool
+	// lastWrite is the latest Time of any.
+	lastWrite command.Time
 	// format1Holds are by key. Their counters have yet to be told of them.
 	format1Holds map[string][]quota.Entry
 }
 
 func (s *restored) add(e *quota.Entry) {
 	const blockBytes = 1 << 20
+	s.lastWrite = max(s.lastWrite, e.Time)
 	if e.Kind == quota.EntryHold && e.Generation == 0 {
 		if s.format1Holds == nil {
 			s.format1Holds = map[string][]quota.Entry{}
@@ -170,9 +151,9 @@ func (s *restored) hash(clock command.Time) []byte {
 	return binary.LittleEndian.AppendUint64(all[:], uint64(clock))
 }
 
-// chunks sorts the entries into the chunks that a machine with those secrets expects them in.
+// chunks moves the entries in time, and sorts them into the chunks that a machine with those secrets expects them in.
 // It gives the cut their size, and that machine's Digester.
-func (s *restored) chunks(secrets keyed.Secrets, cut *checkpoint.Cut) (chunks [][]byte, err error) {
+func (s *restored) chunks(secrets keyed.Secrets, shift quota.Shift, cut *checkpoint.Cut) (chunks [][]byte, err error) {
 	config := quota.Config{Chunks: bounds.Chunks}
 	machine := quota.NewMachine(config)
 	defer machine.Close()
@@ -184,8 +165,11 @@ func (s *restored) chunks(secrets keyed.Secrets, cut *checkpoint.Cut) (chunks []
 			if s.former {
 				e.MarkFormer()
 			}
-			if s.rewound {
-				e.MarkRewound(cut.Clock)
+			if shift.By != 0 {
+				kept, err := shift.Apply(e)
+				if !kept {
+					return err
+				}
 			}
 			chunk := machine.ChunkOf(e)
 			chunks[chunk] = e.Append(chunks[chunk])
