@@ -24,8 +24,8 @@ func TestARewoundWindowCountsOnce(t *testing.T) {
 		"with most of a day left":       {10, 20_000, 23 * hour, []step{{22 * hour, 1, "[0 0 3600000 3600000]"}}},
 	} {
 		e := Entry{Kind: EntryWindow, Key: []byte("k"), Amount: c.used, Deadline: at(midnight + c.ends)}
-		e.Deadline = markRewound(e.Deadline, at(midnight + c.takenAt))
-		e.Deadline = markRewound(e.Deadline, at(midnight + c.ends - 1)) // a second restore changes nothing
+		e.Deadline = markRewound(e.Deadline, at(midnight+c.takenAt))
+		e.Deadline = markRewound(e.Deadline, at(midnight+c.ends-1)) // a second restore changes nothing
 		config := Config{Chunks: 1}
 		chunks := make([][]byte, config.SavedChunks())
 		chunks[0] = e.Append(nil)
