@@ -642,3 +642,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3002: [A top-up made a debt of a held allowance](3002-a-top-up-made-a-debt-of-a-hold.md)
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
 - 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
+- 3502: [3502: A verified backup was called malformed](3502-a-verified-backup-was-called-malformed.md)
+- 3510: [3510: Times that a restore left behind](3510-times-that-a-restore-left-behind.md)
