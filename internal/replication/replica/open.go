@@ -172,6 +172,9 @@ func (f *loadedFolder) load(s *Settings, env Env, kept *label.Kept) (err error) 
 	}
 	f.machine = quota.NewMachine(s.Bounds.Machine)
 	f.machine.SetTenants(s.tenants())
+	f.machine.ReportStrays(func(key []byte) {
+		s.Log.Error("a SET came between two holds, so this balance may be wrong: activate format 9, and then set it again", "key", string(key))
+	})
 	v := f.store.View()
 	if v.Head.ID == 0 {
 		return nil

@@ -121,6 +121,18 @@ func (t *deadlineTrees) split(id nodeID, at command.Time) (early, late subtree) 
 	return subtree{n.sum, n.count, id}, late
 }
 
+// hasEnd reports whether any hold ends at that time.
+func (t *deadlineTrees) hasEnd(id nodeID, deadline command.Time) bool {
+	for id != 0 {
+		n := t.node(id)
+		if n.deadline == deadline {
+			return true
+		}
+		id = n.toward(deadline)
+	}
+	return false
+}
+
 // remove takes one hold out, and returns the new root.
 func (t *deadlineTrees) remove(root nodeID, deadline command.Time, amount int64) nodeID {
 	var parent *node

@@ -184,7 +184,7 @@ func (d *Draft) loadID(from *Machine, id []byte) {
 		d.m.table.Hash(&d.m.partKey, spaceOnce, id)
 		d.m.putRemembered(&d.m.partKey, decodeRemembered(b))
 		d.loadedBytes += len(b)
-		d.loadDraws(id, decodeRemembered(b))
+		d.loadDraws(from, id, decodeRemembered(b))
 	}
 }
 

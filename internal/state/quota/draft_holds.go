@@ -29,10 +29,14 @@ func (d *Draft) summarizeHolds(from *Machine, key []byte, v *value) {
 }
 
 // singleOut takes one of a counter's holds out of the node that stands for it, and gives it its own.
-func (d *Draft) singleOut(c *cell, h hold) {
+// No node stands for a stray, which the draft then adopts where the machine would.
+func (d *Draft) singleOut(from *Machine, c *cell, h hold) {
 	standIn := d.standIns.endingAt[string(c.key.Name)]
 	if h.deadline > standIn {
 		standIn = command.Never
+	}
+	if !from.deadlines.hasEnd(from.valueOf(c.key.Name).holds.root, h.deadline) || !d.m.deadlines.hasEnd(c.holds.root, standIn) {
+		return
 	}
 	others := d.m.deadlines.remove(c.holds.root, standIn, h.amount)
 	d.m.deadlines.install(&c.holds, d.m.deadlines.add(others, h.deadline, h.amount))
@@ -48,14 +52,14 @@ func (d *Draft) loadHold(from *Machine, op *command.Op) {
 	case d.m.table.Get(&key) != nil: // an earlier command has had it copied
 	case open:
 		d.m.putHold(&key, h)
-		d.singleOut(&c, h)
+		d.singleOut(from, &c, h)
 	case h.isClosed(from.clock):
 		d.m.putHold(&key, h)
 	}
 }
 
 // loadDraws singles out what the record of an id holds of the counters that have been copied.
-func (d *Draft) loadDraws(id []byte, record remembered) {
+func (d *Draft) loadDraws(from *Machine, id []byte, record remembered) {
 	for b := range record.heldBudgets {
 		key := d.m.keyOfDraw(b)
 		part := [2]string{string(key), string(id)}
@@ -65,7 +69,7 @@ func (d *Draft) loadDraws(id []byte, record remembered) {
 		var c cell
 		if d.m.load(&c, d.key([]byte(part[0]))); c.owns(b.hold(record.end()), c.now) {
 			d.standIns.left[part] = true
-			d.singleOut(&c, b.hold(record.end()))
+			d.singleOut(from, &c, b.hold(record.end()))
 		}
 	}
 }

@@ -12,6 +12,10 @@ type evaluator struct {
 	// draft is set in the machine of a Draft.
 	draft *Draft
 
+	// See format8_strays.go.
+	spoiled      spoiledSets
+	reportStrays func(key []byte)
+
 	// Of the command in hand.
 	stamp     command.Time
 	late      lateness

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -84,13 +85,17 @@ func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
 	return dst
 }
 
-// holdsFact is one more than the number of a key's open holds. Being never zero, it also fails
-// every commit that was drafted in format 7, whose commands may mean something else by now.
+// holdsFact is one more than the number of a key's open holds. It is zero in format 7 and negative from format 9,
+// so it also fails every commit that was drafted in an earlier format, whose commands may mean something else by now.
 func (cm *committer) holdsFact(c *cell) int64 {
 	if cm.ignoresOpenHolds() {
 		return 0
 	}
-	return 1 + int64(cm.countOpenHolds(c))
+	fact := 1 + int64(cm.countOpenHolds(c))
+	if cm.format >= format.Nine {
+		return -fact
+	}
+	return fact
 }
 
 // spellNumbers appends a bit for each of up to eight that is not zero, and then those.

@@ -13,9 +13,8 @@ import (
 // The counter itself has only a holdSet. With it, any number of holds lapse or
 // are dropped in one cheap step; their records are left for the sweeper.
 type holdSet struct {
-	// generation is on the records of the holds that belong to this set. It is
-	// the nanosecond after the set's first hold was opened, so it is the same on
-	// every replica.
+	// generation is on the records of the holds that belong to this set. It follows
+	// from the time at which the set's first hold was opened, so it is the same on every replica.
 	generation uint64
 	root       nodeID // the amounts by deadline; zero if there are no holds
 	// borrowed means that a SPEND's hold has taken the counter below zero, against an allowance or an overdraft.
@@ -160,7 +159,8 @@ func (e *evaluator) openHold(op *command.Op, c *cell) {
 // addHold puts a hold in its counter's set.
 func (e *evaluator) addHold(c *cell, names openedHold, deadline command.Time, amount int64) hold {
 	if c.holds.root == 0 {
-		c.holds.generation = uint64(c.now) + 1
+		c.holds.generation = e.generationAt(c.now)
+		e.noteNewSet(c)
 	}
 	h := hold{deadline, amount, c.holds.generation}
 	e.opened = append(e.opened, names)
@@ -173,7 +173,8 @@ func (e *evaluator) settle(op *command.Op, c *cell) {
 	h, open := e.findHold(key, c)
 	balance := c.balance
 	if open {
-		balance = balance.plus(wide(h.amount - op.N))
+		e.adoptStray(c, h)
+		balance = c.balance.plus(wide(h.amount - op.N))
 	}
 	if !balance.fits() {
 		e.out = appendOverflow(e.out)
@@ -237,6 +238,7 @@ func (e *evaluator) dropHolds(c *cell) {
 	if c.holds.root == 0 {
 		return
 	}
+	e.noteDrop(c)
 	e.loseHolds(e.deadlines.count(c.holds.root))
 	e.deadlines.free(c.holds.root)
 	c.holds = holdSet{}

@@ -224,7 +224,15 @@ func (j *jointHold) holdOn(i int) hold { return hold{j.end, j.draws[i].held, j.d
 func (j *jointHold) raise(end command.Time) {
 	e := j.e
 	j.review()
+	for i := range j.ops {
+		j.ops[i].N = max(j.ops[i].N-j.draws[i].amount, 0)
+	}
 	granted := j.judgeRaise()
+	if granted && end != j.end {
+		if adopted := j.adoptStrays(); adopted {
+			granted = j.judgeRaise()
+		}
+	}
 	if j.overflows(granted) {
 		e.out = appendOverflow(e.out)
 		return
@@ -261,12 +269,9 @@ func (j *jointHold) startTurnovers() {
 	}
 }
 
-// judgeRaise turns each check into a plain one for the amount that it adds. Once the hold is open, a
+// judgeRaise judges plain checks for the amounts that it adds. Once the hold is open, a
 // check that adds nothing has room, even if others have overdrawn its key meanwhile.
 func (j *jointHold) judgeRaise() (granted bool) {
-	for i := range j.ops {
-		j.ops[i].N = max(j.ops[i].N-j.draws[i].amount, 0)
-	}
 	j.e.judgeAll(&j.checks)
 	granted = true
 	for i := range j.ops {
@@ -295,7 +300,9 @@ func (j *jointHold) raiseBudget(i int, end command.Time) {
 // close runs TH.CLOSE.
 func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	e := j.e
-	if j.review(); j.hasSpend {
+	j.review()
+	j.adoptStrays()
+	if j.hasSpend {
 		j.spending.settle()
 	}
 	for i := range j.ops {

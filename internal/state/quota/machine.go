@@ -88,7 +88,12 @@ func NewMachine(config Config) *Machine {
 func (m *Machine) Close() { m.table.Close() }
 
 // SetFormat says which format is in force for the commands that follow. It changes only at a barrier.
-func (m *Machine) SetFormat(f format.Number) { m.format, m.spareVitals.format = f, f }
+func (m *Machine) SetFormat(f format.Number) {
+	if f >= format.Nine {
+		m.rebuildSpoiledSets()
+	}
+	m.format, m.spareVitals.format = f, f
+}
 
 // Format is that of the machine which the draft follows.
 func (d *Draft) Format() format.Number { return d.m.format }
@@ -108,6 +113,7 @@ func (m *Machine) Barrier(stamp command.Time) {
 	m.spareVitals.moment = m.Moment()
 	m.sessions.freeableBytes = 0
 	m.crowds.beginEra()
+	m.forgetEndedSets()
 	m.claims.endBy(m.clock)
 	m.writes.atBarrier = WriteSum{m.sessions.era, m.writes.sum}
 }

@@ -20,6 +20,7 @@ func (e *evaluator) release(name *table.Key, op *command.Op) {
 	c, h := &e.alone, b.hold(record.end())
 	if e.openForWrite(c, e.keyOf(op)); c.owns(h, c.now) {
 		c.change()
+		e.adoptStray(c, h)
 		c.balance = c.balance.Plus(h.amount)
 		e.deadlines.leave(&c.holds, h)
 	}

@@ -13,7 +13,7 @@ import (
 // times that it has passed. Most commands take no step.
 const (
 	// removalStep is for a command that may remove a key or mark it. What it leaves is then
-	// newer than every version of the key, and than the generation of every hold that it drops.
+	// newer than every version of the key, and no later set of holds gets the generation of one that it drops.
 	removalStep command.Time = 1
 	// draftStep is for a command that a runner runs. Scripts name what they store by
 	// TIME, so two that write one key must not be told the same microsecond.
@@ -23,7 +23,10 @@ const (
 // latestTime leaves a year for steps beyond the latest stamp, and still a century for what follows.
 const latestTime = command.LatestStamp + 365*24*3600*command.Second
 
-func stepOf(op *command.Op) command.Time {
+func (ks *keyspace) stepOf(op *command.Op) command.Time {
+	if op.Kind == command.KindSet && !ks.setsWithoutStep() {
+		return removalStep
+	}
 	switch op.Kind {
 	case command.KindDel, command.KindGetDel, command.KindExpire, command.KindWatch:
 		return removalStep
@@ -38,7 +41,7 @@ func stepOf(op *command.Op) command.Time {
 
 // timeOfJob is the time of a command that is no commit. For one op without a step it leaves the key's time to fetch.
 func (e *evaluator) timeOfJob(j *job) command.Time {
-	if op := &j.Parts[0].Op; op.Kind == command.KindCommit || op.Kind.IsOp() && stepOf(op) == 0 {
+	if op := &j.Parts[0].Op; op.Kind == command.KindCommit || op.Kind.IsOp() && e.stepOf(op) == 0 {
 		return e.stamp
 	}
 	return e.timeOf(j.Parts, 0)
@@ -49,7 +52,7 @@ func (e *evaluator) timeOf(p command.Parts, step command.Time) command.Time {
 	latest := e.clock
 	for op := range p.Ops {
 		if !op.Kind.NamesID() {
-			latest, step = max(latest, timeOfValue(e.table.Get(e.keyOf(op)))), max(step, stepOf(op))
+			latest, step = max(latest, timeOfValue(e.table.Get(e.keyOf(op)))), max(step, e.stepOf(op))
 		}
 	}
 	return max(e.stamp, latest+step)

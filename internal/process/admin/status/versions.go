@@ -47,7 +47,7 @@ func versionsOf(members []Member) (v Versions) {
 	line := fmt.Sprintf("format %d is in force", v.Format)
 	if least, most := slices.Min(newest), slices.Max(newest); least > v.Format {
 		v.Activatable = least
-		line = fmt.Sprintf("the upgrade is not finished: %s, so commands behave as in the release before, and a roll back is still possible; "+
+		line = fmt.Sprintf("the upgrade is not finished: %s, so commands behave as in the release before, with its known wrong answers, and a roll back is still possible; "+
 			"to finish it, run \"tallyhouse activate %d\"", line, least)
 	} else if most > v.Format {
 		have := len(slices.DeleteFunc(newest, func(f format.Number) bool { return f < most }))
