@@ -145,6 +145,7 @@ faults-storms:
 # All the other faults among two releases, during an activation, and after it.
 faults-upgrade:
 	$(FAULTS) -kind upgrade -books -tls -scripts -hold 300ms -rate 4000 -seed 83000 -rounds 3 $(ARGS)
+	$(FAULTS) -kind upgrade -back 2 -books -tls -scripts -hold 300ms -rate 4000 -seed 83000 -rounds 3 $(ARGS)
 
 # Kills, power cuts and old disks, under the default strict start.
 faults-starts:

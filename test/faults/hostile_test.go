@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
 
 // TestHostile plays each hostile scenario once, in one store.
@@ -61,7 +63,11 @@ func TestStormsAreShedByTheRules(t *testing.T) {
 
 func TestUpgrade(t *testing.T) {
 	upgrade := Upgrade(named("crash everything", "kill a donor", "partition", "wipe"))
-	playShort(t, Config{Scenarios: []Scenario{upgrade}, PreviousBinary: previousBinary(t)}, "a format was activated")
+	for _, earlier := range localtest.Releases {
+		t.Run(earlier.Version, func(t *testing.T) {
+			playShort(t, Config{Scenarios: []Scenario{upgrade}, PreviousBinary: previousBinary(t, earlier)}, "a format was activated")
+		})
+	}
 }
 
 func playShort(t *testing.T, config Config, mustReach ...string) {

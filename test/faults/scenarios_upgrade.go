@@ -9,15 +9,17 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 )
 
-// Upgrade plays half of the given faults while processes go back and forth between the
-// previous release and the one under test. It then crashes replicas during the activation
+// Upgrade plays half of the given faults while processes go back and forth between an
+// earlier release and the one under test. It then crashes replicas during the activation
 // of the newer format, and plays the other half.
 func Upgrade(faults []Scenario) Scenario {
 	return Scenario{"upgrade", func(r *round) {
 		defer r.repeatReserves()()
-		old := r.format()
+		old, newest := r.format(), int(format.Supported.Newest)
 		var drawn []Scenario
 		for _, i := range r.random.Perm(len(faults)) {
 			drawn = append(drawn, faults[i])
@@ -27,10 +29,10 @@ func Upgrade(faults []Scenario) Scenario {
 			r.play(Scenario{s.Name + ", among two releases", func(r *round) { mixReleases(r); s.play(r) }})
 		}
 		r.compareStates()
-		r.play(Scenario{"activation", func(r *round) { activate(r, old+1) }})
+		r.play(Scenario{"activation", func(r *round) { activate(r, old, newest) }})
 		for _, s := range after {
 			r.play(Scenario{s.Name + ", after activation", s.play})
-			r.expectFormat(old + 1)
+			r.expectFormat(newest)
 		}
 	}}
 }
@@ -74,7 +76,7 @@ func (r *round) repeatReserves() (stop func()) {
 
 // activate does as the runbook says: it runs the command again until it succeeds. But
 // each try is met by a fault, and success by a crash of everything.
-func activate(r *round, format int) {
+func activate(r *round, old, format int) {
 	for _, p := range r.cluster.Replicas {
 		p.Binary = r.Binary
 	}
@@ -86,8 +88,8 @@ func activate(r *round, format int) {
 	if out, err := r.runActivate(format); err == nil {
 		r.broken("activation needs every replica: beside an old one, it said %q", out)
 	}
-	r.expectFormat(format - 1)
-	r.expectRepeatsToDebit(true)
+	r.expectFormat(old)
+	r.expectMeaningsOf(old)
 	r.processes[last].Binary = r.Binary
 	r.crash(setOf(last))
 
@@ -126,7 +128,7 @@ func activate(r *round, format int) {
 	r.wipe(setOf(c[majority]))
 	r.mend()
 	r.expectFormat(format)
-	r.expectRepeatsToDebit(false)
+	r.expectMeaningsOf(format)
 	r.tally.Reached["a format was activated"]++
 	r.compareStates()
 }
@@ -191,8 +193,9 @@ func (r *round) expectFormatAt(who set, format int) {
 	}
 }
 
-// expectRepeatsToDebit asks the state machine itself which meaning it has.
-func (r *round) expectRepeatsToDebit(want bool) {
+// expectMeaningsOf asks the state machine itself which meaning it has.
+func (r *round) expectMeaningsOf(inForce int) {
+	want := inForce < int(format.Eight)
 	r.read(repeatedReserve...)
 	before := number(r.read("GET", "upgrade:beside")[0])
 	r.read(repeatedReserve...)

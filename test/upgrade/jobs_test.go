@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 )
 
 // A job sets up its keys, and returns its step and its audit. Steps are numbered from 1.
@@ -100,7 +102,7 @@ func holds(w *worker) (func(int64), func()) {
 // meanings repeats a reserve beside a debit. Format 7 debits at each repeat, and format 8 at none.
 // So the debits must stop during the activation, and a replica that disagreed would have another digest.
 func meanings(w *worker) (func(int64), func()) {
-	balance, stopped := int64(100*plenty), false
+	balance, stopped := int64(100*plenty), w.founding >= format.Eight
 	w.run("TH.ADD %s %d", w.name, balance)
 	w.run("TH.ADD %s:held 1", w.name)
 	step := func(int64) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 )
 
@@ -22,6 +23,8 @@ type load struct {
 	stopping atomic.Bool
 	running  sync.WaitGroup
 
+	// founding is the format in which the cluster began.
+	founding format.Number
 	// activating is set before the activation that succeeds, and activated after it.
 	activating, activated atomic.Bool
 	// cuts is odd while a replica closes its connections unannounced, and rises before and after that.
@@ -46,22 +49,22 @@ type worker struct {
 }
 
 // withdraws reports whether the route can have the replicas settle a write that is in doubt. The second edge is of
-// the release before when format 8 is activated, and so is one of the Go programs.
+// the earlier release at the activation, and so is one of the Go programs. Version 0.1 cannot.
 func (w *worker) withdraws() bool {
-	return w.activated.Load() && (strings.HasSuffix(w.name, ":edge-0") || strings.HasSuffix(w.name, ":go-devel"))
+	return w.founding >= format.Eight || w.activated.Load() && (strings.HasSuffix(w.name, ":edge-0") || strings.HasSuffix(w.name, ":go-devel"))
 }
 
 // pause leaves a crowded machine time for the restarts.
 const pause = 5 * time.Millisecond
 
-func startLoad(c cluster, releases ...release) *load {
-	l := &load{t: c.t, gateways: map[*local.Process]*gateway{}}
+func startLoad(c cluster, previous, this release) *load {
+	l := &load{t: c.t, founding: previous.newest, gateways: map[*local.Process]*gateway{}}
 	routes := map[string]route{}
 	for _, p := range c.Edges {
 		l.gateways[p] = newGateway(c.t, p)
 		routes[p.Name] = l.gateways[p]
 	}
-	for _, r := range releases {
+	for _, r := range []release{previous, this} {
 		routes["go-"+r.version] = startGoProgram(c, r)
 	}
 	c.t.Cleanup(l.stop)

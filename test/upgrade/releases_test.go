@@ -32,11 +32,11 @@ func thisRelease(t *testing.T) release {
 	return release{binary: localtest.PlainBinary(t), version: "devel", newest: format.Supported.Newest}
 }
 
-// buildReleases returns the release before this one, and this one.
-func buildReleases(t *testing.T) (previous, this release) {
-	source := localtest.PreviousSource(t)
+// buildReleases returns an earlier release, and this one.
+func buildReleases(t *testing.T, earlier localtest.Release) (previous, this release) {
+	source := earlier.Source(t)
 	must(t, os.CopyFS(filepath.Join(source.Dir, "upgrade-goclient"), os.DirFS("goclient")))
-	previous = release{source.Build(t, "./cmd/tallyhouse"), localtest.PreviousVersion, format.Supported.Oldest, source.Build(t, "./upgrade-goclient")}
+	previous = release{source.Build(t, "./cmd/tallyhouse"), earlier.Version, earlier.Newest, source.Build(t, "./upgrade-goclient")}
 	this = thisRelease(t)
 	this.goClient = filepath.Join(t.TempDir(), "goclient")
 	mustRun(t, "go", "build", "-buildvcs=false", "-o", this.goClient, "./goclient")
@@ -108,7 +108,11 @@ var admin = status.Client{Authorization: "Bearer " + user + ":" + secret}
 func newCluster(t *testing.T, founder release, config local.Config) cluster {
 	users := fmt.Sprintf("users:\n  - {name: %s, role: admin, secret_file: secret}\n", user)
 	users += "tenants:\n  - {name: roomy, prefixes: ['roomy:'], share: 16MiB}\n"
-	for _, via := range []string{"edge-0", "edge-1", "go-devel", "go-" + localtest.PreviousVersion} {
+	routes := []string{"edge-0", "edge-1", "go-devel"}
+	for _, earlier := range localtest.Releases {
+		routes = append(routes, "go-"+earlier.Version)
+	}
+	for _, via := range routes {
 		users += fmt.Sprintf("  - {name: %s, prefixes: ['shares:%[1]s:'], share: %dB}\n", via, tightShareBytes)
 	}
 	usersFile := filepath.Join(t.TempDir(), "users.yaml")

@@ -23,7 +23,7 @@ import (
 
 func TestBackupsOfEarlierBuildsRestoreWhole(t *testing.T) {
 	this := thisRelease(t)
-	for _, f := range []format.Number{1, 3, 5, 7} {
+	for _, f := range []format.Number{1, 3, 5, 7, 8} {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, this, local.Config{Replicas: 3, Backup: unpackBackup(t, f)})
@@ -40,18 +40,17 @@ func TestBackupsOfEarlierBuildsRestoreWhole(t *testing.T) {
 
 // The replicas were killed. Each folder has a merged checkpoint, deltas and a log, with every kind of entry in each.
 func TestFoldersOfEarlierReleasesOpenInPlace(t *testing.T) {
-	const f = format.First
+	for _, earlier := range localtest.Releases {
+		t.Run(earlier.Version, func(t *testing.T) { openFolders(t, earlier.Newest) })
+	}
+}
+
+func openFolders(t *testing.T, f format.Number) {
 	this := thisRelease(t)
 	for _, activated := range []bool{false, true} {
 		t.Run(fmt.Sprint("activated ", activated), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, this, local.Config{Replicas: 3})
-			for _, p := range c.Replicas {
-				must(t, p.Reboot())
-				must(t, p.Wipe())
-			}
-			mustRun(t, "tar", "-xzf", fmt.Sprintf("testdata/format%d.folders.tar.gz", f), "--no-same-owner", "-C", filepath.Dir(c.Replicas[0].Dir))
-			must(t, c.Start(localtest.Context(t)))
+			c := startOnFolders(t, this, fmt.Sprintf("testdata/format%d.folders.tar.gz", f))
 			c.awaitFormat(f)
 			if activated {
 				c.awaitStatus("healthy", "the upgrade is not finished")
@@ -68,6 +67,34 @@ func TestFoldersOfEarlierReleasesOpenInPlace(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each log has a hold under a plan, a SET of 100, a hold of 5, and the close at which version 0.2 panics.
+func TestAClusterThatAnEarlierReleaseLeftStoppedStarts(t *testing.T) {
+	this := thisRelease(t)
+	c := startOnFolders(t, this, "testdata/format8.stopped.tar.gz")
+	c.awaitStatus("healthy", "known wrong answers")
+	c.requireOneState()
+	mustRun(t, c.activation(this.newest)...)
+	_, err := send(connect(t, c.Replicas[0]), strings.Fields("TH.CLOSE second SPEND acme 5 PLAN basic"))
+	must(t, err)
+	for _, p := range c.Replicas {
+		if got, err := send(connect(t, p), []string{"MGET", "acme", "other"}); fmt.Sprint(got) != "[100 500]" {
+			t.Errorf("%s has the balances %v (%v)", p.Name, got, err)
+		}
+	}
+	c.requireOneState()
+}
+
+func startOnFolders(t *testing.T, r release, archive string) cluster {
+	c := newCluster(t, r, local.Config{Replicas: 3})
+	for _, p := range c.Replicas {
+		must(t, p.Reboot())
+		must(t, p.Wipe())
+	}
+	mustRun(t, "tar", "-xzf", archive, "--no-same-owner", "-C", filepath.Dir(c.Replicas[0].Dir))
+	must(t, c.Start(localtest.Context(t)))
+	return c
 }
 
 func unpackBackup(t *testing.T, f format.Number) (path string) {

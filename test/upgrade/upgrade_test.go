@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -18,9 +20,13 @@ import (
 
 func TestUpgrades(t *testing.T) {
 	longtest.Mark(t)
-	previous, this := buildReleases(t)
-	t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, previous, this) })
-	t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
+	for _, earlier := range localtest.Releases {
+		t.Run("from "+earlier.Version, func(t *testing.T) {
+			previous, this := buildReleases(t, earlier)
+			t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, previous, this) })
+			t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
+		})
+	}
 }
 
 func TestANewClusterHasTheNewestFormat(t *testing.T) {
@@ -43,6 +49,11 @@ type upgrade struct {
 func upgradeUnderLoad(t *testing.T, previous, this release) {
 	c := startCluster(t, previous, local.Config{Replicas: 5, Edges: 2})
 	u := upgrade{c, startLoad(c, previous, this), previous, this}
+	const metered = "[1 [1 3]]"
+	beforeActivation := metered
+	if previous.newest < format.Eight {
+		beforeActivation = "need format 8"
+	}
 	c.awaitFormat(previous.newest)
 	mustFail(t, fmt.Sprintf("does not have format %d", this.newest), c.activation(this.newest)...)
 	c.requireOneState()
@@ -65,7 +76,7 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	u.install(previous, c.Replicas[:2]...)
 	c.requireOneState()
 	u.install(previous, c.Replicas[2:]...)
-	u.meter(c.Edges[0], "need format 8")
+	u.meter(c.Edges[0], beforeActivation)
 	u.install(previous, c.Edges...)
 	c.awaitFormat(previous.newest)
 	c.requireOneState()
@@ -80,15 +91,15 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	c.start(c.Replicas[2], this)
 
 	t.Log("activating")
-	u.meter(c.Edges[0], "need format 8")
-	u.meter(c.Replicas[0], "need format 8")
+	u.meter(c.Edges[0], beforeActivation)
+	u.meter(c.Replicas[0], beforeActivation)
 	u.load.activating.Store(true)
 	mustRun(t, c.activation(this.newest)...)
 	u.load.activated.Store(true)
 	mustRun(t, c.activation(this.newest)...)
 	c.awaitFormat(this.newest)
 	u.load.awaitAnswers()
-	u.meter(c.Edges[0], "[1 [1 3]]")
+	u.meter(c.Edges[0], metered)
 	c.requireOneState()
 
 	t.Log("crashing replicas in turn")
@@ -128,7 +139,7 @@ func (u upgrade) meter(p *local.Process, want string) {
 	u.t.Helper()
 	ctx, batch := u.t.Context(), connect(u.t, p).Pipeline()
 	batch.Set(ctx, "metered", 4, 0)
-	before, hold := batch.Incr(ctx, "metered"), batch.Do(ctx, "TH.HOLD", "call", 1000, "DEBIT", "metered", 2)
+	before, hold := batch.Incr(ctx, "metered"), batch.Do(ctx, "TH.HOLD", rand.Text(), 1000, "DEBIT", "metered", 2)
 	if batch.Exec(ctx); before.Val() != 5 || !strings.Contains(hold.String(), want) {
 		u.t.Fatalf("at %s: %v, and then %v", p.Name, before, hold)
 	}
@@ -159,7 +170,7 @@ func (u upgrade) install(r release, processes ...*local.Process) {
 // stop stops a process in good order. A replica of version 0.1 does not wait for its clients to hear of that.
 func (u upgrade) stop(p *local.Process) {
 	u.t.Helper()
-	if p.Dir != "" && p.Binary == u.previous.binary {
+	if p.Dir != "" && p.Binary == u.previous.binary && u.previous.newest < format.Eight {
 		u.load.cut(p.Stop)
 	} else {
 		must(u.t, p.Stop())

@@ -9,12 +9,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
-// Some seeds of every campaign begin in the oldest format, as a cluster does whose processes have
+// Some seeds of every campaign begin in an earlier format, as a cluster does whose processes have
 // just been upgraded. In most of those an operator activates the newest while the faults strike.
 // The choices have random numbers of their own, so the other seeds are dealt as if this file did not exist.
 
 const (
-	// oldFormatShare of the seeds begin in the oldest format, and neverActivatedShare of those stay in it.
+	// oldFormatShare of the seeds begin in an earlier format, and neverActivatedShare of those stay in it.
 	oldFormatShare      = 0.25
 	neverActivatedShare = 0.2
 	// The operator comes either just before one of the first mostFaultsBefore faults, or at a time up to latestActivation.
@@ -32,10 +32,16 @@ type upgrade struct {
 	faultsLeft int
 }
 
+// earlierFormat is one of those before the newest. It draws from a stream of its own.
+func earlierFormat(seed uint64) format.Number {
+	earlier := format.Supported.Newest - format.Supported.Oldest
+	return format.Supported.Oldest + format.Number(rand.New(rand.NewPCG(seed, 9)).UintN(uint(earlier)))
+}
+
 // runSeed is run for a campaign. The seed also decides in which format the cluster begins.
 func (w *world) runSeed(seed uint64, acts func()) Result {
 	if rng := rand.New(rand.NewPCG(seed, 8)); rng.Float64() < oldFormatShare {
-		w.planUpgrade(rng)
+		w.planUpgrade(earlierFormat(seed), rng)
 	}
 	return w.run(seed, acts)
 }
@@ -44,14 +50,14 @@ func (w *world) runSeed(seed uint64, acts func()) Result {
 func (w *world) newTrial(s shape) *world {
 	trial := newWorld(s, w.rand, w.trace)
 	if w.upgrade.rand != nil {
-		trial.planUpgrade(w.upgrade.rand)
+		trial.planUpgrade(w.foundedIn, w.upgrade.rand)
 	}
 	return trial
 }
 
 // planUpgrade must come before any machine starts.
-func (w *world) planUpgrade(rng *rand.Rand) {
-	w.foundedIn, w.upgrade.rand = format.Supported.Oldest, rng
+func (w *world) planUpgrade(from format.Number, rng *rand.Rand) {
+	w.foundedIn, w.upgrade.rand = from, rng
 	switch {
 	case rng.Float64() < neverActivatedShare:
 	case rng.IntN(2) == 0:

@@ -3,7 +3,8 @@
 # the ports from $PORT (by default 17000) to 39 above. Run it only to add a format: the point
 # of the files is that an earlier build wrote them.
 #
-#   ./make.sh 7 81f52bb8          # a backup, and the folders of three replicas that were killed
+#   ./make.sh 7 81f52bb8          # a backup, and the folders of three replicas that were killed; so too 8 7a5f177f
+#   ./make.sh 8 7a5f177f stopped  # only the folders of three replicas that panic at every start
 #   ./make.sh 5 617bf51 backup    # only a backup; so too 1 e883ede and 3 e42c5fc
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -11,7 +12,7 @@ format=$1 commit=$2 only=${3:-} port=${PORT:-17000} work=$(mktemp -d) pids=()
 peers=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
 http=127.0.0.1:$((port + 20)) edge=$((port + 30)) tallyhouse=$work/tallyhouse
 
-crash() { ((${#pids[@]} == 0)) || kill -9 "${pids[@]}"; wait 2>/dev/null; pids=(); }
+crash() { ((${#pids[@]} == 0)) || kill -9 "${pids[@]}" 2>/dev/null || true; wait 2>/dev/null; pids=(); }
 trap 'crash; rm -rf "$work"' EXIT
 
 start() {
@@ -40,6 +41,8 @@ write() {
 	done <commands.txt
 }
 
+pack() { tar -cC "$work" --sort=name --owner=0 --group=0 replica-0 replica-1 replica-2 | gzip -9n >"format$format.$1.tar.gz"; }
+
 # counted prints what each replica's status says of one thing.
 counted() { for id in 0 1 2; do curl -fs 127.0.0.1:$((port + 20 + id))/metrics | awk -v name="tallyhouse_$1" '$1 == name { print $2 }'; done; }
 
@@ -48,6 +51,17 @@ git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -xC "$work/sou
 (cd "$work/source" && go build -trimpath -buildvcs=false -o "$tallyhouse" ./cmd/tallyhouse)
 for id in 0 1 2; do "$tallyhouse" init --id $id --peers "$peers" --data "$work/replica-$id"; done
 start
+
+if [ "$only" = stopped ]; then
+	redis-cli -e -p $edge TH.PLAN SET basic ALLOWANCE 1000 && redis-cli -e -p $edge SET other 500
+	printf '%s\r\n' 'TH.HOLD first 2500000000000 SPEND acme 30 PLAN basic' 'SET acme 100' 'TH.HOLD second 2600000000000 SPEND acme 5 PLAN basic' >"$work/batch"
+	redis-cli -p $edge --pipe <"$work/batch"
+	redis-cli -p $edge TH.CLOSE first SPEND acme 10 PLAN basic
+	[ "$(grep -c '^panic: .* is not in its tree' "$work/log")" -ge 2 ] || { echo "no majority has stopped"; exit 1; }
+	crash # the third may not have heard that the close was chosen
+	pack stopped
+	exit
+fi
 
 write merged
 curl -fs -X POST "$http/admin/checkpoint" >/dev/null
@@ -65,7 +79,7 @@ write tail
 if [ -z "$only" ]; then
 	[ "$deltas $merges" = "$(counted deltas_total) $(counted checkpoints_total)" ] || { echo "the layers are not where their names say"; exit 1; }
 	crash
-	tar -cC "$work" --sort=name --owner=0 --group=0 replica-0 replica-1 replica-2 | gzip -9n >"format$format.folders.tar.gz"
+	pack folders
 	start
 fi
 "$tallyhouse" backup "$work/backup" --http "$http"
