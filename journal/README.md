@@ -639,6 +639,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 
 ## The bugs of 0.2, and their mends
 
+- 3001: [A SET between two holds stopped every replica](3001-a-set-between-two-holds-stopped-every-replica.md)
 - 3002: [A top-up made a debt of a held allowance](3002-a-top-up-made-a-debt-of-a-hold.md)
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
 - 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
