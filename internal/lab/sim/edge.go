@@ -77,8 +77,7 @@ func (e *edge) connect(index int, p *process) {
 	}
 	p.hangUps = append(p.hangUps, func() { e.drop(l) })
 	e.links[index] = l
-	e.cluster.LinkUp(e.w.now, index, e.pongOf(p))
-	e.hearPong(index, e.pongOf(p), e.slotsOf(p))
+	e.hearHello(l)
 	e.wake(0)
 }
 
@@ -145,10 +144,7 @@ func (e *edge) ping(replicas []int) {
 		e.w.after(e.w.delay, func() {
 			l.process.do(func() {
 				pong := e.pongOf(l.process)
-				e.travel(l, func() {
-					e.cluster.Pong(e.w.now, id, pong)
-					e.hearPong(id, pong, l.slots)
-				})
+				e.travel(l, func() { e.hearPong(l, pong) })
 			})
 		})
 	}

@@ -89,7 +89,7 @@ func (s *splits) checkOwners() {
 	claims := []slot.Claim{{}} // for the groups that are down
 	for _, m := range s.all {
 		if o := m.slots(); o != nil && !slices.ContainsFunc(claims[1:], func(c slot.Claim) bool { return c.Ownership.Born == o.Born }) {
-			claims = append(claims, slot.Claim{Who: address(m.id), Heard: true, MayLag: o.Born == 0, Ownership: o})
+			claims = append(claims, slot.Claim{Who: address(m.id), Heard: true, Cluster: m.process.node.Name().Cluster, Ownership: o})
 		}
 	}
 	if _, err := slot.NewMap(claims); err != nil {

@@ -102,10 +102,19 @@ func (e *edge) slotsOf(p *process) *slot.Ownership {
 	return p.node.Ownership()
 }
 
-func (e *edge) hearPong(index int, pong session.Pong, slots *slot.Ownership) {
-	if e.store != nil {
-		e.links[index].slots = slots
-		e.group.Hear(index, pong, slots)
+func (e *edge) hearHello(l *edgeLink) {
+	if l.slots = e.slotsOf(l.process); e.store == nil {
+		e.cluster.LinkUp(e.w.now, l.index, e.pongOf(l.process))
+	} else {
+		e.group.LinkUp(e.w.now, l.index, e.pongOf(l.process), l.slots)
+	}
+}
+
+func (e *edge) hearPong(l *edgeLink, pong session.Pong) {
+	if e.store == nil {
+		e.cluster.Pong(e.w.now, l.index, pong)
+	} else {
+		e.group.Pong(e.w.now, l.index, pong, l.slots)
 	}
 }
 

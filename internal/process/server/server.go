@@ -62,8 +62,7 @@ type backend struct {
 	submit.Browser
 	fence      submit.Fence // nil on an edge
 	notReady   func() health.Reason
-	cluster    func() uint64
-	group      func() *slot.Ownership
+	presence   func() *submit.Presence
 	format     func() format.Number
 	info       func() []resp.Field
 	replica    admin.Replica // nil on an edge
@@ -76,7 +75,7 @@ type backend struct {
 }
 
 func (b backend) store() *slot.Store {
-	if o := b.group(); o.HasSlots() {
+	if o := b.presence().Ownership; o.HasSlots() {
 		return &o.Store
 	}
 	return nil
@@ -168,7 +167,7 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 func (n *node) serve(b backend) {
 	browsing := share.NewTurns(1)
 	n.browsing = browsing
-	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Format: b.format, Ownership: b.group, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
+	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Presence: b.presence, Format: b.format, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,

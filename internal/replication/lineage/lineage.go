@@ -12,6 +12,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Name has two parts, which become known one after the other. The zero Name is that of an empty folder.
@@ -59,5 +60,5 @@ func Read(r *wire.Reader) Name { return Name{r.Fixed(), r.Fixed()} }
 
 // OfChild returns the name of a group that is split from this cluster. born tells it from the others that are.
 func (n Name) OfChild(born uint64) Name {
-	return Name{n.Founding, Founded(0, fmt.Append(nil, n.Cluster, born)).Founding}
+	return Name{n.Founding, slot.ChildName(n.Cluster, born)}
 }

@@ -201,7 +201,7 @@ func (s *Server) List(ctx context.Context, l command.Listing) (next uint64, item
 func (s *Server) Events(ctx context.Context, q events.Query) (events.Page, error) {
 	const mostSteps = 32
 	// A replica that is cut off must not pass for one with no news.
-	r, err := q.Begin(events.FeedOf(s.Cluster())), s.whyNoFence()
+	r, err := q.Begin(events.FeedOf(s.Presence().Cluster)), s.whyNoFence()
 	for steps := 0; err == nil && !r.Done() && steps < mostSteps; steps++ {
 		if failed := s.browse(ctx, func(m *quota.Machine, _ command.Time) { err = m.ReadEvents(r) }); failed != nil {
 			return events.Page{}, failed

@@ -46,7 +46,6 @@ func (n *Node) hold(f *loadedFolder) {
 		history: n.Handover.history, offers: make([]catchup.Offer, roster.FirstSeat), receiver: f.store.NewReader(),
 	}
 	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
-	n.place.publish()
 	n.saved.start()
 }
 

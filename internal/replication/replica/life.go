@@ -41,6 +41,8 @@ type life struct {
 	// busy counts the background work that is not done.
 	busy       int
 	diskFailed atomic.Bool
+	// slotsChanged, if set, is called at once when the Node has other slots, or another seat.
+	slotsChanged func()
 }
 
 // stop ends the Node. The first reason counts, unless that was only to open the folder again.

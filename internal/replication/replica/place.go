@@ -41,10 +41,9 @@ func (p *place) adopt(encoded string, base uint64) (changed bool) {
 	return true
 }
 
-// publish keeps a follower silent, or edges would take it for its parent while they wait for it to be the child.
 func (p *place) publish() {
-	if p.seat.votes() {
-		p.Handover.ownership.Store(p.ownership)
+	if p.slotsChanged != nil {
+		p.slotsChanged()
 	}
 }
 

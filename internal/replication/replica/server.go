@@ -144,7 +144,7 @@ type Server struct {
 	notReady atomic.Value
 	ties     atomic.Pointer[Ties]
 	retied   chan struct{}
-	cluster  atomic.Uint64
+	presence atomic.Pointer[submit.Presence]
 	closing  atomic.Bool
 	surveyor atomic.Pointer[surveyor]
 	deposed  atomic.Bool
@@ -161,6 +161,7 @@ func Start(c Config) (*Server, error) {
 	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, retied: make(chan struct{}, 1), done: make(chan struct{})}
 	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(paxos.MaxReplicas)
 	s.takeScript = c.HearScript
+	s.presence.Store(new(submit.Presence))
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
 	found := c.peekAtLabel()
 	id, replicas := found.Role()
@@ -412,6 +413,7 @@ func (s *Server) meanwhile(work func()) {
 // serve returns when the Node has ended. Everything that touches it happens in
 // these turns, or under mu.
 func (s *Server) serve(node *Node) {
+	node.slotsChanged = func() { s.publishSlots(node) }
 	var mail mail
 	s.mailbox.loop.Drive(func() (time.Duration, bool) {
 		s.mailbox.loop.Quicken()
@@ -431,8 +433,7 @@ func (s *Server) serve(node *Node) {
 		mail.handTo(node)
 		next := node.Turn()
 		s.env.transport.SetName(node.Name())
-		s.cluster.Store(node.Name().Cluster)
-		s.publishReadiness(node.NotReady())
+		s.publishTurn(node)
 		if node.Err() != nil && node.Idle() {
 			node.Turn() // to answer whoever still waits
 			s.node = nil

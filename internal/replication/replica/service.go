@@ -15,7 +15,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // ErrLoading is the answer to a question that needs the keys, before they are here.
@@ -98,12 +97,6 @@ func (s *Server) Now() time.Time {
 // NotReady returns why an ordinary write cannot succeed here now, or health.None.
 // It does not wait for the loop.
 func (s *Server) NotReady() health.Reason { return s.notReady.Load().(health.Reason) }
-
-// Cluster returns the name that the first Join drew, or zero until that is known. It does not wait for the loop.
-func (s *Server) Cluster() uint64 { return s.cluster.Load() }
-
-// Ownership is Node.Ownership. It does not wait for the loop.
-func (s *Server) Ownership() *slot.Ownership { return s.settings.Handover.ownership.Load() }
 
 // Format is the newest that the cluster is known to have chosen.
 func (s *Server) Format() format.Number { return s.settings.Format() }

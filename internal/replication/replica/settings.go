@@ -3,7 +3,6 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -17,7 +16,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
@@ -105,8 +103,6 @@ type Handover struct {
 	leaps clock.Leaps
 	// child is the name of the group that one of them has founded, though perhaps not durably.
 	child lineage.Name
-	// ownership is for other goroutines, which must have it before any reply that follows its barrier.
-	ownership atomic.Pointer[slot.Ownership]
 }
 
 // lone reports that there is no other replica from which to repair the folder.

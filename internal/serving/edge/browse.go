@@ -2,10 +2,8 @@ package edge
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -77,17 +75,12 @@ func (e *Edge) list(ctx context.Context, l command.Listing) (next uint64, items 
 // A pager asks one replica for the page at a cursor of its own.
 type pager func(ctx context.Context, c *upstream.Client, cursor uint64) (next uint64, items [][]byte, err error)
 
-// turnPage asks again if news of a split comes meanwhile, since the page may lack the keys that have moved, or the cursor be for the new group.
 func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask pager) (next uint64, items [][]byte, err error) {
-	var p page
-	for known := 0; p.err == nil; {
-		groups, err := e.inOrder(ctx)
-		if err != nil || len(groups) == known {
-			return p.number, p.items, err
-		}
-		known, p = len(groups), e.pageOf(ctx, groups, cursor, ask)
+	pages, err := overGroups(ctx, e.inOrder, func(groups []*group) []page { return []page{e.pageOf(ctx, groups, cursor, ask)} })
+	if err != nil {
+		return 0, nil, err
 	}
-	return 0, nil, p.err
+	return pages[0].number, pages[0].items, nil
 }
 
 // pageOf asks the group that a cursor has reached.
@@ -110,55 +103,26 @@ func (e *Edge) pageOf(ctx context.Context, groups []*group, cursor uint64, ask p
 	return p
 }
 
-// inOrder returns the groups by their numbers, if they are known to make a whole store.
-func (e *Edge) inOrder(ctx context.Context) (groups []*group, err error) {
-	posted := e.news.posted.Load()
-	_ = await(ctx, func() bool { return e.news.published.Load() >= posted && e.view.Load().Stage != route.Learning }) // the view says how that ended
-	view := e.view.Load()
-	switch {
-	case view.Stage == route.Whole:
-		return e.groupsInUse()[:1], nil
-	case view.Map == nil || view.Map.Order() == nil:
-		return nil, cmp.Or(view.Fault, errGroupDown)
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for _, index := range view.Map.Order() {
-		groups = append(groups, e.groups[index])
-	}
-	return groups, nil
-}
-
 // Keys counts the keys of one replica in each group.
 func (e *Edge) Keys(ctx context.Context) (total int64, err error) {
-	groups, err := e.inOrder(ctx)
-	for _, p := range atOnce(groups, func(g *group) page {
+	pages, err := overGroups(ctx, e.inOrder, each(func(g *group) page {
 		return e.browse(ctx, g, func(ctx context.Context, c *upstream.Client) page {
 			keys, err := c.Keys(ctx)
 			return page{number: uint64(keys), err: err}
 		})
-	}) {
-		total, err = total+int64(p.number), cmp.Or(err, p.err)
+	}))
+	for _, p := range pages {
+		total += int64(p.number)
 	}
 	return total, err
-}
-
-func atOnce(groups []*group, ask func(*group) page) []page {
-	pages := make([]page, len(groups))
-	var asking sync.WaitGroup
-	for i, g := range groups {
-		asking.Go(func() { pages[i] = ask(g) })
-	}
-	asking.Wait()
-	return pages
 }
 
 // SpreadScript tells one replica in each group, which tells the others.
 func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	news.User, news.Source = submit.PayerOf(news.User), bytes.Clone(news.Source) // the edge vouches only for its own users
-	atOnce(e.groupsInUse(), func(g *group) page {
+	overGroups(ctx, e.known, each(func(g *group) page {
 		return e.browse(ctx, g, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
-	})
+	}))
 }
 
 // FetchScript asks for the script that has a hash. One replica may lack what the others have, as after a restart.
@@ -170,7 +134,7 @@ func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (sourc
 		p.items, p.err = c.FindScript(ctx, submit.PayerOf(user), hash)
 		return p
 	}
-	for _, p := range atOnce(e.groupsInUse(), func(g *group) page {
+	pages, _ := overGroups(ctx, e.known, each(func(g *group) page {
 		p := e.browse(ctx, g, find)
 		if p.err == nil && len(p.items) == 0 {
 			p.items = e.askAll(ctx, g, find)
@@ -179,7 +143,8 @@ func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (sourc
 			found()
 		}
 		return p
-	}) {
+	}))
+	for _, p := range pages {
 		if len(p.items) > 0 {
 			return p.items[0], true
 		}

@@ -81,10 +81,9 @@ type Edge struct {
 	view        atomic.Pointer[route.View]
 	news        news
 	inUse       atomic.Pointer[[]*group]
-	whole       atomic.Pointer[slot.Ownership]
+	presence    atomic.Pointer[submit.Presence]
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason
-	clusterName atomic.Uint64
 	format      atomic.Uint32
 	chains      atomic.Bool
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
@@ -153,6 +152,7 @@ func assemble(config Config) (*Edge, error) {
 	e.view.Store(e.router.View())
 	e.inUse.Store(new(e.groups))
 	e.notReady.Store(health.NoReplica)
+	e.presence.Store(new(submit.Presence))
 	return e, nil
 }
 
@@ -170,9 +170,9 @@ func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() 
 // Progress says whether the cluster keeps answering the commands of any source.
 func (e *Edge) Progress() *submit.Progress { return &e.progress }
 
-// Cluster returns the name of the cluster that most of the addresses lead to, or zero if there is none.
-// For several groups it is a hash of their store's name.
-func (e *Edge) Cluster() uint64 { return e.clusterName.Load() }
+// Presence shows a store to the edge's own clients as one group that owns every slot. It has
+// the name of the cluster that the store has grown from, or else a hash of the store's own.
+func (e *Edge) Presence() *submit.Presence { return e.presence.Load() }
 
 // Store says how keys fall into slots. It is nil for a cluster that is no group, and while it is not known.
 func (e *Edge) Store() (store *slot.Store, known bool) {
@@ -183,8 +183,14 @@ func (e *Edge) Store() (store *slot.Store, known bool) {
 	return &view.Map.Store, true
 }
 
-// Ownership presents a store to the edge's own clients, as one group that owns every slot.
-func (e *Edge) Ownership() *slot.Ownership { return e.whole.Load() }
+// AwaitStore is Store, once the groups have confirmed it. It fails only when ctx ends.
+func (e *Edge) AwaitStore(ctx context.Context) (store *slot.Store, err error) {
+	err = await(ctx, func() (known bool) {
+		store, known = e.Store()
+		return known
+	})
+	return store, err
+}
 
 // Format returns the newest whose commands the edge passes on for its own native clients.
 func (e *Edge) Format() format.Number { return format.Number(e.format.Load()) }

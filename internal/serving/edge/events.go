@@ -9,20 +9,20 @@ import (
 
 // Events reads the feed of one replica in each group.
 func (e *Edge) Events(ctx context.Context, q events.Query) (events.Page, error) {
-	groups, err := e.inOrder(ctx)
-	pages := make([]events.Page, len(groups))
-	for i, answer := range atOnce(groups, func(g *group) page {
+	answers, err := overGroups(ctx, e.inOrder, each(func(g *group) page {
 		return e.browse(ctx, g, func(ctx context.Context, c *upstream.Client) page {
 			encoded, err := c.Events(ctx, q)
 			return page{items: [][]byte{encoded}, err: err}
 		})
-	}) {
-		if answer.err != nil {
-			return events.Page{}, answer.err
-		}
+	}))
+	if err != nil {
+		return events.Page{}, err
+	}
+	pages := make([]events.Page, len(answers))
+	for i, answer := range answers {
 		if pages[i], err = events.DecodePage(answer.items[0]); err != nil {
 			return events.Page{}, err
 		}
 	}
-	return events.Join(pages, q.Count), err
+	return events.Join(pages, q.Count), nil
 }

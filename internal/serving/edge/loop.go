@@ -1,17 +1,13 @@
 package edge
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 )
@@ -126,14 +122,11 @@ func (e *Edge) whyNotReady(now time.Duration, view *route.View, ready bool) (rea
 // noteView publishes the map and the name that goes with it, and logs what is wrong with the groups.
 func (e *Edge) noteView() *route.View {
 	view := e.router.View()
-	if view.Stage == route.Whole && e.clusterName.Load() != e.groups[0].cluster {
-		e.clusterName.Store(e.groups[0].cluster)
-	}
 	if view == e.view.Load() {
 		return view
 	}
-	if view.Map != nil {
-		e.clusterName.Store(cmp.Or(view.Map.Origin, xxh3.HashString(view.Map.Name)|1))
+	if view.Stage == route.Mapped && view.Map == nil && e.life.Err() == nil {
+		e.config.Log.Warn("too few of the groups answer to tell which store is meant; with its name in --cluster, one is enough")
 	}
 	e.present(view)
 	if e.view.Store(view); view.Fault != nil {
@@ -192,13 +185,13 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	case linkUp:
 		ev.link.client = ev.client
 		ev.link.group.Input().SetUser(ev.client.User())
-		ev.link.group.Input().LinkUp(now, ev.link.replica, ev.link.vet(ev.pong.Pong))
-		ev.link.hear(ev.pong)
+		ev.link.group.LinkUp(now, ev.link.replica, ev.link.vet(ev.pong.Pong), ev.pong.Ownership)
+		ev.link.group.heard = true
 	case linkReplied:
 		ev.link.group.Input().Receive(now, ev.link.replica, pack)
 	case linkPulsed:
-		ev.link.group.Input().Pong(now, ev.link.replica, ev.link.vet(ev.pong.Pong))
-		ev.link.hear(ev.pong)
+		ev.link.group.Pong(now, ev.link.replica, ev.link.vet(ev.pong.Pong), ev.pong.Ownership)
+		ev.link.group.heard = true
 	case linkToldSlots:
 		e.news.handled++
 		ev.link.group.HearSlots(ev.link.replica, ev.pong.Ownership)
@@ -211,11 +204,6 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 		ev.link.client, ev.link.epoch, ev.link.group.heard = nil, 0, true
 		ev.link.group.Input().LinkDown(now, ev.link.replica)
 	}
-}
-
-func (l *link) hear(pong upstream.Pong) {
-	l.group.heard = true
-	l.group.Hear(l.replica, pong.Pong, pong.Ownership)
 }
 
 func (e *Edge) perform(group int, out *session.Effects) {

@@ -12,9 +12,8 @@ import (
 // After a change of members the replicas say where the voters are. An edge adds links to those, and drops them again when they
 // are no longer named. It keeps the addresses that it was given, since those may be other names for the same machines.
 
-// hasList does not count a follower's for the group of a split, while that may still be following the parent.
 func (g *group) hasList(l *link) bool {
-	return l.told != nil && l.told.Cluster == g.cluster && g.cluster != 0 && (l.told.FromVoter || (g.hangUp == nil || g.IsChild()) && !g.Dropped())
+	return l.told != nil && l.told.Cluster == g.cluster && g.cluster != 0 && !g.Dropped()
 }
 
 // newestLists returns what the links have been told of the latest epoch of the cluster in use.

@@ -7,13 +7,14 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 )
 
 // serveVoter is a replica of cluster 7 with a state of its own.
 func serveVoter(t *testing.T) (*native.Server, string) {
 	store := submittest.New(submittest.Options{})
-	s := &native.Server{Backend: store, Browser: store, Ready: always, Cluster: func() uint64 { return 7 }, Buffers: share.NewPool(1 << 20)}
+	s := &native.Server{Backend: store, Browser: store, Ready: always, Presence: func() *submit.Presence { return &submit.Presence{Cluster: 7, Serves: true} }, Buffers: share.NewPool(1 << 20)}
 	return s, serve(t, store, always, resp.Config{Native: s.Serve})
 }
 

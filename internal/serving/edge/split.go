@@ -1,10 +1,14 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -45,16 +49,24 @@ func (e *Edge) present(view *route.View) {
 	}
 	e.inUse.Store(&groups)
 
+	e.presence.Store(presenceOf(view, e.groups[0].cluster, e.presence.Load()))
+}
+
+func presenceOf(view *route.View, lone uint64, last *submit.Presence) *submit.Presence {
 	whole := &slot.Ownership{Ranges: slot.Set{slot.Part(0, 1)}}
-	switch last := e.whole.Load(); {
-	case view.Map == nil && last == nil:
-		return
-	case view.Map == nil:
-		whole.Store, whole.Rule = last.Store, slot.Lifted
-	case view.Map.Final:
-		whole.Store = view.Map.Store
-	default:
-		whole.Store, whole.Rule = view.Map.Store, slot.Counted
+	switch m := view.Map; {
+	case m != nil:
+		if whole.Store = m.Store; !m.Final {
+			whole.Rule = slot.Counted
+		}
+		return &submit.Presence{Cluster: cmp.Or(m.Origin, xxh3.HashString(m.Name)|1), Ownership: whole, Serves: true}
+	case view.Stage == route.Learning:
+		return new(submit.Presence)
+	case view.Stage != route.Whole:
+		return &submit.Presence{Cluster: last.Cluster, Ownership: last.Ownership}
+	case last.Ownership == nil:
+		return &submit.Presence{Cluster: lone, Serves: true}
 	}
-	e.whole.Store(whole)
+	whole.Store, whole.Rule = last.Ownership.Store, slot.Lifted
+	return &submit.Presence{Cluster: lone, Ownership: whole, Serves: true}
 }

@@ -45,6 +45,8 @@ type Group struct {
 	claim slot.Claim
 	// mixed means that its addresses are those of several groups, and none has most of them.
 	mixed bool
+	// replaced means that it was given, and its parent has since handed its slots to another child.
+	replaced bool
 	// changed means that the Router must make its view again.
 	changed bool
 
@@ -64,7 +66,7 @@ type Group struct {
 
 // NewGroup takes the words by which errors name the group.
 func NewGroup(who string, config session.Config) *Group {
-	return &Group{client: session.New(config), said: make([]word, config.Replicas), claim: slot.Claim{Who: who, MayLag: true}}
+	return &Group{client: session.New(config), said: make([]word, config.Replicas), claim: slot.Claim{Who: who}}
 }
 
 // Client is for questions.

@@ -2,10 +2,8 @@ package route
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -14,10 +12,10 @@ import (
 type Stage uint8
 
 const (
-	// Whole is for one cluster that is no group. It gets every command.
-	Whole Stage = iota
-	// Learning lasts until each group has been heard or is down. Commands wait, since the set may yet prove wrong.
-	Learning
+	// Learning lasts until each group has been heard, or is one of several and down. Commands wait, since the set may yet prove wrong.
+	Learning Stage = iota
+	// Whole is for one cluster that has said that it is no group. It gets every command.
+	Whole
 	// Mapped means that those which have been heard fit together.
 	Mapped
 	// Wrong means that they do not. Every command is refused, since nobody can tell which of them was meant.
@@ -27,7 +25,7 @@ const (
 // View is what a Router knows at one time. It never changes, so any goroutine may use it.
 type View struct {
 	Stage Stage
-	// Map is there when it is Mapped, unless no group has been heard.
+	// Map is there when it is Mapped, unless too few groups have been heard to tell which store is meant.
 	Map *slot.Map
 	// Fault says why it is Wrong.
 	Fault error
@@ -35,9 +33,12 @@ type View struct {
 	InUse []int
 }
 
+// passesOn reports that commands need no look at their keys. A lone cluster's session client keeps them until that has been heard.
+func (v *View) passesOn() bool { return v.Stage == Whole || v.Stage == Learning && len(v.InUse) == 1 }
+
 // owner returns where a command of some slot would go, or -1.
 func (v *View) owner(at slot.Slot) (group int) {
-	if v.Stage == Whole {
+	if v.passesOn() {
 		return 0
 	} else if v.Map == nil || at >= slot.Count {
 		return -1
@@ -55,63 +56,6 @@ func (v *View) refusal() command.Reply {
 
 // View returns the same pointer until something changes.
 func (r *Router) View() *View { return r.view }
-
-// word is what a replica has said of its cluster.
-type word struct {
-	cluster   uint64
-	ownership *slot.Ownership
-}
-
-// Hear takes what came with a pong, after the session client has had that.
-func (g *Group) Hear(replica int, pong session.Pong, ownership *slot.Ownership) {
-	said := word{pong.Cluster, ownership}
-	// A replica on an empty folder learns its cluster's name before it learns whether that is a group.
-	// And a child's may once have been a voter of its parent.
-	unsure := ownership == nil || g.parent != nil && ownership.Born != g.claim.Born
-	if pong.Cluster == 0 || unsure && !pong.Ready || g.said[replica] == said {
-		return
-	}
-	g.said[replica] = said
-	g.weighWords()
-}
-
-// Repoint is session.Client's.
-func (g *Group) Repoint(replica int, address string) {
-	if g.Input().Repoint(replica, address); replica == len(g.said) {
-		g.said = append(g.said, word{})
-	}
-}
-
-// HearSlots takes a replica's news between two pongs.
-func (g *Group) HearSlots(replica int, ownership *slot.Ownership) {
-	g.said[replica].ownership = ownership
-	g.weighWords()
-}
-
-func (g *Group) weighWords() {
-	claim := g.claim
-	claim.Heard, claim.Ownership = false, nil
-	for _, w := range g.said {
-		if w.cluster != 0 && w.cluster == g.client.Cluster() && (!claim.Heard || isNewer(w.ownership, claim.Ownership)) {
-			claim.Heard, claim.Ownership = true, w.ownership
-		}
-	}
-	if claim.Heard != g.claim.Heard || claim.Ownership.Encode() != g.claim.Ownership.Encode() {
-		g.claim, g.changed = claim, true
-	}
-	// Nobody has typed a child's addresses, and they may lead to its successor before the parent tells of that.
-	if mixed := g.parent == nil && !claim.Heard && areOfSeveralGroups(g.said); mixed != g.mixed {
-		g.mixed, g.changed = mixed, true
-	}
-}
-
-// areOfSeveralGroups needs every word, since one that is missing may yet make a majority.
-func areOfSeveralGroups(said []word) bool {
-	return !slices.Contains(said, word{}) &&
-		slices.ContainsFunc(said, func(w word) bool { return w.ownership.Encode() != said[0].ownership.Encode() })
-}
-
-func isNewer(a, b *slot.Ownership) bool { return a != nil && (b == nil || a.Version > b.Version) }
 
 // review makes the view again if a group has news.
 func (r *Router) review(now time.Duration) {
@@ -132,7 +76,11 @@ func (r *Router) review(now time.Duration) {
 }
 
 func (r *Router) judge() *View {
-	if len(r.inUse) == 1 && !r.groups[0].claim.Ownership.HasSlots() && !r.groups[0].mixed {
+	switch lone := r.groups[0]; {
+	case len(r.inUse) > 1 || lone.mixed:
+	case !lone.claim.Heard:
+		return &View{Stage: Learning}
+	case !lone.claim.Ownership.HasSlots():
 		return &View{Stage: Whole}
 	}
 	claims := make([]slot.Claim, len(r.groups))
@@ -150,7 +98,31 @@ func (r *Router) judge() *View {
 	if err != nil {
 		return &View{Stage: Wrong, Fault: err}
 	}
+	if m == nil || !r.confirmStore(m.Name) {
+		return &View{Stage: Mapped}
+	}
 	return &View{Stage: Mapped, Map: m}
+}
+
+// confirmStore does for a store what a session client does for a cluster. Unless it was named, more than half
+// of the groups that were given must have borne its name. Those that answer might otherwise be a mistake in the list.
+func (r *Router) confirmStore(name string) bool {
+	if given, unheard := r.countGiven(); name == r.store || 2*unheard < given {
+		r.confirmed = name
+	}
+	return name == r.confirmed
+}
+
+func (r *Router) countGiven() (given, unheard int) {
+	for _, g := range r.groups {
+		if g.parent != nil {
+			break
+		}
+		if given++; !g.claim.Heard {
+			unheard++
+		}
+	}
+	return given, unheard
 }
 
 func (r *Router) setView(now time.Duration, view *View) {
@@ -159,11 +131,6 @@ func (r *Router) setView(now time.Duration, view *View) {
 	}
 	// What was queued for a whole cluster has not been looked at. If it was never one, Envoy's keys lack their tags.
 	unfit := view.Stage == Wrong || r.view.Stage == Whole && view.Map != nil && view.Map.Origin == 0
-	if r.view.Stage == Whole && view.Map != nil {
-		r.groups[0].Input().DoubtEarlier(now, func(cmd command.Command) bool {
-			return len(r.inUse) > 1 && view.Map.Of(cmd) == slot.Every && !cmd.IsAcknowledgement()
-		})
-	}
 	if r.view = view; unfit {
 		for _, g := range r.groups {
 			g.Input().GiveUp(now, view.refusal())

@@ -3,7 +3,7 @@
 //
 //	order.Gate ─▶ Router ─▶ a session.Client for each group ─▶ its replicas
 //
-// The Router learns the map from the groups (map.go), sends each command to its slot's owner (here), or
+// The Router learns the map from the groups (words.go, map.go), sends each command to its slot's owner (here), or
 // to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
 // It follows a split (split.go). With one cluster it only passes commands on.
 package route
@@ -29,7 +29,9 @@ type Router struct {
 	groups, inUse []*Group
 	// store, unless empty, is the name of the only store to use.
 	store string
-	view  *View
+	// confirmed is the name of the store that is known to be meant.
+	confirmed string
+	view      *View
 	// early holds what was submitted while the view was Learning.
 	early []submission
 	// touched lists the groups that have a part of the pack in hand.
@@ -49,9 +51,6 @@ type submission struct {
 // New takes a single cluster, or the groups of a store, and perhaps that store's name.
 func New(groups []*Group, store string) *Router {
 	r := &Router{groups: groups, store: store, inUse: groups, view: &View{Stage: Learning}}
-	if len(groups) == 1 {
-		r.view.Stage = Whole // its session client sends nothing before it has heard a replica
-	}
 	for i, g := range groups {
 		g.index, r.view.InUse = i, append(r.view.InUse, i)
 	}
@@ -100,15 +99,16 @@ func (s *Source) Overloaded(view *View, within time.Duration) bool {
 
 // Submit copies valid commands. Each gets exactly one reply under its tag, perhaps before Submit returns.
 func (r *Router) Submit(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
-	if terms.Chain != s.chain && r.view.Stage != Learning {
+	if r.view.Stage == Learning && !r.view.passesOn() {
+		r.early = append(r.early, submission{s, slices.Clone(commands), terms, now})
+		return
+	}
+	if terms.Chain != s.chain {
 		s.chain, s.chainView = terms.Chain, r.view
 	}
-	switch r.view.Stage {
-	case Whole:
+	if r.view.passesOn() {
 		r.pass(now, r.groups[0], s, commands, terms)
-	case Learning:
-		r.early = append(r.early, submission{s, slices.Clone(commands), terms, now})
-	default:
+	} else {
 		r.divide(now, s, commands, terms)
 	}
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +38,8 @@ type fakeGroup struct {
 	store     *submittest.Backend
 	ownership *slot.Ownership
 	skew      time.Duration
+	// name, if set, is that of a cluster which was restored.
+	name uint64
 	// ignores, if set, picks the commands that get no reply. perStep, if set, is how many get one in a millisecond.
 	ignores func(command.Command) bool
 	perStep int
@@ -68,14 +71,13 @@ func newWorld(t *testing.T, store string) *world {
 }
 
 func (g *fakeGroup) pong() session.Pong {
-	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: uint64(1 + g.index), Format: format.First}
+	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: cmp.Or(g.name, g.firstName, uint64(1+g.index)), Format: format.First}
 }
 
 func (w *world) connect(groups ...int) *world {
 	for _, i := range groups {
 		g := w.groups[i]
-		g.Input().LinkUp(w.now, 0, g.pong())
-		g.Hear(0, g.pong(), g.ownership)
+		g.LinkUp(w.now, 0, g.pong(), g.ownership)
 	}
 	w.run(5 * time.Millisecond)
 	return w
@@ -100,7 +102,7 @@ func (w *world) run(d time.Duration) {
 func (g *fakeGroup) answer(now time.Duration) {
 	if g.pinged {
 		g.pinged = false
-		g.Input().Pong(now, 0, g.pong())
+		g.Pong(now, 0, g.pong(), g.ownership)
 	}
 	for done := 0; len(g.unread) > 0 && (g.perStep == 0 || done < g.perStep); done++ {
 		tag, cmd, rest, _ := g.unread.Next()

@@ -18,6 +18,10 @@ var replyNoWithdrawal = command.AppendError(nil, command.CodeTryAgain, "the stor
 // kin is for a group that the Router was not given, but has heard of from its parent.
 type kin struct {
 	parent *Group
+	// parentName is that of the cluster which planned it, and firstName what its own is called until it is restored.
+	parentName, firstName uint64
+	// met means that it has been heard.
+	met bool
 	// begun means that it has been in use. dropped means that it was undone or replaced, or that it is one of those given.
 	begun, dropped bool
 }
@@ -27,13 +31,17 @@ func (g *Group) Dropped() bool { return g.dropped && g.client.Idle() }
 
 func (g *Group) isKnown() bool { return g.claim.Heard || g.claim.Given != nil }
 
-// IsChild reports that the addresses which a parent has named lead to its child, and no longer to followers of its own.
-func (g *Group) IsChild() bool {
-	return g.parent != nil && g.claim.Ownership != nil && g.claim.Ownership.Born == g.claim.Born
+// mayBeChild judges who answers at a child's addresses. Those may be followers of the parent still, or have been put to another
+// use since. So only a Router that has met the child itself there takes a restored copy for its successor.
+func (g *Group) mayBeChild(cluster uint64, o *slot.Ownership) bool {
+	return cluster == g.firstName || g.met && cluster != g.parentName && bornOf(o) == g.claim.Born
 }
 
 func (g *Group) inUse() bool {
-	return g.parent == nil || !g.dropped && (g.claim.Given != nil || g.IsChild())
+	if g.parent == nil {
+		return !g.replaced
+	}
+	return !g.dropped && g.isKnown()
 }
 
 // followSplits brings the groups into line with what they say of their children.
@@ -48,8 +56,10 @@ func (r *Router) followSplits(now time.Duration) {
 	r.inUse = nil
 	for _, g := range r.groups {
 		switch {
-		case g.parent == nil || g.dropped:
-		case g.wasUndone():
+		case g.parent == nil:
+			g.replaced = slices.ContainsFunc(r.groups, func(parent *Group) bool { return parent.disowns(g.claim.Cluster, bornOf(g.claim.Ownership)) })
+		case g.dropped:
+		case g.parent.disowns(g.firstName, g.claim.Born):
 			g.dropped = true
 			g.Input().GiveUp(now, command.GroupDown)
 		default:
@@ -71,18 +81,46 @@ func (r *Router) follow(parent *Group, child slot.Child) {
 		if len(child.Addresses) == 0 || r.wasGiven(child.Born) || len(r.groups) >= 2*slot.MaxGroups {
 			return
 		}
+		if child.State != slot.Planned && r.mayHaveBeenGivenAChild() {
+			return
+		}
 		g := r.Reach(child.Addresses)
 		i, r.groups = len(r.groups), append(slices.Clip(r.groups), g)
 		g.index, g.parent, g.claim.Born = i, parent, child.Born
+		g.parentName, g.firstName = parent.claim.Cluster, slot.ChildName(parent.claim.Cluster, child.Born)
+		g.claim.Cluster = g.firstName
 	}
 	if child.State != slot.Planned {
 		r.groups[i].claim.Given = child.Ranges
 	}
 }
 
-func (g *Group) wasUndone() bool {
-	o := g.parent.claim.Ownership
-	return o != nil && o.Version > g.claim.Born && !slices.ContainsFunc(o.Children, func(c slot.Child) bool { return c.Born == g.claim.Born })
+// disowns reports that this very cluster planned a child, and has since undone or replaced it.
+func (g *Group) disowns(cluster, born uint64) bool {
+	o := g.claim.Ownership
+	return born != 0 && o.VersionOrZero() > born && !slices.ContainsFunc(o.Children, func(c slot.Child) bool { return c.Born == born }) &&
+		cluster == slot.ChildName(g.claim.Cluster, born)
+}
+
+// mayHaveBeenGivenAChild reports that a silent group of the list may be the successor of whoever runs at some child's first addresses.
+// One that is needed for slots of which nobody else knows cannot be that.
+func (r *Router) mayHaveBeenGivenAChild() bool {
+	if _, unheard := r.countGiven(); unheard != 1 {
+		return unheard > 1
+	}
+	var known []slot.Set
+	for _, g := range r.groups {
+		if o := g.claim.Ownership; o != nil {
+			known = append(known, o.Ranges)
+			for _, child := range o.Children {
+				known = append(known, child.Ranges)
+			}
+		}
+	}
+	gaps := slot.SetOf(func(s slot.Slot) bool {
+		return !slices.ContainsFunc(known, func(set slot.Set) bool { return set.Has(s) })
+	})
+	return len(gaps) == 0
 }
 
 func (r *Router) wasGiven(born uint64) bool {

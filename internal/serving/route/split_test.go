@@ -115,13 +115,22 @@ func TestAChildDoesNotRepeatWhatItsParentRanBeforeTheSplit(t *testing.T) {
 	}
 }
 
-func TestAnEdgeThatHasMissedTheWholeSplitDoubtsWhatEveryGroupShouldRun(t *testing.T) {
-	s := newSplitting(t)
-	forget, kept, moved := s.send(command.KindForget, "id"), s.incr(0), s.incr(2)
-	s.pass(slot.VerbCount, slot.VerbTry, slot.VerbPlan, slot.VerbCede)
-	s.expect(forget, "UNKNOWN")
-	s.expect(kept, "1")
-	s.connect(1).expect(moved, "1")
+func TestAnEdgeThatHasMissedTheWholeSplitStillReachesEveryGroup(t *testing.T) {
+	for _, replyComesWithTheNews := range []bool{false, true} {
+		s := newSplitting(t)
+		s.child.store.Do(command.Op{Kind: command.KindIncrBy, Key: []byte("{a}"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 60_000)))
+		release := s.hold()
+		forget, kept, moved := s.send(command.KindForget, "id"), s.incr(0), s.incr(2)
+		s.run(time.Millisecond)
+		s.pass(slot.VerbCount, slot.VerbTry, slot.VerbPlan, slot.VerbCede)
+		if release(); replyComesWithTheNews {
+			s.parent.answer(s.now)
+		}
+		s.expect(forget, "")
+		s.expect(kept, "1")
+		s.connect(1).expect(moved, "1")
+		s.expect(forget, "1")
+	}
 }
 
 func TestAWithdrawalIsNotLeftToTheWrongGroup(t *testing.T) {
@@ -162,7 +171,7 @@ func TestAChildWhoseReplicasDisagreeDoesNotStopItsParent(t *testing.T) {
 	successor := *s.child.ownership
 	successor.Born++
 	s.child.Repoint(1, "child:2")
-	s.child.Hear(0, session.Pong{Cluster: 8, Ready: true}, s.child.ownership)
+	s.child.Pong(s.now, 0, session.Pong{Cluster: 8, Ready: true}, s.child.ownership)
 	s.child.HearSlots(1, &successor)
 	if s.run(time.Millisecond); s.router.View().Stage != Mapped {
 		t.Errorf("every command is refused: %v", s.router.View().Fault)

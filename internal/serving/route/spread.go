@@ -33,26 +33,38 @@ func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (re
 	for _, g := range serving {
 		r.add(g, tag, cmd)
 	}
-	if s.spread == nil {
-		s.spread = map[uint64]*spread{}
-	}
-	s.spread[tag] = all
+	s.await(tag, all)
 	return nil
 }
 
 // passToChildren sends what a parent has run to the children that it has founded since that was placed.
-func (r *Router) passToChildren(now time.Duration, parent *Group, run session.Run) {
+// A replica tells of a split ahead of its replies, so the view has every child that may lack the command.
+func (r *Router) passToChildren(now time.Duration, from *Group, run session.Run) {
 	s, ok := run.Source.Owner.(*Source)
-	if !ok || s.spread[run.Tag] == nil {
+	if !ok || s.closed || r.view.Stage == Whole {
 		return
 	}
+	if s.spread[run.Tag] == nil { // it was passed on while the store seemed to be one cluster
+		s.await(run.Tag, &spread{due: 1, sentTo: []*Group{from}})
+	}
 	all := s.spread[run.Tag]
+	if m := r.view.Map; m == nil || m.Order() == nil {
+		all.reply = replyPartly
+		return
+	}
 	for _, g := range r.inUse {
-		if g.parent == parent && !slices.Contains(all.sentTo, g) {
+		if g.parentName == from.claim.Cluster && !slices.Contains(all.sentTo, g) {
 			all.sentTo, all.due = append(all.sentTo, g), all.due+1
 			r.pass(now, g, s, submit.Pack(nil).Append(run.Tag, run.Numbered), submit.Terms{User: run.Source.User()})
 		}
 	}
+}
+
+func (s *Source) await(tag uint64, all *spread) {
+	if s.spread == nil {
+		s.spread = map[uint64]*spread{}
+	}
+	s.spread[tag] = all
 }
 
 // gather holds back the replies to a spread command until the last, which then speaks for all.

@@ -34,9 +34,6 @@ type moves struct {
 	runs []Run
 	// newbornUntil is a moment after its own group got its slots.
 	newbornUntil time.Duration
-	// These are from DoubtEarlier.
-	doubtsBefore time.Duration
-	isPartial    func(command.Command) bool
 }
 
 func (c *Client) handBack(now time.Duration, cmd *pending) {
@@ -86,13 +83,4 @@ func (m *moves) strandedPing(now time.Duration) time.Duration {
 		return timeouts.NewGroupPing
 	}
 	return timeouts.FirstPing
-}
-
-// DoubtEarlier makes UNKNOWN the outcome of each command submitted so far which, by then, should also have gone to other groups.
-func (c *Client) DoubtEarlier(now time.Duration, isPartial func(command.Command) bool) {
-	c.moves.doubtsBefore, c.moves.isPartial = now+1, isPartial
-}
-
-func (m *moves) mayBePartial(cmd *pending) bool {
-	return m.isPartial != nil && cmd.arrivedAt < m.doubtsBefore && m.isPartial(cmd.body)
 }

@@ -99,9 +99,6 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		if cmd.mayBeMisdated() {
 			c.stats.Unknown++
 			reply = replyMisdated
-		} else if c.moves.mayBePartial(cmd) {
-			c.stats.Unknown++
-			reply = replyUnknown
 		}
 		c.finish(cmd, reply)
 		return

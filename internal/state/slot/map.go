@@ -13,8 +13,8 @@ type Claim struct {
 	// Heard means that Ownership is the group's own word.
 	Heard     bool
 	Ownership *Ownership
-	// MayLag lets a group's word give way to that of a child which has since taken some of its slots.
-	MayLag bool
+	// Cluster is the name of a running group. It lets the group's word give way to that of a child which has since taken some of its slots.
+	Cluster uint64
 	// Born and Given are its parent's word, which stands in until it has been heard.
 	Born  uint64
 	Given Set
@@ -34,6 +34,7 @@ type Map struct {
 // or, once all have been heard, a slot with none. The map is nil if none has been heard.
 func NewMap(claims []Claim) (m *Map, err error) {
 	first := slices.IndexFunc(claims, func(c Claim) bool { return c.Heard })
+	kin := family{claims, map[int]int{}}
 	for i, c := range claims {
 		if !c.Heard {
 			continue
@@ -45,7 +46,7 @@ func NewMap(claims []Claim) (m *Map, err error) {
 			m = &Map{Store: c.Ownership.Store}
 		}
 		m.Final = m.Final || c.Ownership.IsGroup()
-		if err := m.add(i, claims); err != nil {
+		if err := m.add(i, c.Ownership.Ranges, kin); err != nil {
 			return nil, err
 		}
 	}
@@ -53,11 +54,14 @@ func NewMap(claims []Claim) (m *Map, err error) {
 		return nil, nil
 	}
 	for i, c := range claims {
-		for s := range c.Given.All {
-			if m.owners[s] == 0 && !c.Heard {
-				m.owners[s] = uint16(i + 1)
-			}
+		if c.Heard {
+			err = cmp.Or(err, c.differsFrom(claims[:i]))
+		} else {
+			err = cmp.Or(err, m.add(i, c.Given, kin))
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	if slices.ContainsFunc(claims, func(c Claim) bool { return !c.Heard && c.Given == nil }) {
 		return m, nil
@@ -70,12 +74,30 @@ func NewMap(claims []Claim) (m *Map, err error) {
 }
 
 func (m *Map) number(claims []Claim) {
-	for s, owner := range m.owners {
-		if (s == 0 || owner != m.owners[s-1]) && !slices.Contains(m.order, int(owner-1)) {
-			m.order = append(m.order, int(owner-1))
+	for i, c := range claims {
+		if c.Heard || len(c.Given) > 0 {
+			m.order = append(m.order, i)
 		}
 	}
-	slices.SortStableFunc(m.order, func(a, b int) int { return cmp.Compare(claims[a].born(), claims[b].born()) })
+	slices.SortFunc(m.order, func(a, b int) int {
+		return cmp.Or(cmp.Compare(claims[a].born(), claims[b].born()), cmp.Compare(claims[a].lowestEver(), claims[b].lowestEver()))
+	})
+}
+
+// lowestEver counts the slots that the group has given away, so no split changes it.
+func (c Claim) lowestEver() Slot {
+	ever := c.Given
+	if c.Heard {
+		ever = c.Ownership.Ranges
+		for _, child := range c.Ownership.Children {
+			ever = slices.Concat(ever, child.Ranges)
+		}
+	}
+	lowest := Slot(Count)
+	for _, r := range ever {
+		lowest = min(lowest, r.First)
+	}
+	return lowest
 }
 
 func (c Claim) born() uint64 {
@@ -97,27 +119,32 @@ func (c Claim) belongsWith(first Claim) error {
 	return nil
 }
 
-func (m *Map) add(group int, claims []Claim) error {
-	ours := claims[group].Ownership
-	for s := range ours.Ranges.All {
-		switch other, taken := m.Owner(s); {
-		case !taken || claims[other].yieldsTo(ours):
-			m.owners[s] = uint16(group + 1)
-		case !claims[group].yieldsTo(claims[other].Ownership):
-			return fmt.Errorf("the groups overlap: both %s and %s own slot %d", claims[other].Who, claims[group].Who, s)
+func (c Claim) differsFrom(others []Claim) error {
+	for _, other := range others {
+		if other.Heard && other.Cluster == c.Cluster && c.Cluster != 0 {
+			return fmt.Errorf("%s and %s are one cluster", other.Who, c.Who)
 		}
 	}
 	return nil
 }
 
-// yieldsTo reports that a claim is from before the other group got its slots.
-func (c Claim) yieldsTo(other *Ownership) bool {
-	return c.MayLag && other.Born != 0 && c.Ownership.Version <= other.Born
+func (m *Map) add(group int, slots Set, kin family) error {
+	ours := kin.claims[group]
+	for s := range slots.All {
+		switch other, taken := m.Owner(s); {
+		case !taken || kin.yields(other, group):
+			m.owners[s] = uint16(group + 1)
+		case !ours.Heard && kin.claims[other].born() > ours.Born: // its parent cannot know what it has passed on
+		case !kin.yields(group, other):
+			return fmt.Errorf("the groups overlap: both %s and %s own slot %d", kin.claims[other].Who, ours.Who, s)
+		}
+	}
+	return nil
 }
 
 // Owner returns the index of the claim that has a key's slot, unless that group has yet to be heard.
 func (m *Map) Owner(s Slot) (group int, known bool) { return int(m.owners[s]) - 1, m.owners[s] != 0 }
 
-// Order lists the claims by their births and then their lowest slots, which is the same however they were given.
-// A group's number is its place here. It is nil until all have been heard.
+// Order lists the founded groups by the lowest slots that they began with, and then the children of splits by their births.
+// A group's number is its place here, in cursors, backups and statuses alike. It is nil until all have been heard.
 func (m *Map) Order() []int { return m.order }

@@ -74,7 +74,7 @@ func TestASplitRefusesWhatMakesNoSense(t *testing.T) {
 func TestEitherSidesWordGivesTheChildItsSlots(t *testing.T) {
 	planned := after(t, nil, VerbCount, VerbTry, VerbPlan)
 	ceded := after(t, planned, VerbCede)
-	child, stale := Claim{Heard: true, MayLag: true, Ownership: ceded.OfChild()}, Claim{Heard: true, MayLag: true, Ownership: planned}
+	child, stale := Claim{Heard: true, Cluster: ChildName(7, ceded.Leaving().Born), Ownership: ceded.OfChild()}, Claim{Heard: true, Cluster: 7, Ownership: planned}
 	for _, claims := range [][]Claim{{child, stale}, {{Born: ceded.Leaving().Born, Given: ceded.Leaving().Ranges}, {Heard: true, Ownership: ceded}}} {
 		for at := range 2 {
 			m, err := NewMap(claims)
@@ -87,7 +87,7 @@ func TestEitherSidesWordGivesTheChildItsSlots(t *testing.T) {
 			slices.Reverse(claims)
 		}
 	}
-	stale.MayLag = false
+	stale.Cluster++
 	if _, err := NewMap([]Claim{stale, child}); err == nil {
 		t.Error("a parent's backup from before a split fits with its child's")
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
@@ -23,7 +22,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
@@ -43,10 +41,8 @@ type Server struct {
 	Scripts  submit.Scripts
 	// Ready reports whether the backend would take commands now. It must be quick.
 	Ready func() bool
-	// Cluster, if set, returns the name of the backend's cluster, or zero. It must be quick.
-	Cluster func() uint64
-	// Ownership, if set, returns that of the backend's group. It must be quick, and known before it is Ready.
-	Ownership func() *slot.Ownership
+	// Presence, if set, says who the backend is. It must be quick.
+	Presence func() *submit.Presence
 	// Format, if set, returns the newest format whose commands the backend takes. It must be quick.
 	Format func() format.Number
 	// Buffers pays for what connections hold beyond a few kilobytes each.
@@ -66,11 +62,8 @@ type Server struct {
 type serverConn struct {
 	*Server
 	// version is the protocol's.
-	version uint64
-	// cluster and ownership are what the client has been told, if anything, and served that it has been told "ready".
-	cluster   uint64
-	served    bool
-	ownership toldOwnership
+	version   uint64
+	told      told
 	user      *auth.User
 	in        input
 	out       *frame.Outbox
@@ -169,32 +162,8 @@ func (c *serverConn) greet() (frame.Program, error) {
 		return frame.Program{}, err
 	}
 	c.version = min(version, frame.Version)
-	ready, micros, cluster := c.pong()
-	c.out.Send(frame.Hello, c.withSlots(c.pongTail()), c.version, ready, micros, cluster, uint64(c.allowance.most()))
+	c.sendHello()
 	return frame.ReadProgram(rest), nil
-}
-
-func (c *serverConn) pong() (ready, micros, cluster uint64) {
-	if c.Ready() {
-		ready = 1
-	}
-	if (c.cluster == 0 || !c.served) && c.Cluster != nil { // a follower may become another cluster's voter
-		c.cluster = c.Cluster()
-	}
-	c.served = c.served || ready == 1
-	return ready, uint64(c.Browser.Now().UnixMicro()), c.cluster
-}
-
-// pongTail follows the numbers that a pong has in every version.
-func (c *serverConn) pongTail() (tail wire.Writer) {
-	newest := format.First
-	if c.Format != nil {
-		newest = max(newest, c.Format())
-	}
-	if c.version >= frame.FormatVersion {
-		tail.Uint(uint64(newest))
-	}
-	return tail
 }
 
 func (c *serverConn) receive() error {
@@ -207,7 +176,7 @@ func (c *serverConn) receive() error {
 		return errRevoked
 	}
 	// An edge can move to another cluster, where its client's retries must not follow unawares.
-	if c.served && c.cluster != 0 && c.cluster != c.Cluster() {
+	if c.told.hasLeft(c.presence()) {
 		return errMoved
 	}
 	if !c.allowance.awaitOutput() {
@@ -221,10 +190,8 @@ func (c *serverConn) receive() error {
 	case frame.CommandsDated:
 		return c.receiveDatedCommands()
 	case frame.Ping:
-		ready, micros, cluster := c.pong()
-		c.tellSlots()
-		c.out.Send(frame.Pong, c.pongTail(), ready, micros, cluster, uint64(c.allowance.most()))
-		if c.idlePings.Add(1); ready == 1 {
+		ready := c.sendPong()
+		if c.idlePings.Add(1); ready {
 			c.idlePings.Store(0)
 		}
 		return c.receiveFailures()

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+// Presence does not wait for the loop.
+func (s *Server) Presence() *submit.Presence { return s.presence.Load() }
+
+// publishTurn follows each turn of a Node.
+func (s *Server) publishTurn(n *Node) {
+	reason := n.NotReady()
+	s.publishPresence(n, reason == health.None)
+	s.publishReadiness(reason)
+}
+
+// publishSlots comes in mid turn, since clients must hear of new slots before any reply that follows their barrier.
+func (s *Server) publishSlots(n *Node) {
+	last := s.Presence()
+	s.publishPresence(n, last.Serves && last.Cluster == n.Name().Cluster)
+}
+
+// publishPresence keeps a follower's slots to itself, or edges would take it for its parent while they wait for it to be the child.
+func (s *Server) publishPresence(n *Node, ready bool) {
+	last := s.Presence()
+	next := submit.Presence{Cluster: n.Name().Cluster, Serves: ready && n.seat.votes()}
+	switch {
+	case !n.seat.votes():
+	case n.standing != blank:
+		next.Ownership = n.Ownership()
+	case next.Cluster == last.Cluster: // it is fetching its state again
+		next.Ownership = last.Ownership
+	}
+	if next != *last {
+		s.presence.Store(new(next))
+	}
+}

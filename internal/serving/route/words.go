@@ -1,0 +1,105 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// This file makes a group's claim from what its replicas say.
+
+// word is what a replica has said of its cluster.
+type word struct {
+	heard     bool
+	cluster   uint64
+	ownership *slot.Ownership
+}
+
+// LinkUp is session.Client's, with the slots that came with the hello.
+func (g *Group) LinkUp(now time.Duration, replica int, pong session.Pong, ownership *slot.Ownership) {
+	pong = g.vet(pong, ownership)
+	g.Input().LinkUp(now, replica, pong)
+	g.hear(replica, pong, ownership)
+}
+
+// Pong is session.Client's, with the last slots that the link has told of.
+func (g *Group) Pong(now time.Duration, replica int, pong session.Pong, ownership *slot.Ownership) {
+	pong = g.vet(pong, ownership)
+	g.Input().Pong(now, replica, pong)
+	g.hear(replica, pong, ownership)
+}
+
+// vet leaves a stranger neither a name nor readiness, so that it gets no command and has no say.
+func (g *Group) vet(pong session.Pong, o *slot.Ownership) session.Pong {
+	if g.isTorn(pong.Cluster, o) || g.parent != nil && !g.mayBeChild(pong.Cluster, o) {
+		pong.Cluster, pong.Ready = 0, false
+	}
+	return pong
+}
+
+// isTorn reports a parent's name with its child's slots, which a replica of release 0.2 may say as it goes from one to the other.
+func (g *Group) isTorn(cluster uint64, o *slot.Ownership) bool {
+	return g.claim.Heard && cluster == g.claim.Cluster && o != nil && o.Born != bornOf(g.claim.Ownership)
+}
+
+func bornOf(o *slot.Ownership) uint64 {
+	if o == nil {
+		return 0
+	}
+	return o.Born
+}
+
+func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) {
+	// A follower tells of no slots, and a replica on an empty folder learns its cluster's name before them.
+	if pong.Ready || pong.Cluster != 0 && ownership != nil {
+		g.said[replica] = word{true, pong.Cluster, ownership}
+	}
+	g.weighWords() // any pong may have made a majority for a cluster
+}
+
+// HearSlots takes a replica's news between two pongs. If that has gone to another group, its next pong will say so.
+func (g *Group) HearSlots(replica int, ownership *slot.Ownership) {
+	if said := &g.said[replica]; said.heard && ownership != nil && ownership.Born == bornOf(said.ownership) {
+		said.ownership = ownership
+		g.weighWords()
+	}
+}
+
+// Repoint is session.Client's.
+func (g *Group) Repoint(replica int, address string) {
+	if g.Input().Repoint(replica, address); replica == len(g.said) {
+		g.said = append(g.said, word{})
+	}
+}
+
+func (g *Group) weighWords() {
+	var best word
+	for _, w := range g.said {
+		if w.heard && w.cluster == g.client.Cluster() && (!best.heard || isNewer(w.ownership, best.ownership)) {
+			best = w
+		}
+	}
+	if !best.heard {
+		best.cluster = g.firstName
+	}
+	c := &g.claim
+	if best.heard != c.Heard || best.cluster != c.Cluster || best.ownership != c.Ownership && best.ownership.Encode() != c.Ownership.Encode() {
+		g.changed = true
+	}
+	c.Heard, c.Cluster, c.Ownership = best.heard, best.cluster, best.ownership
+	g.met = g.met || best.heard
+	// Nobody has typed a child's addresses, so they are no mistake to report.
+	if mixed := g.parent == nil && !best.heard && areOfSeveralGroups(g.said); mixed != g.mixed {
+		g.mixed, g.changed = mixed, true
+	}
+}
+
+// areOfSeveralGroups needs every word, since one that is missing may yet make a majority.
+func areOfSeveralGroups(said []word) bool {
+	return !slices.Contains(said, word{}) &&
+		slices.ContainsFunc(said, func(w word) bool { return w.ownership.Encode() != said[0].ownership.Encode() })
+}
+
+func isNewer(a, b *slot.Ownership) bool { return a != nil && (b == nil || a.Version > b.Version) }

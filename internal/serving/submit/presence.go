@@ -1,0 +1,14 @@
+package submit
+
+import "github.com/tallyhouse/tallyhouse/internal/state/slot"
+
+// Presence is who a backend is at one moment. It is published whole and never changed,
+// so that nobody pairs one cluster's name with another's slots while a follower becomes a child's voter.
+type Presence struct {
+	// Cluster is its name, or zero until that is known.
+	Cluster uint64
+	// Ownership is nil for a follower, and for a cluster that is no group.
+	Ownership *slot.Ownership
+	// Serves means that it takes that cluster's commands.
+	Serves bool
+}
