@@ -15,6 +15,12 @@ type wrongCredential struct {
 func (*wrongCredential) Error() string { return ErrWrongCredential.Error() }
 func (*wrongCredential) Unwrap() error { return ErrWrongCredential }
 
+// IsGuess reports whether a login failed with a wrong secret for a user who exists.
+func IsGuess(err error) bool {
+	wrong, ok := errors.AsType[*wrongCredential](err)
+	return ok && wrong.user != ""
+}
+
 // AuditLogin records why a login failed. err is from Authenticate or
 // AuthenticateHeader, or says why a good credential was turned away.
 func AuditLogin(trail *audit.Log, c audit.Caller, err error) {

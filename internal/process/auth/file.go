@@ -61,7 +61,33 @@ func readUsersFile(path string) ([]entry, *tenant.Set, error) {
 		return nil, nil, err
 	}
 	tenants, err := readTenants(lists["tenants"], users)
+	if err == nil {
+		items, _ := lists["users"].Items("the last user")
+		err = checkLastUser(file, items[len(items)-1])
+	}
 	return users, tenants, err
+}
+
+// checkLastUser refuses a file that would grant less if it went on. Half of a file is often
+// lawful YAML, and nothing tells how long its writer has stalled, or whether it has died.
+func checkLastUser(file, user form.Field) error {
+	if !file.EndsIn(user) {
+		return nil
+	}
+	fields, _ := user.Known(userFields...)
+	role, _ := fields["role"].Text()
+	switch {
+	case !user.States("prefixes"):
+		return user.Errorf(`must state its own prefixes, or the file looks cut short: write prefixes: [""] for every key`)
+	case !user.States("role") && !strings.EqualFold(role, "read"):
+		return user.Errorf("must state its own role, or the file looks cut short")
+	}
+	for _, list := range []string{"prefixes", "owns", "plans"} {
+		if items, _ := fields[list].Items("the last of " + list); len(items) > 0 && file.EndsIn(items[len(items)-1]) {
+			return items[len(items)-1].Errorf("looks cut short: end its line, or put it in quotes")
+		}
+	}
+	return nil
 }
 
 func readUsers(list form.Field, dir string) (users []entry, err error) {
@@ -196,6 +222,9 @@ func ReadSecret(path string) (string, error) {
 	return secrets[0], nil
 }
 
+// remark fits a comment behind a secret, and one in another format's style, such as "// old" or "; old".
+var remark = regexp.MustCompile(`\s#|^[[:punct:]].*\s`)
+
 func readSecrets(path string) ([]string, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -207,14 +236,17 @@ func readSecrets(path string) ([]string, error) {
 	var secrets []string
 	for i, line := range strings.Split(string(text), "\n") {
 		switch secret := strings.TrimSpace(line); {
-		case len(secret) >= minSecretBytes:
-			secrets = append(secrets, secret)
-		case secret != "":
+		case secret == "" || secret[0] == '#':
+		case remark.MatchString(secret):
+			return nil, fmt.Errorf("%s:%d: this looks like a comment, which needs a line of its own that begins with #", path, i+1)
+		case len(secret) < minSecretBytes:
 			return nil, fmt.Errorf("%s:%d: a secret needs at least %d characters", path, i+1, minSecretBytes)
+		default:
+			secrets = append(secrets, secret)
 		}
 	}
 	if len(secrets) == 0 {
-		return nil, fmt.Errorf("%s holds no secret", path)
+		return nil, fmt.Errorf("%s holds no secret; a line that begins with # is a comment", path)
 	}
 	return secrets, nil
 }

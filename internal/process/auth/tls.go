@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -64,32 +66,46 @@ func LoadCerts(files CertFiles) (*Certs, error) {
 }
 
 // Reload reads the files again. Open connections are not affected.
-func (c *Certs) Reload() error {
+func (c *Certs) Reload() error { return reload(c) }
+
+func (c *Certs) read() (reading, error) {
 	if c == nil {
-		return nil
+		return nothingRead, nil
 	}
 	m := material{parts: map[string]digest{}}
 	if c.files.Cert != "" {
-		own, err := tls.LoadX509KeyPair(c.files.Cert, c.files.Key)
-		if err != nil {
-			return fmt.Errorf("certificate %s: %w", c.files.Cert, err)
+		chain, badChain := readPEM(c.files.Cert)
+		key, badKey := readPEM(c.files.Key)
+		own, err := tls.X509KeyPair(chain, key)
+		if err := cmp.Or(badChain, badKey, err); err != nil {
+			return nothingRead, fmt.Errorf("certificate %s: %w", c.files.Cert, err)
 		}
 		m.own, m.expiry.Own = &own, firstEnd(own.Certificate)
 		m.parts["this process's certificate"] = sha256.Sum256(slices.Concat(own.Certificate...))
 	}
 	if c.files.CA != "" {
-		text, err := os.ReadFile(c.files.CA)
+		text, err := readPEM(c.files.CA)
 		if err != nil {
-			return fmt.Errorf("certificate authority: %w", err)
+			return nothingRead, fmt.Errorf("certificate authority: %w", err)
 		}
 		m.roots = x509.NewCertPool()
 		if !m.roots.AppendCertsFromPEM(text) {
-			return fmt.Errorf("%s holds no PEM certificate", c.files.CA)
+			return nothingRead, fmt.Errorf("%s holds no PEM certificate", c.files.CA)
 		}
 		m.expiry.Authority, m.parts["the authorities"] = firstEnd(pemBlocks(text)), sha256.Sum256(text)
 	}
-	c.loaded.Store(&m)
-	return nil
+	return reading{m.parts, func() { c.loaded.Store(&m) }}, nil
+}
+
+var pemBeginning = regexp.MustCompile(`(?m)^-----BEGIN `)
+
+// readPEM refuses a file with a block that is cut short, which package pem would pass over.
+func readPEM(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if len(pemBeginning.FindAll(text, -1)) > len(pemBlocks(text)) {
+		return nil, fmt.Errorf("%s has a PEM block that is cut short or damaged", path)
+	}
+	return text, err
 }
 
 func pemBlocks(text []byte) (blocks [][]byte) {

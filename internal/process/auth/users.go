@@ -84,32 +84,41 @@ func LoadUsersWithin(path string, tenantBytes int64) (*Users, error) {
 
 // Reload reads the file again. Open connections get their user's new rights
 // with their next command, and none if the user or its secret is gone.
-func (u *Users) Reload() error {
+func (u *Users) Reload() error { return reload(u) }
+
+func (u *Users) read() (reading, error) {
 	if u == nil {
-		return nil
+		return nothingRead, nil
 	}
-	u.reload.Lock()
-	defer u.reload.Unlock()
 	entries, tenants, err := readUsersFile(u.path)
 	if err != nil {
-		return err
+		return nothingRead, err
 	}
 	if need := tenants.MemoryBytes(); need > u.tenantBytes {
-		return fmt.Errorf("%s: its %d tenants need %d KiB of memory, and --max-memory leaves them %d KiB: raise it, or list fewer",
+		return nothingRead, fmt.Errorf("%s: its %d tenants need %d KiB of memory, and --max-memory leaves them %d KiB: raise it, or list fewer",
 			u.path, len(tenants.All()), need>>10, u.tenantBytes>>10)
 	}
+	parts := map[string]digest{}
+	for _, t := range tenants.All() {
+		parts["tenant "+t.Name] = sha256.Sum256(fmt.Appendf(nil, "%#v", t))
+	}
+	for _, e := range entries {
+		parts["user "+e.name] = e.digest()
+	}
+	return reading{parts, func() { u.apply(entries, tenants, parts) }}, nil
+}
+
+func (u *Users) apply(entries []entry, tenants *tenant.Set, parts map[string]digest) {
+	u.reload.Lock()
+	defer u.reload.Unlock()
 	if !tenants.Equal(u.tenants.Load()) {
 		u.tenants.Store(tenants)
 	}
 	before, after := *u.accounts.Load(), make(map[string]account, len(entries))
 	everyones := make(map[string]*rights, len(entries))
 	owners := make(map[command.Owner][]*rights, len(entries))
-	u.warning, u.parts = warn(entries, tenants), map[string]digest{}
-	for _, t := range tenants.All() {
-		u.parts["tenant "+t.Name] = sha256.Sum256(fmt.Appendf(nil, "%#v", t))
-	}
+	u.warning, u.parts = warn(entries, tenants), parts
 	for _, e := range entries {
-		u.parts["user "+e.name] = e.digest()
 		everyones[e.name], e.rights.others = e.rights, everyones
 		e.rights.owner, e.rights.owners = command.OwnerOf(e.name), owners
 		e.rights.trailKey = keyed.Key{}.Derive(e.name)
@@ -141,7 +150,6 @@ func (u *Users) Reload() error {
 	if revoked && u.onRevoke != nil {
 		u.onRevoke()
 	}
-	return nil
 }
 
 func (u *Users) inventory() inventory {

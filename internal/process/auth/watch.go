@@ -13,10 +13,41 @@ import (
 
 // Reloader is *Users or *Certs.
 type Reloader interface {
-	Reload() error
+	read() (reading, error)
 	// Warning is about what was last loaded, and usually empty.
 	Warning() string
 	inventory() inventory
+}
+
+// reading is what a Reloader's files hold, and is not yet in force.
+type reading struct {
+	// parts is as in inventory.
+	parts map[string]digest
+	apply func()
+}
+
+var nothingRead = reading{apply: func() {}}
+
+func reload(source Reloader) error {
+	r, err := source.read()
+	r.apply()
+	return err
+}
+
+// reloadSettled takes a change only if a second reading agrees. Half of a file that is being written
+// would close the connections of the users in the other half, or make a secret of its first characters.
+func reloadSettled(source Reloader, pause time.Duration) error {
+	first, err := source.read()
+	if err != nil || maps.Equal(first.parts, source.inventory().parts) {
+		first.apply()
+		return err
+	}
+	time.Sleep(pause)
+	second, err := source.read()
+	if maps.Equal(first.parts, second.parts) {
+		second.apply()
+	}
+	return err
 }
 
 // inventory describes what a Reloader last loaded, so that a change can be told in words.
@@ -63,7 +94,7 @@ func Watch(ctx context.Context, log *slog.Logger, trail *audit.Log, interval tim
 		case <-ticker.C:
 		}
 		for i := range watchers {
-			watchers[i].reload()
+			watchers[i].reload(interval / 10)
 			watchers[i].warn()
 		}
 	}
@@ -77,9 +108,9 @@ type watcher struct {
 	failure, warning string
 }
 
-func (w *watcher) reload() {
+func (w *watcher) reload(pause time.Duration) {
 	before := w.source.inventory()
-	switch err := w.source.Reload(); {
+	switch err := reloadSettled(w.source, pause); {
 	case err == nil && w.failure != "":
 		w.failure = ""
 		w.log.Info("credentials load again")

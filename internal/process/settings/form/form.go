@@ -22,6 +22,8 @@ type Field struct {
 	path string
 	line int
 	node *yaml.Node
+	// unended is the number of the file's last line, if no line break follows it.
+	unended int
 }
 
 // quotedAnchor is the only part of the parser's errors that comes from the file.
@@ -33,7 +35,7 @@ func Read(path string) (Field, error) {
 	if err != nil {
 		return Field{}, err
 	}
-	whole := Field{Name: "the file", path: path, line: 1}
+	whole := Field{Name: "the file", path: path, line: 1, unended: 1 + bytes.Count(text, []byte("\n"))}
 	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var document yaml.Node
 		if err := decoder.Decode(&document); err == io.EOF {
@@ -53,7 +55,7 @@ func Read(path string) (Field, error) {
 }
 
 func (f Field) child(name string, line int, node *yaml.Node) Field {
-	return Field{Name: name, path: f.path, line: line, node: cmp.Or(node.Alias, node)}
+	return Field{Name: name, path: f.path, line: line, node: cmp.Or(node.Alias, node), unended: f.unended}
 }
 
 // Given reports that the field is in the file, even if it is blank.

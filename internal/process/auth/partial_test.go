@@ -1,0 +1,124 @@
+package auth
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
+	const whole = `users:
+  - &ops
+    name: ops
+    role: admin
+    secret_file: s
+    prefixes: [""]
+  - name: acme
+    role: admin
+    secret_file: s
+    # Only its own.
+    prefixes:
+      - "acme:"
+      - tenant-12/
+  - secret_file: s
+    prefixes: ["gate:"]
+    role: spend
+    name: gate
+    owns:
+    - usage/gate/
+    - |-
+      usage/door/
+    plans:
+    - pro-trial
+  - <<: *ops
+    name: viewer
+    prefixes: ["acme:"]
+    role: read
+  - {name: brief, role: admin, secret_file: s, prefixes: [brief/]}
+`
+	for _, whole := range []string{whole, strings.ReplaceAll(whole, "\n", "\r\n")} {
+		path := usersFile(t, "")
+		write(t, path, whole)
+		meant, _, err := readUsersFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for end := range len(whole) {
+			write(t, path, whole[:end])
+			entries, _, err := readUsersFile(path)
+			if err != nil {
+				continue
+			}
+			for i, e := range entries {
+				due := meant[i].rights
+				for _, key := range []string{"globex:", "acme:", "tenant-1/", "usage/other/"} {
+					if e.rights.over([]byte(key)) > due.over([]byte(key)) || e.rights.listsPlan([]byte("pro")) {
+						t.Fatalf("%s has too much of %q, or of the plans, by:\n%s", e.name, key, whole[:end])
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAFileThatIsBeingWrittenChangesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
+		users, secretFile := must(LoadUsers(path)), filepath.Join(filepath.Dir(path), "s")
+		ann := must(users.Authenticate("ann", secret))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go Watch(ctx, slog.New(slog.DiscardHandler), nil, time.Second, users)
+		write(t, secretFile, secret[:minSecretBytes])
+		time.Sleep(1050 * time.Millisecond)
+		if _, err := users.Authenticate("ann", secret[:minSecretBytes]); err == nil {
+			t.Error("the beginning of a secret logs in")
+		}
+		write(t, secretFile, secret)
+		time.Sleep(2500 * time.Millisecond)
+		if !ann.Valid() {
+			t.Error("a connection was cut off")
+		}
+	})
+}
+
+func TestACommentIsNoSecret(t *testing.T) {
+	path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
+	secretFile := filepath.Join(filepath.Dir(path), "s")
+	for comment, loads := range map[string]bool{
+		"# rotated every quarter": true, "#" + otherSecret: true, "  # " + otherSecret: true, "#": true,
+		"// rotated every quarter": false, "; rotated every quarter": false, "<<<<<<< Updated upstream": false, "none # rotated every quarter": false,
+	} {
+		write(t, secretFile, comment+"\n"+secret+"\n")
+		users, err := LoadUsers(path)
+		if (err == nil) != loads {
+			t.Errorf("%q: %v", comment, err)
+		}
+		if err != nil {
+			continue
+		}
+		if _, err := users.Authenticate("ann", strings.TrimSpace(comment)); err == nil || must(ReadSecret(secretFile)) != secret {
+			t.Errorf("%q is taken for a secret", comment)
+		}
+	}
+}
+
+func TestAnAuthorityThatIsCutOrCommentedOutIsNotTrusted(t *testing.T) {
+	ours, theirs := issue(t, newAuthority(t), "a", true), issue(t, newAuthority(t), "b", true)
+	first, second := string(must(os.ReadFile(ours.CA))), string(must(os.ReadFile(theirs.CA)))
+	write(t, ours.CA, first+second[:len(second)/2])
+	if _, err := LoadCerts(ours); err == nil {
+		t.Error("half of a file was loaded")
+	}
+	for _, commented := range []string{"#" + second, "# " + strings.ReplaceAll(second, "\n", "\n# ") + "\n"} {
+		write(t, ours.CA, commented+first)
+		if _, ok := handshake(must(LoadCerts(theirs)).Server(), must(LoadCerts(ours)).Client()); ok {
+			t.Error("an authority that was commented out is trusted")
+		}
+	}
+}
