@@ -34,7 +34,8 @@ func (n *node) serveHTTP(b backend) {
 func (n *node) screen(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var user *auth.User
-		callers, err := web.Callers(n.guard.Users, r)
+		var err error
+		callers, failures := web.Callers(n.guard.Users, r)
 		for _, user = range callers {
 			if err = httpd.Trust(r, user); err == nil {
 				break
@@ -42,6 +43,7 @@ func (n *node) screen(next http.Handler) http.Handler {
 		}
 		if errors.Is(err, share.ErrUserLimit) {
 			auth.AuditLogin(n.audit, audit.OverHTTP(r.RemoteAddr, user.Name()), err)
+			web.AuditGuesses(n.audit, r, failures)
 			w.Header().Set("Connection", "close")
 			web.Refuse(w, err)
 			return

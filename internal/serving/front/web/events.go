@@ -41,11 +41,6 @@ func (a api) events(r *http.Request, user *auth.User) (any, error) {
 
 func readEventsQuery(r *http.Request) (q events.Query, err error) {
 	query, count := r.URL.Query(), int64(events.DefaultCount)
-	for name := range query {
-		if name != "cursor" && name != "prefix" && name != "only" && name != "count" {
-			return q, badRequest("the parameters are cursor, prefix, only and count, not %.40q", name)
-		}
-	}
 	if query.Has("count") {
 		if count, err = integer("count", query.Get("count")); err != nil {
 			return q, err

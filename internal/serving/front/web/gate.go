@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -21,10 +21,15 @@ const gatePath = "/v1/gate"
 // are those of the request being judged, and are not: an Idempotency-Key among
 // them is ignored, or a client could replay one admission for ever.
 func (a api) gate(w http.ResponseWriter, r *http.Request) {
+	callers, err := a.authenticate(r)
+	if err != nil {
+		fail(w, err)
+		return
+	}
 	op, refusal, err := readGate(r)
 	var verdict ask.Verdict
 	if err == nil {
-		verdict, err = a.judge(r, op)
+		verdict, err = a.judge(r, callers, op)
 	}
 	if err != nil {
 		fail(w, err)
@@ -40,12 +45,12 @@ func (a api) gate(w http.ResponseWriter, r *http.Request) {
 	respond(w, status, object{"granted": verdict.Granted})
 }
 
-// Callers returns the users whose credentials a request shows, or else why there are none.
+// Callers returns the users whose credentials a request shows, and why the others failed. It returns at least one of either.
 //
 // The gate takes either of two headers, since a proxy's own clients often use Authorization.
 // It cannot know which one the proxy set, and the client may have set the other. So it takes
-// whichever will do, and then the client's can neither fail the request nor test a guess.
-func Callers(users *auth.Users, r *http.Request) (callers []*auth.User, err error) {
+// whichever will do, and then the client's cannot fail the request.
+func Callers(users *auth.Users, r *http.Request) (callers []*auth.User, failures []error) {
 	credentials := []string{r.Header.Get("Authorization")}
 	if r.URL.Path == gatePath {
 		credentials = append(ends(r.Header.Values("Tallyhouse-Authorization")), ends(r.Header.Values("Authorization"))...)
@@ -54,15 +59,23 @@ func Callers(users *auth.Users, r *http.Request) (callers []*auth.User, err erro
 		credentials = []string{""}
 	}
 	for _, credential := range credentials {
-		user, failure := users.AuthenticateHeader(credential)
-		if err = cmp.Or(err, failure); failure == nil {
+		if user, err := users.AuthenticateHeader(credential); err == nil {
 			callers = append(callers, user)
+		} else {
+			failures = append(failures, err)
 		}
 	}
-	if len(callers) > 0 {
-		err = nil
+	return callers, failures
+}
+
+// AuditGuesses records the wrong secrets among the failures of Callers. A good credential beside one
+// is no excuse: whoever sends both can tell from the answer whether the guess was right.
+func AuditGuesses(trail *audit.Log, r *http.Request, failures []error) {
+	for _, err := range failures {
+		if auth.IsGuess(err) {
+			auth.AuditLogin(trail, audit.OverHTTP(r.RemoteAddr, ""), err)
+		}
 	}
-	return callers, err
 }
 
 // ends returns the first value and the last, where a proxy that adds to a header puts its
@@ -74,11 +87,7 @@ func ends(values []string) []string {
 	return []string{values[0], values[len(values)-1]}
 }
 
-func (a api) judge(r *http.Request, op command.Op) (ask.Verdict, error) {
-	callers, err := a.authenticate(r)
-	if err != nil {
-		return ask.Verdict{}, err
-	}
+func (a api) judge(r *http.Request, callers []*auth.User, op command.Op) (ask.Verdict, error) {
 	cmd := op.Append(nil)
 	user := callers[0]
 	if len(callers) > 1 {
@@ -96,9 +105,9 @@ func (a api) judge(r *http.Request, op command.Op) (ask.Verdict, error) {
 
 // readGate returns the op to run, and the status with which to refuse.
 func readGate(r *http.Request) (op command.Op, refusal int, err error) {
-	query, err := url.ParseQuery(r.URL.RawQuery)
+	query, err := parseQuery(r)
 	if err != nil {
-		return op, 0, badRequest("the query is malformed: %v", err)
+		return op, 0, err
 	}
 	take := func(name, otherwise string) string {
 		defer query.Del(name)
@@ -137,10 +146,22 @@ func describeLimit(header http.Header, op command.Op, verdict ask.Verdict) {
 	if op.PeriodMs%1000 == 0 {
 		policy += fmt.Sprintf(";w=%d", op.PeriodMs/1000)
 	}
+	if op.Kind == command.KindTake {
+		verdict.ResetAfterMs = nextTokenMs(op, verdict)
+	}
 	seconds := int64(verdict.Wait().Seconds())
 	header.Set("RateLimit-Policy", policy)
 	header.Set("RateLimit", fmt.Sprintf(`"default";r=%d;t=%d`, verdict.Left, seconds))
 	if verdict.RetryAfterMs > 0 {
 		header.Set("Retry-After", fmt.Sprint(seconds))
 	}
+}
+
+// nextTokenMs is the time until a bucket is full, less that for all of its missing tokens but one.
+func nextTokenMs(op command.Op, verdict ask.Verdict) int64 {
+	later := cmp.Or(op.Burst, op.Limit) - max(verdict.Left, 0) - 1
+	if later <= 0 || op.Limit == 0 {
+		return verdict.ResetAfterMs
+	}
+	return max(verdict.ResetAfterMs-int64(float64(later)*float64(op.PeriodMs)/float64(op.Limit)), 1)
 }

@@ -60,6 +60,10 @@ func readPlan(args arguments) (command.Op, error) {
 }
 
 func (a api) changePlan(r *http.Request, user *auth.User, verb string, op command.Op) (command.Reply, error) {
+	// To pass over the header would invite a repeat, which can undo somebody's later change.
+	if len(r.Header.Values("Idempotency-Key")) > 0 {
+		return nil, badRequest("send no Idempotency-Key here: a change of a plan cannot be remembered, so read the plan before you repeat one")
+	}
 	if cmd := op.Append(nil); ask.Vet(user, cmd) == nil {
 		a.Audit.Admin(audit.OverHTTP(r.RemoteAddr, user.Name()), "th.plan", verb+" "+string(op.Key))
 	}

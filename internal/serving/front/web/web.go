@@ -75,13 +75,13 @@ func New(config Config) http.Handler {
 	mux.Handle("POST /v1/close", a.endpoint(a.joint(command.KindClose, "found")))
 	mux.Handle("POST /v1/spend", a.endpoint(a.spend))
 	mux.Handle("POST /v1/plan", a.endpoint(a.setPlan))
-	mux.Handle("GET /v1/plan", a.endpoint(a.getPlan))
-	mux.Handle("DELETE /v1/plan", a.endpoint(a.deletePlan))
-	mux.Handle("GET /v1/books", a.endpoint(a.books))
-	mux.Handle("GET /v1/top", a.endpoint(a.top))
-	mux.Handle("GET /v1/events", a.endpoint(a.events))
-	mux.Handle("GET /v1/get", a.endpoint(a.get))
-	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect))
+	mux.Handle("GET /v1/plan", a.endpoint(a.getPlan, "name"))
+	mux.Handle("DELETE /v1/plan", a.endpoint(a.deletePlan, "name"))
+	mux.Handle("GET /v1/books", a.endpoint(a.books, "prefix", "at_ms", "cursor", "count"))
+	mux.Handle("GET /v1/top", a.endpoint(a.top, "prefix", "at_ms", "n"))
+	mux.Handle("GET /v1/events", a.endpoint(a.events, "cursor", "prefix", "only", "count"))
+	mux.Handle("GET /v1/get", a.endpoint(a.get, "key"))
+	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect, "key", "limit", "period_ms", "burst"))
 	mux.HandleFunc(gatePath, a.gate)
 	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")
@@ -100,7 +100,8 @@ func IsQuick(r *http.Request) bool {
 // action does the work of an endpoint, and returns the body of its response.
 type action func(*http.Request, *auth.User) (any, error)
 
-func (a api) endpoint(do action) http.Handler {
+// endpoint serves an action whose arguments are those parameters of the query, or else are in the body.
+func (a api) endpoint(do action, parameters ...string) http.Handler {
 	// Loopback needs no credentials, so without this any web page that an
 	// operator visits could post to a local cluster.
 	origins := http.NewCrossOriginProtection()
@@ -119,6 +120,8 @@ func (a api) endpoint(do action) http.Handler {
 		r = r.WithContext(context.WithValue(r.Context(), roomKey{}, room))
 		if err := origins.Check(r); err != nil {
 			fail(w, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: err.Error()}))
+		} else if err := checkRequest(r, parameters); err != nil {
+			fail(w, err)
 		} else if body, err := withDeadline(r, user, do); err != nil {
 			fail(w, err)
 		} else {
@@ -146,12 +149,15 @@ func withDeadline(r *http.Request, user *auth.User, do action) (any, error) {
 
 // authenticate returns at least one user. Only the gate can have more.
 func (a api) authenticate(r *http.Request) ([]*auth.User, error) {
-	callers, err := Callers(a.Users, r)
-	if err != nil {
-		auth.AuditLogin(a.Audit, audit.OverHTTP(r.RemoteAddr, ""), err)
-		return nil, &ask.Error{Code: command.CodeNoAuth, Text: "the credential is missing or wrong"}
+	callers, failures := Callers(a.Users, r)
+	AuditGuesses(a.Audit, r, failures)
+	if len(callers) > 0 {
+		return callers, nil
 	}
-	return callers, nil
+	if !slices.ContainsFunc(failures, auth.IsGuess) {
+		auth.AuditLogin(a.Audit, audit.OverHTTP(r.RemoteAddr, ""), failures[0])
+	}
+	return nil, &ask.Error{Code: command.CodeNoAuth, Text: "the credential is missing or wrong"}
 }
 
 // run returns a reply that is not an error.

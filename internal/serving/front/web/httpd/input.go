@@ -43,6 +43,7 @@ type input struct {
 	allowance int
 	// failure is that of the latest read.
 	failure error
+	framing framing
 
 	// arrived dates the present request by the read that ended its head. To find that
 	// out takes system calls, so while it is the latest read, the date is only owed.
@@ -69,6 +70,7 @@ func (in *input) Read(p []byte) (n int, err error) {
 		n, err = in.meter.take(n, err)
 	}
 	in.allowance, in.failure = in.allowance-n, err
+	in.framing.scan(p[:n])
 	return n, err
 }
 
@@ -115,9 +117,14 @@ func (in *input) hasEnded() bool {
 // readHead fails with a badHead if the client should be told.
 func (in *input) readHead() (*http.Request, error) {
 	in.allowance, in.failure = maxHeadBytes, nil
+	begun, _ := in.buffer.Peek(in.buffer.Buffered())
+	in.framing = framing{inHead: true}
+	in.framing.scan(begun)
 	r, err := http.ReadRequest(in.buffer)
 	in.allowance, in.owesDate = math.MaxInt, true
 	switch {
+	case err == nil && in.framing.isAmbiguous(r):
+		return nil, badHead(http.StatusBadRequest)
 	case err == nil:
 		return r, checkHead(r)
 	case in.failure != nil:

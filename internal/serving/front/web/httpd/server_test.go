@@ -87,7 +87,6 @@ func TestItAnswersAsTheStandardServerDoes(t *testing.T) {
 			post + "Content-Length: 9000\r\n\r\n" + strings.Repeat("x", 9000),
 			post + "Content-Length: 2\r\nExpect: 100-continue\r\n\r\nab",
 			post + "Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n2\r\nbc\r\n0\r\nTrailing: 1\r\n\r\n",
-			post + "Transfer-Encoding: chunked\r\nContent-Length: 1\r\n\r\n2\r\nbc\r\n0\r\n\r\n",
 			fmt.Sprintf("POST / HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%s", len(get("/long")), get("/long")),
 			post + "Expect: miracles\r\n\r\n",
 			post + "Content-Length: 1\r\nContent-Length: 2\r\n\r\nab",
