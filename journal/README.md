@@ -642,6 +642,14 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3001: [A SET between two holds stopped every replica](3001-a-set-between-two-holds-stopped-every-replica.md)
 - 3002: [A top-up made a debt of a held allowance](3002-a-top-up-made-a-debt-of-a-hold.md)
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
+- 3312: [A change of a plan passed over its Idempotency-Key](3312-a-plan-passed-over-its-idempotency-key.md)
+- 3313: [The nginx example charged twice when an edge died](3313-the-nginx-example-charged-twice.md)
+- 3314: [A semicolon in a prefix listed everybody's books](3314-a-semicolon-listed-everybodys-books.md)
+- 3315: [The gate overstated the wait for a token](3315-the-gate-overstated-the-wait.md)
 - 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
+- 3402: [A comment in a secret file was a password](3402-a-comment-was-a-password.md)
+- 3403: [Half of a users file gave a tenant every key](3403-half-a-users-file-gave-every-key.md)
+- 3408: [A body was run as the next request](3408-a-body-was-run-as-a-request.md)
+- 3430: [The gate let a user test guesses with no audit line](3430-the-gate-let-a-user-test-guesses-unaudited.md)
 - 3502: [3502: A verified backup was called malformed](3502-a-verified-backup-was-called-malformed.md)
 - 3510: [3510: Times that a restore left behind](3510-times-that-a-restore-left-behind.md)
