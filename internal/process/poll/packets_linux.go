@@ -2,6 +2,7 @@ package poll
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,15 +28,18 @@ func (p *packets) count(n, room int) {
 
 // arrival dates the latest read, of which no byte came before some time.
 func (s *socket) arrival(notBefore time.Duration) Arrival {
-	info := s.info() // first, or a stall between the two would pass for a clock that was put back
+	info, known := s.info() // first, or a stall between the two would pass for a clock that was put back
 	at := time.Now()
 	a, age := Arrival{Earliest: epoch.Add(notBefore), Latest: at}, s.ageAt(at)
-	isOnePacket := info != nil && s.isOnePacket(info)
-	if age == 0 || info == nil || !agrees(info, age) {
+	isOnePacket := known && s.isOnePacket(&info)
+	if age == 0 || !known || !agrees(&info, age) {
 		return a
 	}
 	if a.Latest = at.Add(-age); a.Latest.Before(a.Earliest) {
 		a.Latest = a.Earliest // a packet is dated a moment before it can be seen
+	}
+	if wasUnwatched(a) {
+		a.Latest = a.Earliest
 	}
 	if isOnePacket {
 		a.Earliest = a.Latest
@@ -64,11 +68,9 @@ func agrees(info *unix.TCPInfo, age time.Duration) bool {
 	return time.Duration(info.Last_data_recv)*time.Millisecond < age+coarseTicks
 }
 
-// info returns nil if the kernel does not say.
-func (s *socket) info() *unix.TCPInfo {
-	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return nil
-	}
-	return info
+// info allocates nothing, unlike unix.GetsockoptTCPInfo. It is asked of every socket once a second.
+func (s *socket) info() (info unix.TCPInfo, known bool) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info, errno == 0
 }

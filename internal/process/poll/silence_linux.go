@@ -11,10 +11,14 @@ import (
 // isCutOff reports that the other machine has long been silent, though it was asked again and again.
 // One unanswered probe says nothing: those for a client that does not read are minutes apart.
 func isCutOff(fd int) bool {
-	info := (&socket{fd: fd}).info()
-	return info != nil && max(info.Probes, info.Retransmits) > 1 &&
+	info, known := (&socket{fd: fd}).info()
+	return known && max(info.Probes, info.Retransmits) > 1 &&
 		time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond >= timeouts.ClientSilent
 }
+
+// wasUnwatched reports that nobody had looked at a socket for so long before input came, as in a pause
+// of the process, that a cut could have gone unseen. The input may then have been sent as that began.
+func wasUnwatched(a Arrival) bool { return a.Doubt() > timeouts.ClientSilent }
 
 // handshakeRetries makes a listener give up after 1+2+4+8 seconds, and not after the usual minute.
 const handshakeRetries = 3

@@ -61,3 +61,38 @@ func keepBehindSYN(t *testing.T, port net.Listener, bytes uint32) {
 		t.Fatal(err)
 	}
 }
+
+// withSocket calls f with both ends of a new connection.
+func withSocket(t *testing.T, f func(client net.Conn, server *socket)) {
+	client, server := watchedPair(t)
+	fd, err := duplicate(server)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closeSocket(fd)
+	f(client, &socket{fd: fd})
+}
+
+func TestLookingForSilenceAllocatesNothing(t *testing.T) {
+	withSocket(t, func(_ net.Conn, server *socket) {
+		if allocs := testing.AllocsPerRun(100, func() { isCutOff(server.fd) }); allocs > 0 {
+			t.Errorf("%v allocations for each connection in each second", allocs)
+		}
+	})
+}
+
+func TestWhatComesAtTheEndOfALongPauseIsDatedFromItsStart(t *testing.T) {
+	withSocket(t, func(client net.Conn, server *socket) {
+		// The kernel takes a moment to begin its dates.
+		for deadline := time.Now().Add(20 * time.Second); server.ageAt(time.Now()) == 0; time.Sleep(time.Millisecond) {
+			if client.Write([]byte("?")); time.Now().After(deadline) {
+				t.Fatal("no packet is ever dated")
+			}
+			server.receive(make([]byte, 4096))
+		}
+		const pause = 4 * timeouts.ClientSilent
+		if age := time.Since(server.arrival(now() - pause).Latest); age < pause {
+			t.Errorf("after %v without a look, it passes for %v old", pause, age)
+		}
+	})
+}

@@ -368,8 +368,9 @@ func (t *task) ages() (oldest, newest time.Duration) {
 }
 
 func (t *task) isStamped() bool {
-	info, age := t.info(), t.ageAt(time.Now())
-	return age > 0 && info != nil && agrees(info, age) && info.State == unix.BPF_TCP_ESTABLISHED && !hasUrgentByte(t.fd)
+	info, known := t.info()
+	age := t.ageAt(time.Now())
+	return age > 0 && known && agrees(&info, age) && info.State == unix.BPF_TCP_ESTABLISHED && !hasUrgentByte(t.fd)
 }
 
 // took follows a read. One that is short has emptied the socket. A client that
