@@ -62,6 +62,8 @@ const (
 	// ShutdownStep is what each step of a shutdown gets: more than a command's deadline,
 	// and together less than a service manager waits.
 	ShutdownStep = 6 * time.Second
+	// LastOutcome is the end of such a step, in which no more commands are submitted. One in doubt gets UNKNOWN within it.
+	LastOutcome = 5500 * time.Millisecond
 	// LogLine is how long whoever logs a line waits for it to be written: far more than
 	// that takes, and too little for the peers to miss a replica.
 	LogLine = 2 * time.Millisecond

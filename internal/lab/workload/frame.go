@@ -72,7 +72,7 @@ func parseInt(digits []byte) (n int64, ok bool) {
 	return sign * n, len(digits) > 0 && len(digits) < 20
 }
 
-// errorCode is an error's first word, without the colon that a refusal has in a pipeline.
+// errorCode is an error's first word, without the colon that a refusal has.
 func (f *frame) errorCode() []byte {
 	code, _, _ := bytes.Cut(f.text, []byte(" "))
 	return bytes.TrimSuffix(code, []byte(":"))
@@ -81,7 +81,7 @@ func (f *frame) errorCode() []byte {
 // notServing reports an error which says that another address may do better.
 func (f *frame) notServing() bool {
 	code := f.errorCode()
-	return f.kind == '-' && (string(code) == "LOADING" || string(code) == "CLUSTERDOWN" || bytes.HasPrefix(f.text, []byte("TRYAGAIN LOADING ")))
+	return f.kind == '-' && (string(code) == "LOADING" || string(code) == "CLUSTERDOWN")
 }
 
 // passing reports an error that is worth trying again after.

@@ -101,14 +101,14 @@ func TestASubscriberIsNeverIdle(t *testing.T) {
 }
 
 func TestAnAnnouncedEdgeDoesNotMakeClientsDropTheirConnections(t *testing.T) {
-	for address, want := range map[string]string{"": "-CLUSTERDOWN not now", "host:1": "-TRYAGAIN CLUSTERDOWN not now"} {
+	for _, address := range []string{"", "host:1"} {
 		config := announcing(address)
 		config.Backend = constant(command.AppendError(nil, command.CodeClusterDown, "not now"))
 		_, addr := start(t, config)
 		w := dial(t, addr)
-		w.play("INCR a → " + want)
+		w.play("INCR a → -CLUSTERDOWN: not now")
 		w.play("INCR a → -CLUSTERDOWN: not now\nINCR b → -CLUSTERDOWN: not now")
-		w.play("INCR a → " + want)
+		w.play("INCR a → -CLUSTERDOWN: not now")
 	}
 }
 

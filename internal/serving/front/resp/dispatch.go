@@ -37,7 +37,7 @@ type request struct {
 
 // run gives one command its place in the pipeline, with or without an answer.
 func (r *request) run(args [][]byte) {
-	r.pipe.resends.see(args, r.admission.last)
+	r.pipe.resends.see(args, r.pipe.depth() > 0)
 	err := r.dispatch(args)
 	r.roams = r.roams && r.transaction.open
 	if err != nil {
@@ -47,9 +47,7 @@ func (r *request) run(args [][]byte) {
 		r.reply.buf = r.reply.buf[:0]
 		r.reply.failure(err.Error())
 	}
-	if r.queueReply(); r.transaction.open {
-		r.pipe.resends.queued()
-	}
+	r.queueReply()
 	if err != nil && r.user == nil {
 		r.awaitStrangersTurn()
 	}

@@ -71,7 +71,6 @@ func (l *lender) equip(c *conn) {
 	prefetch.Room(p.commands.bytes)
 	prefetch.Room(p.ready)
 	p.owner, p.budget, p.head, p.tail, p.chain = c, c, c.bookmark.tag, c.bookmark.tag, c.bookmark.chain
-	p.resends.clusterMode = c.server.config.Announcement.hasAddress()
 }
 
 // takeBack is for a connection that waits for input.

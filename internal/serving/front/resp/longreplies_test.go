@@ -189,7 +189,7 @@ func TestTheWaitForASlowReaderIsNotHeldAgainstItsCommands(t *testing.T) {
 }
 
 func TestACommandThatFindsTheRunnerFullIsSentOnceMore(t *testing.T) {
-	for refusals, want := range []string{"7", "7", "-TRYAGAIN …"} {
+	for refusals, want := range []string{"7", "7", "-TRYAGAIN: …"} {
 		backend := backendFunc(func() command.Reply {
 			if refusals--; refusals >= 0 {
 				return command.RunnerBusy

@@ -97,7 +97,7 @@ func TestAPageOfKeysNeedsMemory(t *testing.T) {
 	for i := range 100 {
 		w.play(fmt.Sprintf("TH.ADD %0500d 1 → OK", i))
 	}
-	w.play("SCAN 0 COUNT 1000 → -" + errNoMemory.Error())
+	w.play("SCAN 0 COUNT 1000 → -TRYAGAIN: the server is short of memory for large commands")
 }
 
 // A connection that is aside takes no replies, and its inbox has no limit.

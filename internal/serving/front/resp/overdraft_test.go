@@ -60,7 +60,7 @@ func TestManyConnectionsCannotEachKeepALongScript(t *testing.T) {
 		if held := s.Stats().BufferBytes; held > bufferBytes+leastReserveBytes+clients*smallFrameBytes {
 			t.Fatalf("the buffers hold %d bytes", held)
 		}
-		last.expect("-" + errNoMemory.Error())
+		last.expect("-TRYAGAIN: the server is short of memory for large commands")
 		s.Close()
 		if synctest.Wait(); s.reserve.Taken() != 0 {
 			t.Errorf("%d bytes of the reserve are still taken", s.reserve.Taken())

@@ -86,7 +86,6 @@ func (r *reader) consume(n int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.activity.untrimmed, r.usage = true, r.server.config.Usage.Sheet()
-	r.pipe.resends.beginInput(r.pipe.depth() > 0)
 	if len(r.in) > smallFrameBytes { // it is parsed again, however little has arrived
 		r.giveWay()
 	}
@@ -114,10 +113,7 @@ func (r *reader) consume(n int) bool {
 }
 
 // endInput says that the socket is empty, and that all its whole commands have been run.
-func (r *reader) endInput() {
-	r.admission.inflow.End(sinceStart())
-	r.pipe.resends.endInput(len(r.in) > 0)
-}
+func (r *reader) endInput() { r.admission.inflow.End(sinceStart()) }
 
 // readMore adds to the input what has arrived behind it, and reports whether there was any.
 func (r *reader) readMore() bool {

@@ -9,51 +9,24 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 )
 
-// resends keeps clients from sending again what has run. A refusal is of one command, but some clients
-// then send the whole pipeline again. They know a refusal by its first word, so one in a pipeline gets a colon after that.
-//
-// Nothing marks a pipeline's end. It is taken to last until all that has come is answered, and nothing more has come.
+// resends keeps clients from sending anything again by themselves. A refusal is of one command, but some then resend a
+// whole pipeline, or a transaction without its WATCH. They know a refusal by its first word, so that gets a colon.
+// Even a command that came alone gets one, since the rest of its pipeline may still be on its way.
 type resends struct {
-	// commands counts those of the pipeline at hand. A transaction is one.
-	commands int
-	// more says that input may lie behind the latest command.
-	more bool
-	// overwrites says that the latest command is django-redis's increment. That takes
+	// overwrites says that the only unanswered command is django-redis's increment. That takes
 	// any error for an overflow, and then adds by GET and SET, which undoes others' increments.
 	overwrites bool
 	// hangUp says that a reply has been left out, so that the connection must end.
 	hangUp bool
-	// clusterMode says that the client may be in that mode. Only one of its connections would show it.
-	clusterMode bool
 }
 
-const (
-	prefixLoading     = "-LOADING "
-	prefixClusterDown = "-CLUSTERDOWN "
-)
+const prefixLoading = "-LOADING "
 
 // retriedPrefixes are those for which a client may try again by itself.
-var retriedPrefixes = [][]byte{[]byte("-TRYAGAIN "), []byte(prefixLoading), []byte(prefixClusterDown)}
+var retriedPrefixes = [][]byte{[]byte("-TRYAGAIN "), []byte(prefixLoading), []byte("-CLUSTERDOWN ")}
 
-// beginInput comes before input is run. owed says that earlier commands are unanswered.
-func (r *resends) beginInput(owed bool) {
-	if !r.more && !owed {
-		r.commands = 0
-	}
-	r.more = true
-}
-
-// endInput says that the socket is empty. unfinished says that a part of a command has come.
-func (r *resends) endInput(unfinished bool) { r.more = unfinished }
-
-// see comes before a command is run. last says that nothing lies behind it.
-func (r *resends) see(args [][]byte, last bool) {
-	r.commands++
-	r.more, r.overwrites = !last, isDjangosIncrement(args)
-}
-
-// queued says that the latest command has only begun a transaction, or added to one.
-func (r *resends) queued() { r.commands-- }
+// see comes before a command is run. owed says that earlier ones are unanswered.
+func (r *resends) see(args [][]byte, owed bool) { r.overwrites = !owed && isDjangosIncrement(args) }
 
 // guard may change the reply that begins at start, and ends out.
 func (r *resends) guard(out []byte, start int) []byte {
@@ -61,19 +34,10 @@ func (r *resends) guard(out []byte, start int) []byte {
 		return out
 	}
 	switch end := endOfRetriedPrefix(out[start:]); {
-	case r.overwrites && r.commands == 1:
+	case r.overwrites:
 		return r.asLostConnection(out, start, end)
-	case end == 0:
-		return out
-	case r.commands > 1 || r.more:
+	case end > 0:
 		return slices.Insert(out, start+end, ':')
-	case bytes.HasPrefix(out[start:], []byte(prefixLoading)):
-		// redis-py sends a pipeline again if any reply is LOADING, and it writes a long one
-		// in pieces. So even a command that came by itself may be one of many that run.
-		return slices.Insert(out, start+1, []byte("TRYAGAIN ")...)
-	case r.clusterMode && bytes.HasPrefix(out[start:], []byte(prefixClusterDown)):
-		// redis-py 5 would close all its connections, even those on which a command has run and awaits its reply.
-		return slices.Insert(out, start+1, []byte("TRYAGAIN ")...)
 	}
 	return out
 }

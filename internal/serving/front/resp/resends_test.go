@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -68,19 +70,43 @@ func TestGoRedisDoesNotResendWhatHasRun(t *testing.T) {
 	}
 }
 
-func TestGoRedisStillResendsALoneCommand(t *testing.T) {
-	_, addr := start(t, Config{Backend: &refusingOnce{code: command.CodeTryAgain}})
-	client := redis.NewClient(&redis.Options{Addr: addr, ReadTimeout: timeout})
+// firstAhead holds the rest of a pipeline back until its first command has been answered.
+type firstAhead struct {
+	net.Conn
+	replies *bufio.Reader
+}
+
+func (c firstAhead) Read(b []byte) (int, error) { return c.replies.Read(b) }
+
+func (c firstAhead) Write(b []byte) (int, error) {
+	second := max(bytes.LastIndex(b, []byte("*2\r\n$4\r\nincr")), 0)
+	if second > 0 {
+		must(c.Conn.Write(b[:second]))
+		must(c.replies.Peek(1))
+	}
+	n, err := c.Conn.Write(b[second:])
+	return second + n, err
+}
+
+func TestGoRedisDoesNotResendAPipelineWhoseFirstCommandCameAlone(t *testing.T) {
+	backend := &refusingOnce{code: command.CodeClusterDown}
+	_, addr := start(t, Config{Backend: backend})
+	client := redis.NewClient(&redis.Options{ReadTimeout: timeout, Dialer: func(context.Context, string, string) (net.Conn, error) {
+		conn, err := net.Dial("tcp", addr)
+		return firstAhead{conn, bufio.NewReader(conn)}, err
+	}})
 	defer client.Close()
-	if err := client.Incr(t.Context(), "a").Err(); err != nil {
-		t.Error(err)
+	pipe := client.Pipeline()
+	first, second := pipe.Incr(t.Context(), "a"), pipe.Incr(t.Context(), "b")
+	pipe.Exec(t.Context())
+	if ran := backend.seen.Load() - 1; ran != 1 || first.Err() == nil || second.Err() != nil {
+		t.Errorf("%d commands ran, and the client says %v and %v", ran, first, second)
 	}
 }
 
 // Such a refusal never reaches the backend, and is written before the next command has been parsed.
 func TestARefusalOfStaleInputIsGuardedToo(t *testing.T) {
 	var p pipeline
-	p.resends.see(words("INCR a"), false)
 	if p.addAnswered(replyOverloaded); !strings.HasPrefix(string(p.out), "-TRYAGAIN: ") {
 		t.Errorf("it is %q", p.out)
 	}
@@ -207,22 +233,20 @@ func (code refusingKey) Open(deliver func(submit.Pack)) submit.Source {
 	})
 }
 
-func TestOnlyALoneCommandGetsAPrefixThatClientsRetry(t *testing.T) {
-	for code, alone := range map[command.Code]string{
-		command.CodeTryAgain: "-TRYAGAIN not now", command.CodeClusterDown: "-CLUSTERDOWN not now", command.CodeLoading: "-TRYAGAIN LOADING not now",
-	} {
+func TestNoRefusalHasAPrefixThatClientsRetry(t *testing.T) {
+	for _, code := range []command.Code{command.CodeTryAgain, command.CodeClusterDown, command.CodeLoading} {
 		_, addr := start(t, Config{Backend: refusingKey(code), Browser: constant(nil)})
 		w, among := dial(t, addr), "-"+code.String()+": not now"
 		for _, pipeline := range []string{
-			"INCR no → " + alone,
+			"INCR no → " + among,
 			"INCR no → " + among + "\nINCR a → 1",
 			"INCR a → 1\nINCR no → " + among + "\nINCR b → 1",
 			"INCR a → 1\nINCR no → " + among,
 			"INCR a → 1\nINFO → …\nINCR no → " + among, // all before it is answered when it is run
 			"INCR a → 1\nDBSIZE → -TRYAGAIN: …",
-			"MULTI → OK\nINCR a → QUEUED\nINCR no → QUEUED\nEXEC → " + alone,
+			"MULTI → OK\nINCR a → QUEUED\nINCR no → QUEUED\nEXEC → " + among,
 			"MULTI → OK", "INCR no → QUEUED", "EXEC → " + among + "\nINCR a → 1",
-			"INCR no → " + alone,
+			"INCR no → " + among,
 		} {
 			w.play(pipeline)
 		}
@@ -230,17 +254,15 @@ func TestOnlyALoneCommandGetsAPrefixThatClientsRetry(t *testing.T) {
 		must(w.Write([]byte("INCR no\r\nINC")))
 		w.expect(among)
 		w.play("R no → " + among)
-		w.play("INCR no → " + alone)
+		w.play("INCR no → " + among)
 	}
 }
 
 // Such a refusal waits in its slot, for the reply before it.
 func TestARefusalOfStaleInputBehindAnotherCommandIsGuardedToo(t *testing.T) {
 	var p pipeline
-	p.resends.see(words("INCR a"), false)
 	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 1}.Append(nil), nil, false, 0)
 	p.takeReady()
-	p.resends.see(words("INCR b"), true)
 	p.addAnswered(replyOverloaded)
 	if p.complete(0, command.AppendInt(nil, 1)); !strings.HasPrefix(string(p.out), ":1\r\n-TRYAGAIN: ") {
 		t.Errorf("it is %q", p.out)

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
@@ -27,6 +29,8 @@ type Server struct {
 
 	// No connection is added once the entrance is closed.
 	entrance *limit.Entrance
+	// submitsNoMore means that a shutdown has time only for the commands that are with the backend.
+	submitsNoMore atomic.Bool
 	// closed ends with the server, and cancels its SCANs and its sweep.
 	closed context.Context
 	cancel context.CancelFunc
@@ -144,7 +148,8 @@ func (s *Server) connections() iter.Seq[*conn] {
 
 // Shutdown stops accepting and reading, answers every command that has been
 // read, and closes the connections. So a command without an answer has not
-// run. If ctx ends first, it closes them at once and returns ctx's error.
+// run. Those that could have no outcome by ctx's deadline are refused.
+// If ctx ends first, it closes them at once and returns ctx's error.
 //
 // Connections that were handed to Config.Native are left for it to drain, or
 // for Close.
@@ -152,6 +157,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.entrance.Close()
 	defer s.cancel()
 	defer context.AfterFunc(ctx, s.Close)()
+	if deadline, ok := ctx.Deadline(); ok {
+		defer time.AfterFunc(time.Until(deadline)-timeouts.LastOutcome, func() { s.submitsNoMore.Store(true) }).Stop()
+	}
 	for c := range s.connections() {
 		c.mu.Lock()
 		c.nudge()

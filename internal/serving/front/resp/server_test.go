@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 )
 
@@ -154,6 +155,26 @@ func TestShutdownAnswersWhatWasRead(t *testing.T) {
 	if err := <-stopped; err != nil {
 		t.Error(err)
 	}
+}
+
+func TestShutdownRefusesWhatItHasNoTimeFor(t *testing.T) {
+	t.Parallel()
+	backend := &manual{}
+	s, addr := start(t, Config{Backend: backend})
+	w := dial(t, addr)
+	w.send("INCR a", "MULTI", "INCR a", "EXEC", "INCR a")
+	first := backend.take(t, "incrby a")[0]
+	ctx, cancel := context.WithTimeout(t.Context(), timeouts.ShutdownStep)
+	defer cancel()
+	stopped := make(chan error, 1)
+	go func() { stopped <- s.Shutdown(ctx) }()
+	eventually(t, "time is short", s.submitsNoMore.Load)
+	first.answer(1)
+	w.expect("1", "OK", "QUEUED", "-LOADING: shutting down…", "-LOADING: shutting down…", "closed")
+	if err := <-stopped; err != nil {
+		t.Error(err)
+	}
+	backend.take(t)
 }
 
 func TestShutdownGivesUpWithItsContext(t *testing.T) {

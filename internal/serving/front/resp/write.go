@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // inbox receives replies from the backend. It has a lock of its own because
@@ -108,6 +109,10 @@ func (c *conn) submit() {
 		if len(commands) == 0 && c.admission.refused == 0 {
 			return
 		}
+		if c.server.submitsNoMore.Load() {
+			c.refuseInShutdown(commands)
+			continue
+		}
 		if c.admission.source == nil {
 			c.admission.source = c.server.config.Backend.Open(c.inbox.deliver)
 			c.socket.Uses(c.admission.source)
@@ -121,4 +126,16 @@ func (c *conn) submit() {
 		keepArrivals(commands, terms)
 		c.admission.source.Submit(commands, terms)
 	}
+}
+
+var replyShuttingDown = command.AppendError(nil, command.CodeLoading, "shutting down; the command did not run")
+
+// refuseInShutdown answers in the backend's place.
+func (c *conn) refuseInShutdown(commands submit.Pack) {
+	var replies submit.Pack
+	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
+		replies = replies.Append(tag, replyShuttingDown)
+	}
+	c.admission.refused = 0
+	c.inbox.deliver(replies)
 }
