@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -96,6 +98,12 @@ func (u *User) IsAdmin() bool { return u.current().over(nil) == Admin }
 // Sees reports whether the user may know of the key. Whatever lists keys, as
 // SCAN does, leaves out the others.
 func (u *User) Sees(key []byte) bool { return u.current().over(key) >= Read }
+
+// SpendsInPartOf reports whether the user may spend from some of the keys under a prefix, and not from all.
+func (u *User) SpendsInPartOf(prefix []byte) bool {
+	r := u.current()
+	return r.over(prefix) < Spend && slices.ContainsFunc(r.spendsUnder(), func(own string) bool { return strings.HasPrefix(own, string(prefix)) })
+}
 
 // over returns the role held over one key. It is the same in every database.
 func (r *rights) over(key []byte) Role {

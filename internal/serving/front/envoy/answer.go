@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	core "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
@@ -49,7 +50,7 @@ func answer(domain *rules.Domain, checks []*check) (*rls.RateLimitResponse, erro
 
 // failedQuietly reports whether the check has an error that never fails a call.
 func (c *check) failedQuietly() bool {
-	return c.err != nil && (c.crowdedOut && !c.refund || c.Rule.Shadow)
+	return c.err != nil && (c.crowdedOut && (!c.refund || grpcCode(c.err) == codes.InvalidArgument) || c.barred || c.Rule.Shadow)
 }
 
 func (c *check) status() *descriptorStatus {
@@ -152,7 +153,7 @@ func withUncounted(metadata *structpb.Struct, reason error) *structpb.Struct {
 	if metadata == nil {
 		metadata = &structpb.Struct{Fields: map[string]*structpb.Value{}}
 	}
-	metadata.Fields["uncounted"] = structpb.NewStringValue(reason.Error())
+	metadata.Fields["uncounted"] = structpb.NewStringValue(strings.ToValidUTF8(reason.Error(), "\uFFFD")) // it may quote a visitor
 	return metadata
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
@@ -26,7 +27,7 @@ type check struct {
 	refund      bool
 	namesHits   bool        // the caller gave an amount, and did not leave it at one request
 	keyIsLost   bool        // there was no room for the descriptor's entries, so Key is not the limit's
-	barred      bool        // the user may not spend under its plan, so the cluster is not asked
+	barred      bool        // it can never run, so the cluster is not asked
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 
@@ -56,19 +57,23 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 	checks := make([]*check, len(request.Descriptors))
 	for i, descriptor := range request.Descriptors {
 		match, err := findRule(domain, descriptor)
-		if err != nil {
-			return nil, err
-		}
 		c := &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
+		if err != nil {
+			c.bar(&ask.Error{Code: command.CodeErr, Text: err.Error()})
+		}
 		c.namesHits = descriptor.HitsAddend != nil || request.HitsAddend > 1
 		var found finding
 		if c.keyIsLost = len(stripped) > 0 && stripped[0].descriptor == i; c.keyIsLost {
 			if found, stripped = stripped[0], stripped[1:]; descriptor.Limit == nil {
 				c.Match = found.match(request.Domain)
+			} else if c.Rule != nil {
+				c.Rule.Quota = found.rule != nil && found.rule.Quota
+				found.rule = c.Rule
+				c.Match = found.match(request.Domain)
 			}
 		}
 		if c.inQuotaMode() {
-			c.alternative = found.way.with(descriptor.Entries).alternative(c.Key)
+			c.alternative = found.way.with(descriptor.Entries).alternative(c.Match)
 		}
 		checks[i] = c
 	}
@@ -79,6 +84,7 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 	return checks, nil
 }
 
+// findRule returns a match with its error too, so that a limit which makes no sense can refuse the request.
 func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rules.Match, error) {
 	if domain == nil {
 		return rules.Match{}, nil
@@ -87,22 +93,21 @@ func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rul
 	for i, entry := range descriptor.Entries {
 		entries[i] = rules.Entry{Key: entry.Key, Value: entry.Value}
 	}
+	match, found := domain.Match(entries)
 	override := descriptor.Limit
 	if override == nil {
-		match, _ := domain.Match(entries)
 		return match, nil
 	}
-	period := rules.Units[override.Unit.String()]
-	if period == 0 {
-		return rules.Match{}, fmt.Errorf("a descriptor's limit has unit %v", override.Unit)
-	}
-	rule := &rules.Rule{Limit: override.RequestsPerUnit, Period: period}
-	if times := override.UnitMultiplier; times != nil {
-		if err := rule.Multiply(times.Value); err != nil {
-			return rules.Match{}, fmt.Errorf("a descriptor's unit_multiplier %w", err)
+	rule := &rules.Rule{Limit: override.RequestsPerUnit, Period: rules.Units[override.Unit.String()], Quota: found && match.Rule.Quota}
+	var err error
+	if rule.Period == 0 {
+		rule.Period, err = time.Second, fmt.Errorf("a descriptor's limit has unit %v", override.Unit)
+	} else if times := override.UnitMultiplier; times != nil {
+		if wrong := rule.Multiply(times.Value); wrong != nil {
+			err = fmt.Errorf("a descriptor's unit_multiplier %w", wrong)
 		}
 	}
-	return domain.Override(entries, rule), nil
+	return domain.Override(entries, rule), err
 }
 
 // hits is what a descriptor costs. Zero in the request means one, because that
@@ -285,9 +290,9 @@ func (w way) with(entries []*common.RateLimitDescriptor_Entry) way {
 	return w
 }
 
-func (w way) alternative(key []byte) alternative {
+func (w way) alternative(match rules.Match) alternative {
 	if w == (way{}) {
-		return alternative{key: digestOf(key)}
+		return alternative{key: digestOf(target(match.Key, match.Sources))}
 	}
 	return alternative{way: w}
 }

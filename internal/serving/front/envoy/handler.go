@@ -133,7 +133,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.finish(call, nil, err)
 		return
 	}
-	barredFor := barPlans(user, checks)
+	barredFor := barDenied(user, checks)
 	if barredFor != "" {
 		h.server.config.Audit.Denied(h.caller(user.Name()), barredFor)
 	}
@@ -208,7 +208,7 @@ func (h *handler) tooLarge(call *rpc.Call, user *auth.User, message []byte) {
 // forgo ends the checks without running them.
 func forgo(checks []*check, reason error) {
 	for _, c := range checks {
-		if c.limited() {
+		if c.limited() && !c.barred {
 			c.err, c.crowdedOut = reason, true
 		}
 	}
@@ -303,6 +303,9 @@ func reply(call *rpc.Call, response proto.Message, err error) {
 	room := spareResponses.Get().(*[512]byte)
 	defer spareResponses.Put(room)
 	message, err := proto.MarshalOptions{}.MarshalAppend(room[:0], response)
+	if verdict, ok := response.(*rls.RateLimitResponse); ok && err != nil {
+		message, err = proto.Marshal(&rls.RateLimitResponse{OverallCode: verdict.OverallCode}) // Envoy would admit a request whose call failed
+	}
 	if err != nil {
 		call.Fail(status.Error(codes.Internal, "the response cannot be encoded: "+err.Error()))
 		return

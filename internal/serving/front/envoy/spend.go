@@ -1,9 +1,6 @@
 package envoy
 
 import (
-	"errors"
-
-	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -51,16 +48,12 @@ func readVerdict(reply command.Reply, sources []command.Source) (ask.Verdict, er
 	return ask.ReadVerdict(reply)
 }
 
-// barPlans makes the checks refuse whose plans the user may not spend under, and returns the reason for one.
-// To fail the call would make Envoy admit the request. A look refuses too, since its report could not be charged.
-func barPlans(user *auth.User, checks []*check) (reason string) {
-	for _, c := range checks {
-		for _, source := range c.Sources {
-			if denied, ok := errors.AsType[*auth.Denied](user.AllowPlan(source)); ok && c.limited() && !c.refund {
-				reason = denied.Reason
-				c.err, c.crowdedOut, c.barred = &ask.Error{Code: denied.Code, Text: reason}, true, true
-			}
-		}
+// target is the same for two limits only if they charge the same counters under the same plans.
+// A budget's key does not tell that: it has neither the names of its sources nor the entry that names a plan.
+func target(key []byte, sources []command.Source) []byte {
+	name := command.AppendBytes(nil, key)
+	for _, source := range sources {
+		name = command.AppendBytes(command.AppendBytes(name, source.Key), source.Plan)
 	}
-	return reason
+	return name
 }

@@ -89,5 +89,5 @@ func shorten(key []byte, most int) []byte {
 	const mark = "#h"
 	sum := sha256.Sum256(key)
 	head := key[:most-len(mark)-hex.EncodedLen(len(sum))]
-	return slices.Clone(hex.AppendEncode(append(head, mark...), sum[:])) // or it would keep the long one alive
+	return slices.Concat(head, []byte(mark), hex.AppendEncode(nil, sum[:]))
 }

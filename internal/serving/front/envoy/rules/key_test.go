@@ -18,3 +18,12 @@ func TestTaggedKeysStayApartAndInTheirDomainsSlot(t *testing.T) {
 		seen[string(key)] = true
 	}
 }
+
+func TestASourcesKeyDoesNotDependOnTheSourcesBeforeIt(t *testing.T) {
+	account := "shop:account=" + strings.Repeat("x", maxKeyBytes-len("shop:account="))
+	alone := (&Rule{Sources: []Source{{Name: "prepaid"}}}).sourcesFor([]byte(account), nil)
+	second := (&Rule{Sources: []Source{{}, {Name: "prepaid"}}}).sourcesFor([]byte(account), nil)
+	if string(alone[0].Key) != string(second[1].Key) {
+		t.Errorf("it is %s, or else %s", alone[0].Key, second[1].Key)
+	}
+}
