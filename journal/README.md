@@ -647,12 +647,14 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
 - 3304: [A paused process missed a partition](3304-a-paused-process-missed-a-partition.md)
+- 3306: [Two budgets in quota mode passed for one](3306-two-budgets-passed-for-one-alternative.md)
 - 3312: [A change of a plan passed over its Idempotency-Key](3312-a-plan-passed-over-its-idempotency-key.md)
 - 3313: [The nginx example charged twice when an edge died](3313-the-nginx-example-charged-twice.md)
 - 3314: [A semicolon in a prefix listed everybody's books](3314-a-semicolon-listed-everybodys-books.md)
 - 3315: [The gate overstated the wait for a token](3315-the-gate-overstated-the-wait.md)
 - 3316: [A stopping edge dropped commands that it had read](3316-a-stopping-edge-dropped-commands-that-it-had-read.md)
 - 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
+- 3401: [One byte in a plan's name lifted every limit](3401-one-byte-lifted-every-limit.md)
 - 3402: [A comment in a secret file was a password](3402-a-comment-was-a-password.md)
 - 3403: [Half of a users file gave a tenant every key](3403-half-a-users-file-gave-every-key.md)
 - 3408: [A body was run as the next request](3408-a-body-was-run-as-a-request.md)
