@@ -10,7 +10,7 @@ import "testing"
 // Whatever else goes wrong, such as a cluster that does not start, check reports
 // through the test as usual, so that it is not taken for the bug.
 //
-// The title is the bold beginning of the bug's entry in docs/known-issues.md or docs/assumptions.md.
+// The title is the bug's heading in docs/known-issues.md, or the bold beginning of its entry in docs/assumptions.md.
 // It must be a string literal, since this package's test compares the two lists.
 func Expect(t testing.TB, title string, check func() error) {
 	t.Helper()

@@ -6,11 +6,17 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 const root = "../../.."
+
+var (
+	issue      = regexp.MustCompile(`(?m)^### (.+)\n\n(.*)`)
+	assumption = regexp.MustCompile(`(?m)^- \*\*(.+?)\*\*(.*)`)
+)
 
 type verdict struct {
 	testing.TB
@@ -54,6 +60,17 @@ func TestEveryPromiseThatAnIssueBreaksExists(t *testing.T) {
 	}
 }
 
+func TestTheReadmeEndsWithEveryKnownIssue(t *testing.T) {
+	var want string
+	for _, entry := range issue.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
+		want += "- [" + entry[1] + "]\n"
+	}
+	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n\n")
+	if got := regexp.MustCompile(`\(docs/known-issues.md#.+\)`).ReplaceAllString(section, ""); got != want {
+		t.Errorf("it should link to these, in this order:\n%s", want)
+	}
+}
+
 func read(t *testing.T, page string) string {
 	text, err := os.ReadFile(filepath.Join(root, page))
 	if err != nil {
@@ -62,10 +79,11 @@ func read(t *testing.T, page string) string {
 	return string(text)
 }
 
-// listedIssues returns, for each title, the rest of its line.
+// listedIssues returns, for each title, the line that explains it.
 func listedIssues(t *testing.T) map[string]string {
-	entries, pages := map[string]string{}, read(t, "docs/known-issues.md")+read(t, "docs/assumptions.md")
-	for _, entry := range regexp.MustCompile(`(?m)^- \*\*(.+?)\*\*(.*)`).FindAllStringSubmatch(pages, -1) {
+	explained, _, _ := strings.Cut(read(t, "docs/known-issues.md"), "\n## Seen, and not explained\n")
+	entries := map[string]string{}
+	for _, entry := range slices.Concat(issue.FindAllStringSubmatch(explained, -1), assumption.FindAllStringSubmatch(read(t, "docs/assumptions.md"), -1)) {
 		entries[entry[1]] = entry[2]
 	}
 	return entries
