@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -30,19 +31,52 @@ type entry struct {
 
 const missing = "none"
 
-// read takes three round trips, so that it never fetches a value of millions of elements.
-func read(ctx context.Context, server *redis.Client, keys []string) ([]entry, error) {
+// reader reads pages of keys, several at once.
+type reader struct {
+	// link is shared by the pages, but for one whose replies must not wait behind theirs.
+	link sync.RWMutex
+}
+
+// read asks for lengths first, so that it never fetches a value of millions of elements.
+func (r *reader) read(ctx context.Context, server *redis.Client, keys []string) ([]entry, error) {
 	entries := make([]entry, len(keys))
 	for i, key := range keys {
 		entries[i].key = key
 	}
-	for _, step := range []step{askKind, askLength, askValue} {
-		if err := forEach(ctx, server, entries, step); err != nil {
-			return nil, err
-		}
+	if err := r.readBesideOthers(ctx, server, entries); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(entries, entry.endsVaguely) {
+		return entries, r.readLivesAlone(ctx, server, entries)
 	}
 	return entries, nil
 }
+
+func (r *reader) readBesideOthers(ctx context.Context, server *redis.Client, entries []entry) error {
+	r.link.RLock()
+	defer r.link.RUnlock()
+	for _, step := range []step{askKind, askLength, askValue, askLife} {
+		if err := forEach(ctx, server, entries, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) readLivesAlone(ctx context.Context, server *redis.Client, entries []entry) error {
+	const keysAtOnce = 100
+	r.link.Lock()
+	defer r.link.Unlock()
+	for few := range slices.Chunk(entries, keysAtOnce) {
+		if err := forEach(ctx, server, few, askLife); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endsVaguely reports that the reply with its life took long, and so could be from any moment of that time.
+func (e entry) endsVaguely() bool { return e.endsBefore.Sub(e.endsAfter) > slack/10 }
 
 // A step queues commands about an entry, and returns what takes their replies.
 type step func(ctx context.Context, p redis.Pipeliner, e *entry) (finish func() error)
@@ -105,25 +139,39 @@ func askLength(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
 }
 
 func askValue(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
-	asked, words, life := time.Now(), forms[e.kind].read(ctx, p, e.key, 0, -1), p.Do(ctx, "PTTL", e.key)
+	words := forms[e.kind].read(ctx, p, e.key, 0, -1)
 	return func() (err error) {
 		if e.words, err = words(); isTooLongAReply(err) {
 			e.words, err = forms[e.kind].readInParts(ctx, p, e.key)
 		}
 		if err != nil {
 			return err
-		}
-		const never, gone = -1, -2
-		ms, err := life.Int64()
-		switch e.obstacle = excess(e.kind, 0, leastStoredBytes(e.kind, e.words)); {
-		case ms == gone || len(e.words) == 0:
+		} else if len(e.words) == 0 {
 			return redis.Nil
-		case slices.ContainsFunc(e.words, func(word string) bool { return len(word) > command.MaxValueBytes }):
+		}
+		e.obstacle = excess(e.kind, 0, leastStoredBytes(e.kind, e.words))
+		if slices.ContainsFunc(e.words, func(word string) bool { return len(word) > command.MaxValueBytes }) {
 			e.obstacle = fmt.Sprintf("an element of its value is over %d KiB", command.MaxValueBytes>>10)
-		case ms != never:
+		}
+		return nil
+	}
+}
+
+func askLife(ctx context.Context, p redis.Pipeliner, e *entry) func() error {
+	asked, life := time.Now(), p.Do(ctx, "PTTL", e.key)
+	return func() error {
+		const never, gone = -1, -2
+		switch ms, err := life.Int64(); {
+		case err != nil:
+			return err
+		case ms == gone:
+			return redis.Nil
+		case ms == never:
+			e.endsAfter, e.endsBefore = time.Time{}, time.Time{}
+		default:
 			e.endsAfter, e.endsBefore = time.UnixMilli(asked.UnixMilli()+ms), time.UnixMilli(time.Now().UnixMilli()+ms)
 		}
-		return err
+		return nil
 	}
 }
 
@@ -205,7 +253,7 @@ func difference(original, copied entry) string {
 		return "it is missing"
 	case copied.kind != original.kind || !slices.Equal(copied.words, original.words):
 		return "its value differs"
-	case copied.endsAfter.After(original.endsBefore.Add(slack)) || original.endsAfter.After(copied.endsBefore.Add(slack)):
+	case copied.endsBefore.Sub(original.endsAfter) > slack || original.endsBefore.Sub(copied.endsAfter) > slack:
 		return "its time to live differs"
 	}
 	return ""

@@ -4,7 +4,7 @@ package importer
 import (
 	"context"
 	"fmt"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +28,7 @@ type Import struct {
 	Problem  func(key, what string)
 }
 
-// Result counts keys. SCAN may give one twice, which then counts twice among the copied and the verified.
+// Result counts keys. One that SCAN gives twice, or that two patterns fit, may count twice among the copied and the verified.
 type Result struct {
 	Copied   int
 	Skipped  int
@@ -39,7 +39,9 @@ type Result struct {
 // job is an Import that runs.
 type job struct {
 	Import
-	to *redis.Client
+	to       *redis.Client
+	reader   reader
+	underWay keySet
 
 	mu     sync.Mutex
 	result Result
@@ -59,14 +61,30 @@ func (im Import) Run(ctx context.Context) (Result, error) {
 	}
 	j := &job{Import: im, to: connect(to), named: map[string]bool{}}
 	defer j.to.Close()
-	err := j.atTarget(ctx, func() error { return j.to.Ping(ctx).Err() })
-	if err == nil {
-		err = j.scan(ctx, j.copy)
-	}
-	if err == nil {
-		err = j.scan(ctx, j.verify)
-	}
+	err := j.run(ctx)
 	return j.result, err
+}
+
+func (j *job) run(ctx context.Context) error {
+	if err := j.atTarget(ctx, func() error { return j.to.Ping(ctx).Err() }); err != nil {
+		return err
+	}
+	before, err := layoutOf(ctx, *j.From)
+	if err != nil {
+		return err
+	}
+	for _, pass := range []pageFunc{j.copy, j.verify} {
+		for _, master := range before.masters(*j.From) {
+			if err := j.scan(ctx, master, pass); err != nil {
+				return err
+			}
+		}
+	}
+	after, err := layoutOf(ctx, *j.From)
+	if err == nil && !after.equal(before) {
+		return fmt.Errorf("the cluster at %s: %w", j.From.Addr, errResharding)
+	}
+	return err
 }
 
 func connect(options redis.Options) *redis.Client {
@@ -76,32 +94,10 @@ func connect(options redis.Options) *redis.Client {
 
 type pageFunc func(ctx context.Context, originals []entry) error
 
-// scan reads the chosen keys of a Redis, or of each master of its cluster.
-func (j *job) scan(ctx context.Context, use pageFunc) error {
-	from := connect(*j.From)
+// scan reads the chosen keys of one server.
+func (j *job) scan(ctx context.Context, server redis.Options, use pageFunc) error {
+	from := connect(server)
 	defer from.Close()
-	// A server that hides INFO may still be asked for its slots, and only a cluster has any.
-	//lint:ignore SA1019 Redis 6 has no CLUSTER SHARDS.
-	slots, err := from.ClusterSlots(ctx).Result()
-	if err != nil && !strings.Contains(from.Info(ctx, "cluster").Val(), "cluster_enabled:1") {
-		return j.scanNode(ctx, from, use)
-	}
-	scanned := map[string]bool{}
-	for _, slot := range slots {
-		node := *j.From
-		if node.Addr = slot.Nodes[0].Addr; !scanned[node.Addr] {
-			master := connect(node)
-			err := j.scanNode(ctx, master, use)
-			if master.Close(); err != nil {
-				return err
-			}
-			scanned[node.Addr] = true
-		}
-	}
-	return blame("Redis", from, err)
-}
-
-func (j *job) scanNode(ctx context.Context, from *redis.Client, use pageFunc) error {
 	pages, ctx := errgroup.WithContext(ctx)
 	pages.SetLimit(pagesAtOnce + 1)
 	pages.Go(func() error {
@@ -112,7 +108,9 @@ func (j *job) scanNode(ctx context.Context, from *redis.Client, use pageFunc) er
 					return blame("Redis", from, err)
 				}
 				pages.Go(func() error {
-					originals, err := read(ctx, from, keys)
+					keys := j.underWay.claim(keys)
+					defer j.underWay.release(keys)
+					originals, err := j.reader.read(ctx, from, keys)
 					if err != nil {
 						return blame("Redis", from, err)
 					}
@@ -123,6 +121,24 @@ func (j *job) scanNode(ctx context.Context, from *redis.Client, use pageFunc) er
 		return nil
 	})
 	return pages.Wait()
+}
+
+// keySet has the keys of the pages that are under way. Two patterns may fit one key, and SCAN
+// may give one twice. Two pages that wrote it at once would mix the parts of its value.
+type keySet struct{ keys sync.Map }
+
+// claim returns the keys that no other page has, each once.
+func (s *keySet) claim(keys []string) []string {
+	return slices.DeleteFunc(keys, func(key string) bool {
+		_, taken := s.keys.LoadOrStore(key, nil)
+		return taken
+	})
+}
+
+func (s *keySet) release(keys []string) {
+	for _, key := range keys {
+		s.keys.Delete(key)
+	}
 }
 
 func blame(name string, server *redis.Client, err error) error {
@@ -166,7 +182,7 @@ func (j *job) verify(ctx context.Context, originals []entry) error {
 		}
 	}
 	var copies []entry
-	if err := j.atTarget(ctx, func() (err error) { copies, err = read(ctx, j.to, keys); return err }); err != nil {
+	if err := j.atTarget(ctx, func() (err error) { copies, err = j.reader.read(ctx, j.to, keys); return err }); err != nil {
 		return err
 	}
 	j.mu.Lock()

@@ -115,9 +115,8 @@ func TestWhatChangesDuringTheCopyIsFoundAndARepeatMendsIt(t *testing.T) {
 	}
 }
 
-func TestEveryMasterOfAClusterIsCopied(t *testing.T) {
-	t.Parallel()
-	var nodes [2]*redis.Client
+// startRedisCluster has two masters, with the keys b and a.
+func startRedisCluster(t *testing.T) (nodes [2]*redis.Client) {
 	var bus string
 	for i := range nodes {
 		free, err := net.Listen("tcp", "127.0.0.1:0")
@@ -136,7 +135,12 @@ func TestEveryMasterOfAClusterIsCopied(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
-	to := dial(t, startTarget(t, 1), 0)
+	return nodes
+}
+
+func TestEveryMasterOfAClusterIsCopied(t *testing.T) {
+	t.Parallel()
+	nodes, to := startRedisCluster(t), dial(t, startTarget(t, 1), 0)
 	if result, problems := run(t, nodes[0], to, func() {}, "*"); do(t, to, "MGET", "b", "a") != "[0 1]" {
 		t.Errorf("%+v %q", result, problems)
 	}
