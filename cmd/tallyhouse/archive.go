@@ -70,7 +70,7 @@ func (a *archiveFlags) check(argument string) error {
 	return nil
 }
 
-func (a *archiveFlags) run(ctx context.Context, place string, source archive.Source, asJSON bool) error {
+func (a *archiveFlags) run(ctx context.Context, place string, source archive.Source, alone, asJSON bool) error {
 	to, err := a.Open(place)
 	switch {
 	case err != nil:
@@ -78,7 +78,7 @@ func (a *archiveFlags) run(ctx context.Context, place string, source archive.Sou
 	case a.list:
 		return listArchive(ctx, to, asJSON)
 	case a.every != 0:
-		return a.runSchedule(ctx, to, source)
+		return a.runSchedule(ctx, to, source, alone)
 	}
 	stored, parts, err := to.Save(ctx, source)
 	if err != nil {
@@ -90,15 +90,15 @@ func (a *archiveFlags) run(ctx context.Context, place string, source archive.Sou
 	if err != nil || a.keep == 0 {
 		return err
 	}
-	removed, err := to.Prune(ctx, a.keep)
+	removed, err := to.Prune(ctx, stored, a.keep)
 	for _, place := range removed {
 		fmt.Fprintln(os.Stderr, "removed", place)
 	}
 	return err
 }
 
-func (a *archiveFlags) runSchedule(ctx context.Context, to *archive.Archive, source archive.Source) error {
-	schedule := archive.Schedule{Archive: to, Source: source, Every: a.every, Keep: a.keep, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+func (a *archiveFlags) runSchedule(ctx context.Context, to *archive.Archive, source archive.Source, alone bool) error {
+	schedule := archive.Schedule{Archive: to, Source: source, Every: a.every, Keep: a.keep, Alone: alone, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	if a.metrics != "" {
 		port, err := net.Listen("tcp", a.metrics)
 		if err != nil {
@@ -122,7 +122,11 @@ func listArchive(ctx context.Context, of *archive.Archive, asJSON bool) error {
 		fmt.Fprintln(os.Stderr, of, "holds no whole backup")
 	}
 	for _, stored := range whole {
-		fmt.Printf("%s %15s bytes\n", stored.Place, status.Commas(stored.Bytes))
+		line := fmt.Sprintf("%s %15s bytes", stored.Place, status.Commas(stored.Bytes))
+		if stored.Slots != "" {
+			line += ", only slots " + stored.Slots
+		}
+		fmt.Println(line)
 	}
 	return nil
 }

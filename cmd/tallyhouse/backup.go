@@ -24,7 +24,7 @@ func backupCommand() *cobra.Command {
 		caller         callerFlags
 		storage        archiveFlags
 		addrs          []string
-		salvage        string
+		salvage        backup.Salvage
 		verify, asJSON bool
 		alone          bool
 	)
@@ -59,16 +59,16 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 				return err
 			}
 			save := func(ctx context.Context, path string) ([]backup.Part, error) {
-				if salvage == "" {
+				if salvage.Dir == "" {
 					return backup.SaveAll(ctx, client, addrs, path, alone)
 				}
-				summary, err := backup.Salvage(salvage, path, backup.Bar("salvaging"))
+				summary, err := salvage.To(path, backup.Bar("salvaging"))
 				return []backup.Part{{Path: path, Summary: summary}}, err
 			}
 			if archive.IsPlace(place) {
-				return storage.run(ctx, place, save, asJSON)
+				return storage.run(ctx, place, save, alone, asJSON)
 			}
-			if salvage == "" && backup.IsStream(place) {
+			if salvage.Dir == "" && backup.IsStream(place) {
 				// A pipe's reader can keep it waiting for ever, and there is no partial file to remove.
 				signal.Reset(os.Interrupt, syscall.SIGTERM)
 			}
@@ -89,7 +89,10 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 	flags.BoolVar(&verify, "verify", false, "only verify FILE, which exists already")
 	// This gets a state out of one folder. It is off because that may lack acknowledged commands; turn it on only when the
 	// majority is lost. The gain was not measured (journal/272).
-	flags.StringVar(&salvage, "salvage", "", "when the majority is lost: save the newest state in this stopped replica's `folder`")
+	flags.StringVar(&salvage.Dir, "salvage", "", "when the majority is lost: save the newest state in this stopped replica's `folder`")
+	// This gets something out of a folder whose log is damaged. It is off because acknowledged commands are then missing; turn it on
+	// when no other folder is better. There is no gain to measure; journal/3504 has the reasons.
+	flags.BoolVar(&salvage.Partial, "partial", false, "with --salvage, do without the commands from any damage in the log on")
 	// This lets one group be saved, as for a resize. It is off so that a schedule from before a split does not go on with a part
 	// of the keys. There is no gain to measure; journal/1990 has the reasons.
 	flags.BoolVar(&alone, "alone", false, "save one group of a store, without the others")
@@ -99,6 +102,7 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 	storage.declare(flags)
 	cmd.MarkFlagsMutuallyExclusive("verify", "salvage", "list")
 	cmd.MarkFlagsMutuallyExclusive("salvage", "every")
+	cmd.MarkFlagsMutuallyExclusive("salvage", "keep") // the backups that it would remove may be newer than the folder
 	return cmd
 }
 

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,7 @@ func promoteCommand() *cobra.Command {
 	var (
 		self   identityFlags
 		asJSON bool
-		rewind time.Duration
+		rewind rewindFlag
 	)
 	cmd := &cobra.Command{
 		Use:   "promote FILE --id N --peers A0,A1,.. --data DIR",
@@ -31,10 +30,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers)}
-			if cmd.Flags().Changed("rewind") {
-				target.Rewind = &rewind
-			}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Rewind: rewind.given(cmd)}
 			summary, loss, err := target.Promote(args[0])
 			if err != nil {
 				return err
@@ -47,8 +43,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 		},
 	}
 	self.declare(cmd)
-	// This is off, and is turned on, for the same reasons as restore's (journal/470).
-	cmd.Flags().DurationVar(&rewind, "rewind", 0, "as for restore; the same on every replica")
+	rewind.declare(cmd)
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

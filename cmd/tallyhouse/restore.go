@@ -16,7 +16,7 @@ func restoreCommand() *cobra.Command {
 		self    identityFlags
 		storage storageFlags
 		asJSON  bool
-		rewind  time.Duration
+		rewind  rewindFlag
 		keep    bool
 		group   int
 		alone   bool
@@ -36,10 +36,7 @@ cover every slot once. With --alone, FILE is one group's, such as a salvaged one
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone}
-			if cmd.Flags().Changed("rewind") {
-				target.Rewind = &rewind
-			}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Rewind: rewind.given(cmd)}
 			if cmd.Flags().Changed("group") {
 				target.Group = &group
 			}
@@ -55,17 +52,32 @@ cover every slot once. With --alone, FILE is one group's, such as a salvaged one
 	}
 	self.declare(cmd)
 	storage.declare(cmd.Flags())
-	cmd.Flags().IntVar(&group, "group", 0, "this replica's group, counted from 0 in the order of their slots")
+	cmd.Flags().IntVar(&group, "group", 0, "this replica's group, by the number that status shows for it")
 	// This lets one group be salvaged or resized while the others run. It is off so that one file is not taken for a
 	// whole store's backup. There is no gain to measure; journal/1780 has the reasons.
 	cmd.Flags().BoolVar(&alone, "alone", false, "restore one group of a store from its own file, without the other groups' files")
-	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
-	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
-	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")
+	rewind.declare(cmd)
 	// This lets the release before run the new cluster. It is off because commands then keep that release's meanings; turn it on
 	// for a restore in the middle of an upgrade. There is no gain to measure; journal/1421 has the reasons.
 	cmd.Flags().BoolVar(&keep, "keep-format", false, "stay in the backup's format, so that the release before can still be installed; the same on every replica")
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// rewindFlag is for every command that founds a cluster from a backup.
+type rewindFlag struct{ by time.Duration }
+
+func (r *rewindFlag) declare(cmd *cobra.Command) {
+	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
+	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
+	cmd.Flags().DurationVar(&r.by, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")
+}
+
+// given is nil if the flag was not.
+func (r *rewindFlag) given(cmd *cobra.Command) *time.Duration {
+	if !cmd.Flags().Changed("rewind") {
+		return nil
+	}
+	return &r.by
 }

@@ -28,10 +28,12 @@ var small = []string{"--max-disk=256MiB"}
 func TestArchives(t *testing.T) {
 	s := startStorage(t)
 	for name, test := range map[string]func(*testing.T){
-		"the newest are kept, and each can be read back": s.keepsTheNewest,
-		"a store has a file for each group":              s.takesGroups,
-		"a schedule outlasts an outage":                  s.outlastsAnOutage,
-		"a mistake is named, and removes nothing":        s.namesMistakes,
+		"the newest are kept, and each can be read back":  s.keepsTheNewest,
+		"a store has a file for each group":               s.takesGroups,
+		"a schedule outlasts an outage":                   s.outlastsAnOutage,
+		"a mistake is named, and removes nothing":         s.namesMistakes,
+		"backups that begin together get their own names": s.givesEachItsOwnName,
+		"one group's backup is not the store's":           s.keepsOneGroupApart,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}

@@ -26,10 +26,15 @@ func (f File) Publish() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), f.path); err != nil {
+	return Rename(f.Name(), f.path)
+}
+
+// Rename is os.Rename, and returns once the new name is on the disk.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return syncFolder(filepath.Dir(f.path))
+	return syncFolder(filepath.Dir(to))
 }
 
 // Discard closes the file, and removes it unless it has been published.

@@ -3,15 +3,10 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
@@ -19,7 +14,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
-	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -72,56 +66,6 @@ func Inspect(dir string, look func(*checkpoint.Store) error) error {
 		return err
 	}
 	return withStore(folder, look)
-}
-
-// CopyWithLog copies a stopped replica's folder to an empty one, and there saves the commands that
-// only its log holds, for Inspect. The original is left as it is, since it may be all that there is.
-func CopyWithLog(dir, to string) error {
-	source, err := disk.OpenReadOnly(dir)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	l, err := label.Read(source, format.Supported)
-	if err != nil {
-		return err
-	}
-	names, err := source.List()
-	if err != nil {
-		return err
-	}
-	var bytes int64
-	for _, name := range names {
-		if wal.Owns(name) || checkpoint.Owns(name) {
-			copied, err := copyFile(filepath.Join(dir, name), filepath.Join(to, name))
-			if bytes += copied; err != nil {
-				return err
-			}
-		}
-	}
-	folder, err := disk.OpenOS(to)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	// A replay does all its work on the spot, so it needs neither workers nor peers.
-	env := &realEnv{start: time.Now(), wall: time.Now, background: thread.StartBackground()}
-	defer env.background.Close()
-	return saveLog(folder, l, bytes, env)
-}
-
-func copyFile(from, to string) (bytes int64, err error) {
-	source, err := os.Open(from)
-	if err != nil {
-		return 0, err
-	}
-	defer source.Close()
-	target, err := os.Create(to)
-	if err != nil {
-		return 0, err
-	}
-	bytes, err = io.Copy(target, source)
-	return bytes, errors.Join(err, target.Close())
 }
 
 // withStore knows no --max-disk. It takes small segments, which suit any.

@@ -1,13 +1,15 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
 	"log/slog"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
-// saveLog replays the log as a start does, and cuts at its end.
+// saveLog replays the log as a start does, and cuts at its end. At damage it cuts too, and then returns that.
 func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) error {
 	// The replica's own bounds are unknown. These hold any likely state, and cost only address space.
 	ample := 32*folderBytes + 8<<30
@@ -28,14 +30,19 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) erro
 	}
 	n.room.tellProtocol()
 	savedBase := n.paxos.Base()
-	if err := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay); err != nil {
-		return err
+	n.log.wal.Salvage()
+	stopped := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay)
+	if stopped != nil && !errors.Is(stopped, disk.ErrDamaged) {
+		return stopped
+	}
+	if stopped != nil { // it has found no end, and a cut waits until the log is durable beyond its start
+		n.log.end, n.log.durable = n.log.start+1, n.log.start+1
 	}
 	id, _ := l.Role()
 	// A promotion compares bases, so a follower's counts even if only the time has moved it.
 	if n.Totals.applied == 0 && (id != label.FollowerID || n.paxos.Base() == savedBase) {
-		return nil
+		return stopped
 	}
 	n.saved.cut(false)
-	return n.saved.saveWhile(n.saved.manager.Saving)
+	return cmp.Or(n.saved.saveWhile(n.saved.manager.Saving), stopped)
 }

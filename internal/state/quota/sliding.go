@@ -124,6 +124,11 @@ func slidingUse(c *cell) int64 {
 	return s.used
 }
 
+// SlidingUse is what still counts in the entry of a sliding window, at an agreed clock.
+func (e *Entry) SlidingUse(clock command.Time) int64 {
+	return slidingUse(&cell{value: e.keyValue(), now: max(clock, e.Time)})
+}
+
 // meetsEndOfCount reports whether a count of a sliding window ends by the command's time, and had not by the key's or the agreed clock.
 func (ks *keyspace) meetsEndOfCount(c *cell) bool {
 	if c.kind != EntrySliding {

@@ -96,14 +96,23 @@ type Stored struct {
 	Place string    `json:"place"`
 	Time  time.Time `json:"time"`
 	Bytes int64     `json:"bytes"`
+	// Slots is empty unless it has only one group of a store.
+	Slots string `json:"slots,omitempty"`
 
+	// files are all of its objects but the contents.
 	files   []string
 	isWhole bool
+	// contents is nil if it is unfinished, or has the flaw that they cannot be used.
+	contents contents
+	flaw     error
 }
 
 // List returns the whole backups, oldest first.
 func (a *Archive) List(ctx context.Context) ([]Stored, error) {
 	all, err := a.listAll(ctx)
+	if err == nil {
+		err = a.describe(ctx, all)
+	}
 	return slices.DeleteFunc(all, func(s Stored) bool { return !s.isWhole }), err
 }
 
@@ -116,7 +125,7 @@ func (a *Archive) listAll(ctx context.Context) ([]Stored, error) {
 		}
 		name, file, _ := strings.Cut(strings.TrimPrefix(object.Key, a.prefix), "/")
 		at, err := time.Parse(nameLayout, name)
-		if err != nil || file != contentsFile && !isBackupFile(file) {
+		if err != nil || file != contentsFile && !isBackupFile(file) && !isClaim(file) {
 			continue
 		}
 		s := byTime[at]
@@ -141,17 +150,23 @@ func isBackupFile(name string) bool { return path.Ext(name) == backupSuffix && p
 // abandonedAfter is longer than any upload takes, so that what another process is still writing is left alone.
 const abandonedAfter = 24 * time.Hour
 
-// Prune removes all but so many of the newest backups, and abandoned uploads. It returns what it has removed.
-func (a *Archive) Prune(ctx context.Context, keep int) (removed []string, err error) {
+// Prune removes abandoned uploads, and all but so many of the newest backups of the same slots as the one
+// that has just been saved. So one group's backup never makes a store's go. It returns what it has removed.
+func (a *Archive) Prune(ctx context.Context, saved Stored, keep int) (removed []string, err error) {
 	all, err := a.listAll(ctx)
+	if err == nil {
+		err = a.describe(ctx, all)
+	}
 	if err != nil {
 		return nil, err
 	}
 	for _, s := range slices.Backward(all) {
-		if s.isWhole {
+		counts := s.contents != nil && s.Slots == saved.Slots
+		if counts {
 			keep--
 		}
-		if s.isWhole && keep >= 0 || !s.isWhole && time.Since(s.Time) < abandonedAfter {
+		surplus, abandoned := counts && keep < 0, !s.isWhole && time.Since(s.Time) >= abandonedAfter
+		if !surplus && !abandoned {
 			continue
 		}
 		for _, file := range append([]string{contentsFile}, s.files...) {

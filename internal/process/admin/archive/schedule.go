@@ -22,8 +22,12 @@ type Schedule struct {
 	Every   time.Duration
 	// Keep is how many stay, or zero for all. Nothing is removed but after a success.
 	Keep int
-	Log  *slog.Logger
+	// Alone says that the Source may give one group of a store. Only its first backup shows which, so that is due at once.
+	Alone bool
+	Log   *slog.Logger
 
+	// saved is the last backup that it has made.
+	saved    Stored
 	newest   atomic.Int64 // in seconds of Unix time
 	failures atomic.Uint64
 }
@@ -65,7 +69,7 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 	}
 	var newest time.Time
 	for _, stored := range whole {
-		if !stored.Time.After(began) { // one that a fast clock has named says nothing of its age
+		if s.isLikeOurs(stored) && !stored.Time.After(began) { // one that a fast clock has named says nothing of its age
 			newest = stored.Time
 		}
 	}
@@ -78,17 +82,23 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 	if err != nil {
 		return 0, err
 	}
+	s.saved = stored
 	s.newest.Store(began.Unix())
 	s.Log.Info("saved a backup", "place", stored.Place, "bytes", stored.Bytes, "took", time.Since(began).Round(time.Millisecond))
 	s.prune(ctx)
 	return s.Every - time.Since(began), nil
 }
 
+func (s *Schedule) isLikeOurs(stored Stored) bool {
+	knowsSlots := !s.Alone || s.saved.Place != ""
+	return knowsSlots && stored.flaw == nil && stored.Slots == s.saved.Slots
+}
+
 func (s *Schedule) prune(ctx context.Context) {
 	if s.Keep == 0 {
 		return
 	}
-	removed, err := s.Archive.Prune(ctx, s.Keep)
+	removed, err := s.Archive.Prune(ctx, s.saved, s.Keep)
 	for _, place := range removed {
 		s.Log.Info("removed a backup", "place", place)
 	}

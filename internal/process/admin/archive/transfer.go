@@ -4,20 +4,18 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"time"
+	"slices"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
 )
 
-// contents has the summary of each of a backup's files, by its name.
-type contents map[string]backup.Summary
+// checked has the storage refuse bytes that were changed on their way.
+var checked = minio.PutObjectOptions{SendContentMd5: true}
 
 // A Source saves a backup at a path of this machine, as backup.SaveAll does.
 type Source func(ctx context.Context, path string) ([]backup.Part, error)
@@ -25,23 +23,25 @@ type Source func(ctx context.Context, path string) ([]backup.Part, error)
 // Save stores a new backup. That passes through a temporary file, because a
 // replica does not wait for a slow reader, and so that only what is verified is stored.
 func (a *Archive) Save(ctx context.Context, source Source) (Stored, []backup.Part, error) {
-	at, err := a.nextTime(ctx)
-	if err != nil {
-		return Stored{}, nil, err
-	}
 	scratch, err := scratchFolder()
 	if err != nil {
 		return Stored{}, nil, err
 	}
 	defer os.RemoveAll(scratch)
-	parts, err := source(ctx, filepath.Join(scratch, clusterFile))
+	name, err := a.claimName(ctx)
 	if err != nil {
 		return Stored{}, nil, err
 	}
-	stored := Stored{Place: a.placeOf(at), Time: at}
-	if stored.Bytes, err = a.upload(ctx, at, parts); err != nil {
+	parts, err := source(ctx, filepath.Join(scratch, clusterFile))
+	if err != nil {
+		a.release(ctx, name)
+		return Stored{}, nil, err
+	}
+	stored := Stored{Place: a.placeOf(name.at), Time: name.at}
+	if err := a.upload(ctx, &stored, parts); err != nil { // the claim stays, since a write may still land
 		return Stored{}, nil, fmt.Errorf("cannot write %s: %w", stored.Place, err)
 	}
+	a.release(ctx, name)
 	return stored, parts, nil
 }
 
@@ -53,34 +53,22 @@ func scratchFolder() (string, error) {
 	return folder, nil
 }
 
-// nextTime sorts after all the others even if a clock is wrong, or Prune would take a new backup for the oldest.
-func (a *Archive) nextTime(ctx context.Context) (time.Time, error) {
-	if !a.named.IsZero() {
-		return time.Time{}, fmt.Errorf("a new backup is named for its own time, so give just %s", a)
-	}
-	all, err := a.listAll(ctx)
-	at := time.Now().UTC().Truncate(time.Second)
-	if len(all) > 0 && !at.After(all[len(all)-1].Time) {
-		at = all[len(all)-1].Time.Add(time.Second)
-	}
-	return at, err
-}
-
-func (a *Archive) upload(ctx context.Context, at time.Time, parts []backup.Part) (size int64, err error) {
-	checked, inside := minio.PutObjectOptions{SendContentMd5: true}, contents{}
+func (a *Archive) upload(ctx context.Context, s *Stored, parts []backup.Part) error {
+	inside := contents{}
 	for _, part := range parts {
 		file := filepath.Base(part.Path)
-		sent, err := a.client.FPutObject(ctx, a.bucket, a.keyOf(at, file), part.Path, checked)
+		sent, err := a.client.FPutObject(ctx, a.bucket, a.keyOf(s.Time, file), part.Path, checked)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		inside[file], size = part.Summary, size+sent.Size
+		inside[file], s.Bytes = part.Summary, s.Bytes+sent.Size
 	}
+	s.Slots = inside.slots()
 	text, err := json.MarshalIndent(inside, "", "  ")
 	if err == nil {
-		_, err = a.client.PutObject(ctx, a.bucket, a.keyOf(at, contentsFile), bytes.NewReader(text), int64(len(text)), checked)
+		_, err = a.client.PutObject(ctx, a.bucket, a.keyOf(s.Time, contentsFile), bytes.NewReader(text), int64(len(text)), checked)
 	}
-	return size, err
+	return err
 }
 
 // Fetch downloads the backup that was named, or else the newest, and lends it to use as a file or a store's folder.
@@ -94,11 +82,10 @@ func (a *Archive) Fetch(ctx context.Context, use func(place, path string) error)
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	inside, err := a.download(ctx, s.Time, scratch)
-	if err != nil {
+	if err := a.download(ctx, s, scratch); err != nil {
 		return fmt.Errorf("cannot read %s: %w", s.Place, err)
 	}
-	if _, isCluster := inside[clusterFile]; isCluster {
+	if _, isCluster := s.contents[clusterFile]; isCluster {
 		return use(s.Place, filepath.Join(scratch, clusterFile))
 	}
 	return use(s.Place, scratch)
@@ -106,36 +93,45 @@ func (a *Archive) Fetch(ctx context.Context, use func(place, path string) error)
 
 func (a *Archive) choose(ctx context.Context) (Stored, error) {
 	whole, err := a.List(ctx)
-	for i, s := range whole {
-		if s.Time.Equal(a.named) || a.named.IsZero() && i == len(whole)-1 {
-			return s, err
-		}
-	}
 	if err != nil {
 		return Stored{}, err
 	} else if a.named.IsZero() {
-		return Stored{}, fmt.Errorf("%s holds no whole backup", a)
+		return a.newestOf(whole)
+	}
+	for _, s := range whole {
+		if s.Time.Equal(a.named) {
+			return s, nil
+		}
 	}
 	return Stored{}, fmt.Errorf("%s is missing or unfinished; see: tallyhouse backup %s --list", a.placeOf(a.named), a)
 }
 
-func (a *Archive) download(ctx context.Context, at time.Time, folder string) (inside contents, err error) {
-	const maxContentsBytes = 16 << 20
-	object, err := a.client.GetObject(ctx, a.bucket, a.keyOf(at, contentsFile), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, err
-	}
-	defer object.Close()
-	if err := json.NewDecoder(io.LimitReader(object, maxContentsBytes)).Decode(&inside); err != nil {
-		return nil, fmt.Errorf("%s: %w", contentsFile, err)
-	}
-	for file := range inside {
-		if !isBackupFile(file) {
-			return nil, errors.New(contentsFile + " names a file that is no backup")
-		}
-		if err := a.client.FGetObject(ctx, a.bucket, a.keyOf(at, file), filepath.Join(folder, file), minio.GetObjectOptions{}); err != nil {
-			return nil, fmt.Errorf("%s: %w", file, err)
+// newestOf never lets the backup of one group pass for the store's.
+func (a *Archive) newestOf(whole []Stored) (Stored, error) {
+	for _, s := range slices.Backward(whole) {
+		if s.Slots == "" {
+			return s, nil
 		}
 	}
-	return inside, nil
+	if len(whole) > 0 {
+		return Stored{}, fmt.Errorf("%s holds only backups of single groups, so name one; see: tallyhouse backup %[1]s --list", a)
+	}
+	return Stored{}, fmt.Errorf("%s holds no whole backup", a)
+}
+
+// download checks that each file is the one that was saved.
+func (a *Archive) download(ctx context.Context, s Stored, folder string) error {
+	for file, saved := range s.contents {
+		path := filepath.Join(folder, file)
+		if err := a.client.FGetObject(ctx, a.bucket, a.keyOf(s.Time, file), path, minio.GetObjectOptions{}); err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		}
+		found, err := backup.VerifyFile(path)
+		if err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		} else if found.CheckpointID != saved.CheckpointID || found.Digest != saved.Digest {
+			return fmt.Errorf("%s has been replaced: it holds %v, and was saved with %v", file, found, saved)
+		}
+	}
+	return s.flaw
 }

@@ -63,7 +63,11 @@ type Progress func(done, total int)
 // those that were sent; the digests, computed afresh from the entries, show
 // that they are the state that the replicas compared.
 func Verify(r io.Reader, progress Progress) (Summary, error) {
-	_, summary, err := read(r, progress, func(*quota.Entry, bool) error { return nil })
+	b, err := open(r)
+	if err != nil {
+		return Summary{}, err
+	}
+	_, summary, err := b.read(progress, func(*quota.Entry, bool) error { return nil })
 	return summary, err
 }
 
@@ -71,13 +75,15 @@ func Verify(r io.Reader, progress Progress) (Summary, error) {
 type opened struct {
 	rest  *bufio.Reader
 	magic string
-	lag   time.Duration
+	lag   lag
+	// clock is the agreed one. It is known from the first entry on, unless the backup is of format 1.
+	clock command.Time
 }
 
 func open(source io.Reader) (b opened, err error) {
 	b.rest = bufio.NewReaderSize(source, 1<<20)
-	if b.magic, err = readMagic(b.rest); b.magic == lagMagic {
-		if b.lag, err = readLag(b.rest); err == nil {
+	if b.magic, err = readMagic(b.rest); b.magic == lagMagic || b.magic == unconfirmedLagMagic {
+		if b.lag, err = readLag(b.rest, b.magic); err == nil {
 			b.magic, err = readMagic(b.rest)
 		}
 	}
@@ -95,19 +101,13 @@ func readMagic(r io.Reader) (string, error) {
 // A visitor is shown an entry, and whether a split has given that to another group, which has the newer value.
 type visitor func(e *quota.Entry, hasLeft bool) error
 
-// read is open, and then its read.
-func read(source io.Reader, progress Progress, each visitor) (checkpoint.Cut, Summary, error) {
-	b, err := open(source)
-	if err != nil {
-		return checkpoint.Cut{}, Summary{}, err
-	}
-	return b.read(progress, each)
-}
-
 // read shows each entry of a backup, all keys before the holds unless it is of format 1.
-func (b opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Summary, err error) {
+func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Summary, err error) {
 	var ownership *slot.Ownership
-	begin := func(c checkpoint.Cut) { ownership, _ = ownershipAt(c) }
+	begin := func(c checkpoint.Cut) {
+		b.clock = c.Clock
+		ownership, _ = ownershipAt(c)
+	}
 	counting := func(e *quota.Entry) error {
 		hasLeft := e.HasLeft(ownership)
 		if !hasLeft {
@@ -128,7 +128,7 @@ func (b opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Sum
 	}
 	s.CheckpointID, s.Digest, s.Taken = cut.ID, fmt.Sprintf("%016x", digest), utc(cut.Clock)
 	cover, _ := paxos.ParseCover(cut.Cover) // only a restore needs all of it
-	s.Format, s.LagMs = cover.Format, b.lag.Milliseconds()
+	s.Format, s.LagMs = cover.Format, b.lag.by.Milliseconds()
 	s.Group = replica.DescribeGroup(ownership)
 	return cut, s, err
 }

@@ -55,6 +55,10 @@ type row struct {
 // Write writes a row for each key and each open hold, in no order. Its output
 // is complete only if it returns no error.
 func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary, error) {
+	b, err := open(backup)
+	if err != nil {
+		return Summary{}, err
+	}
 	out := bufio.NewWriterSize(w, 64<<10)
 	write := jsonLines(out)
 	if !x.JSON {
@@ -68,10 +72,13 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 	}
 	held := heldCounters{write: writeEntry, waiting: map[string]*quota.Entry{}}
 	large := largeCollections{write: held.add, waiting: map[string]*largeCollection{}}
-	cut, summary, err := read(backup, progress, func(e *quota.Entry, hasLeft bool) error {
+	cut, summary, err := b.read(progress, func(e *quota.Entry, hasLeft bool) error {
 		held.noteJointHold(e)
 		if _, name := command.SplitKey(e.Key); hasLeft || !bytes.HasPrefix(name, []byte(x.Prefix)) {
 			return nil
+		}
+		if e.Kind == quota.EntrySliding {
+			e.Amount = e.SlidingUse(b.clock)
 		}
 		return large.add(e)
 	})

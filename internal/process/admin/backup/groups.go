@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,13 +14,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
-)
-
-// The backup of a store with several groups is a folder, with the backup of each group in it.
-const (
-	groupSuffix = ".backup"
-	// newSuffix marks a file that waits for the others, so that a failure leaves an earlier backup whole.
-	newSuffix = ".new"
 )
 
 // Part is one file of a backup.
@@ -44,66 +36,67 @@ func SaveAll(ctx context.Context, client status.Client, addrs []string, path str
 	if IsStream(path) {
 		return nil, errors.New("the backup of a store with several groups is a folder, so it cannot go to a pipe")
 	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	to, err := openFolder(path)
+	if err != nil {
 		return nil, fmt.Errorf("the backup of a store with several groups is a folder: %w", err)
 	}
+	defer to.close()
 	parts := make([]Part, len(view.Groups))
 	saving, ctx := errgroup.WithContext(ctx)
 	for i, g := range view.Groups {
-		parts[i].Path = filepath.Join(path, fmt.Sprint("group-", i, groupSuffix))
-		defer os.Remove(parts[i].Path + newSuffix)
+		parts[i].Path = to.draftPath(i)
 		saving.Go(func() (err error) {
-			parts[i].Summary, err = saveSeen(ctx, client, g.Addresses(), g.View, parts[i].Path+newSuffix, true, func(int, int) {})
+			parts[i].Summary, err = saveSeen(ctx, client, g.Addresses(), g.View, parts[i].Path, true, func(int, int) {})
 			return err
 		})
 	}
 	if err := saving.Wait(); err != nil {
 		return nil, err
 	}
-	return parts, publish(path, parts)
+	if parts, err = numbered(parts); err != nil { // one may have been split meanwhile
+		return nil, fmt.Errorf("%w; %s", err, saveAll)
+	}
+	return parts, to.publish(parts)
 }
 
-func publish(folder string, parts []Part) error {
-	var groups []*replica.Group
+// numbered puts the parts in the order of their groups' numbers, provided that they cover every slot of one store once.
+func numbered(parts []Part) (sorted []Part, err error) {
+	var claims []slot.Claim
 	for _, part := range parts {
-		groups = append(groups, part.Group)
-	}
-	if err := requireWhole(saveAll, groups...); err != nil { // one may have been split meanwhile
-		return err
-	}
-	for _, part := range parts {
-		if err := os.Rename(part.Path+newSuffix, part.Path); err != nil {
-			return err
+		if part.Group == nil {
+			return nil, errors.New("one of the clusters is no group of a store")
 		}
+		claims = append(claims, claimOf(part.Group))
 	}
-	dir, err := os.Open(folder)
+	m, err := slot.NewMap(claims)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer dir.Close()
-	_, err = Files(folder) // it may hold those of an earlier store too
-	return cmp.Or(dir.Sync(), err)
+	for _, i := range m.Order() {
+		sorted = append(sorted, parts[i])
+	}
+	return sorted, nil
 }
+
+func claimOf(g *replica.Group) slot.Claim { return g.Claim("the backup of slots " + g.Slots) }
 
 // Files returns the path itself unless it is a folder. Of that it returns the backups
-// in the order of their slots, provided that they cover every slot of one store once.
+// in the order of their groups' numbers, provided that they cover every slot of one store once.
 func Files(path string) (paths []string, err error) {
 	if info, err := os.Stat(path); path == standardStream || err != nil || !info.IsDir() {
 		return []string{path}, nil
 	}
-	entries, err := os.ReadDir(path)
+	files, err := filesInFolder(path)
 	if err != nil {
 		return nil, err
 	}
 	var claims []slot.Claim
-	for _, entry := range entries {
-		if file := filepath.Join(path, entry.Name()); filepath.Ext(file) == groupSuffix {
-			ownership, err := ownershipIn(file)
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", file, err)
-			}
-			claims = append(claims, slot.Claim{Who: file, Heard: true, Ownership: ownership})
+	for _, file := range files {
+		ownership, err := ownershipIn(file)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
 		}
+		claims = append(claims, slot.Claim{Who: file, Heard: true, Ownership: ownership})
 	}
 	m, err := slot.NewMap(claims)
 	if m == nil {
@@ -175,6 +168,9 @@ func (r Restore) fileOf(path string) (file string, inFolder bool, err error) {
 	return paths[*r.Group], paths[0] != path, nil
 }
 
+// IsWholeStore reports that no other group's backup belongs with this one.
+func (s Summary) IsWholeStore() bool { return requireWhole("", s.Group) == nil }
+
 // These are remedies for requireWhole.
 const (
 	restoreAll = "give the folder that has a backup of each group, and --group. To restore just this group, give --alone"
@@ -186,7 +182,7 @@ func requireWhole(remedy string, groups ...*replica.Group) error {
 	var claims []slot.Claim
 	for _, g := range groups {
 		if g != nil {
-			claims = append(claims, g.Claim("the backup of slots "+g.Slots))
+			claims = append(claims, claimOf(g))
 		}
 	}
 	if _, err := slot.NewMap(claims); err != nil {

@@ -9,27 +9,34 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// A cluster's time may lag behind its machines' clocks, and a restored cluster goes by the clocks. So
+// lag is how far a cluster's time is behind its machines' clocks. A restored cluster goes by the clocks. So
 // a restore must move the backup's times forward by the lag, or each key would lose that much of its life.
+type lag struct {
+	by time.Duration
+	// unconfirmed means that no majority of the clocks was seen. Those that were may just be fast.
+	unconfirmed bool
+}
+
+// If there is a lag, the tool puts this preamble before the replica's backup:
 //
-// No one replica can tell a lag from a clock of its own that is wrong. The tool asks them
-// all, and if there is a lag it puts this preamble before the replica's backup:
-//
-//	lagMagic | the lag in milliseconds (8 bytes) | a checksum of both (8)
-const lagMagic = "tallyhouse backup 3\n"
+//	one of these | the lag in milliseconds (8 bytes) | a checksum of both (8)
+const (
+	lagMagic            = "tallyhouse backup 3\n"
+	unconfirmedLagMagic = "tallyhouse backup 4\n"
+)
 
 // leastLag is more than a working time service and the replicas' messages leave between them.
 const leastLag = 100 * time.Millisecond
 
-// lagOf returns how far the cluster's time is behind what a majority of the replicas' clocks show.
-// It is zero unless a majority has answered. possible is the most that it may be, if the silent ones are like those that have.
-func lagOf(view status.View) (lag, possible time.Duration) {
+// lagOf goes by what a majority of the replicas' clocks show, or else would if the silent ones were like those that have answered.
+func lagOf(view status.View) lag {
 	var lags []time.Duration
 	for _, m := range view.Replicas {
 		if m.Voting() && m.Report != nil {
@@ -44,38 +51,53 @@ func lagOf(view status.View) (lag, possible time.Duration) {
 		return 0
 	}
 	majority, silent := quorum.Majority(len(view.Replicas)), len(view.Replicas)-len(lags)
-	return shownBy(majority), shownBy(majority - silent)
+	if by := shownBy(majority); by > 0 {
+		return lag{by: by}
+	}
+	return unconfirmedLag(shownBy(majority - silent))
 }
 
-// lagPreamble returns what must go before the cluster's next backup, which is mostly nothing.
-func lagPreamble(view status.View, warnings io.Writer) []byte {
-	lag, possible := lagOf(view)
-	if lag == 0 && possible > 0 {
-		fmt.Fprintf(warnings, "the cluster's time may lag by %v, but too few replicas have answered to tell, so the backup records no lag: "+
-			"give --http all their addresses, or if their clocks are right, restore it with --rewind=-%[1]v\n", possible)
+func unconfirmedLag(by time.Duration) lag { return lag{by, by > 0} }
+
+// lagInFolder is none if the machine knew that its own clock was fast.
+func lagInFolder(saved clock.Lag) lag {
+	if saved == clock.UnknownLag || !saved.Anywhere || !clock.Notable(saved.By) {
+		return lag{}
 	}
-	if lag == 0 {
-		return nil
-	}
-	if view.Versions.Format < format.Eight { // version 0.1 must be able to restore it
-		fmt.Fprintf(warnings, "the cluster's time lags by %v, which a backup of format %d cannot record: restore it with --rewind=-%[1]v\n", lag, view.Versions.Format)
-		return nil
-	}
-	return appendLag(lag)
+	return unconfirmedLag(time.Duration(saved.By).Round(time.Millisecond))
 }
 
-func appendLag(lag time.Duration) []byte {
-	preamble := binary.LittleEndian.AppendUint64([]byte(lagMagic), uint64(lag.Milliseconds()))
+// confirm lets the clock of the machine that restores judge an unconfirmed lag. To
+// believe a fast clock would put the new cluster's time ahead, and end windows and periods early.
+func (l lag) confirm(taken, now time.Time) error {
+	ahead := taken.Add(l.by).Sub(now)
+	if !l.unconfirmed || !clock.Notable(command.Time(ahead)) {
+		return nil
+	}
+	return fmt.Errorf("it records that the cluster's time lagged by %v, but few clocks said so, and this machine's is at least %v behind them. "+
+		"Give every replica --rewind=0 if they were fast, or --rewind=-%[1]v if they were right", l.by, ahead.Round(time.Millisecond))
+}
+
+// preamble returns what must go before the backup, which is mostly nothing.
+func (l lag) preamble() []byte {
+	if l.by == 0 {
+		return nil
+	}
+	magic := lagMagic
+	if l.unconfirmed {
+		magic = unconfirmedLagMagic
+	}
+	preamble := binary.LittleEndian.AppendUint64([]byte(magic), uint64(l.by.Milliseconds()))
 	return binary.LittleEndian.AppendUint64(preamble, xxh3.Hash(preamble))
 }
 
-// readLag reads what follows lagMagic.
-func readLag(r io.Reader) (time.Duration, error) {
+// readLag reads what follows a preamble's magic.
+func readLag(r io.Reader, magic string) (lag, error) {
 	rest := make([]byte, 16)
 	_, err := io.ReadFull(r, rest)
-	lag := time.Duration(binary.LittleEndian.Uint64(rest)) * time.Millisecond
-	if err != nil || lagMagic+string(rest) != string(appendLag(lag)) {
-		return 0, fmt.Errorf("the backup's record of its lag is not whole: %w", checkpoint.ErrDamaged)
+	l := lag{time.Duration(binary.LittleEndian.Uint64(rest)) * time.Millisecond, magic == unconfirmedLagMagic}
+	if err != nil || magic+string(rest) != string(l.preamble()) {
+		return lag{}, fmt.Errorf("the backup's record of its lag is not whole: %w", checkpoint.ErrDamaged)
 	}
-	return lag, nil
+	return l, nil
 }

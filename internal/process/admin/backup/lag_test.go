@@ -3,13 +3,14 @@ package backup
 import (
 	"bytes"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // viewOf has five replicas, of which the first few answer with these offsets.
@@ -29,44 +30,51 @@ func TestALagIsWhatAMajorityOfTheClocksShow(t *testing.T) {
 	}{
 		{[]float64{0.002, -0.003, 0, -0.01, -0.02}, 0},
 		{[]float64{-3600, -3600, 0, 0, 0}, 0},
-		{[]float64{-3600, -3600}, 0},
 		{[]float64{60, 60, 60, 60, 60}, 0},
 		{[]float64{-60, 0, -3600, -61, 0}, time.Minute},
 		{[]float64{-0.5, -0.5, -0.5}, 500 * time.Millisecond},
 	} {
-		if got, _ := lagOf(viewOf(format.Eight, c.offsets...)); got != c.want {
+		if got := lagOf(viewOf(format.Eight, c.offsets...)); got != (lag{by: c.want}) {
 			t.Errorf("%v give a lag of %v, and not %v", c.offsets, got, c.want)
 		}
 	}
 }
 
-func TestABackupOfFormat7KeepsItsBytesAndSaysWhatToDo(t *testing.T) {
-	var warning strings.Builder
-	if preamble := lagPreamble(viewOf(format.First, -60, -60, -60), &warning); preamble != nil || !strings.Contains(warning.String(), "--rewind=-1m0s") {
-		t.Errorf("the preamble is %q, and the warning %q", preamble, &warning)
+func TestABackupOfFormat7RecordsItsLagToo(t *testing.T) {
+	b, err := open(bytes.NewReader(lagOf(viewOf(format.First, -60, -60, -60)).preamble()))
+	if err != nil || b.lag != (lag{by: time.Minute}) {
+		t.Errorf("it records %+v (%v)", b.lag, err)
 	}
 }
 
-func TestALagThatTooFewReplicasShowIsNotPassedOverInSilence(t *testing.T) {
+func TestALagThatTooFewReplicasShowIsRecordedAsUnconfirmed(t *testing.T) {
 	for _, c := range []struct {
 		offsets []float64
-		warns   bool
+		want    time.Duration
 	}{
-		{[]float64{-60, -60}, true},
-		{[]float64{-60, -60, 0}, true},
-		{[]float64{-60, -60, 0, 0, 0}, false},
-		{[]float64{0, 0}, false},
-		{nil, false},
+		{[]float64{-3600, -3600}, time.Hour},
+		{[]float64{-60, -60, 0}, time.Minute},
+		{[]float64{-60, -60, 0, 0, 0}, 0},
+		{[]float64{0, 0}, 0},
+		{nil, 0},
 	} {
-		var warning strings.Builder
-		if preamble := lagPreamble(viewOf(format.Eight, c.offsets...), &warning); preamble != nil || strings.Contains(warning.String(), "--rewind=-1m0s") != c.warns {
-			t.Errorf("%v give the preamble %q, and the warning %q", c.offsets, preamble, &warning)
+		b, err := open(bytes.NewReader(lagOf(viewOf(format.Eight, c.offsets...)).preamble()))
+		if err != nil || b.lag != unconfirmedLag(c.want) {
+			t.Errorf("%v give %+v (%v)", c.offsets, b.lag, err)
+		}
+	}
+}
+
+func TestAMachineThatKnewItsClockWasFastRecordsNoLag(t *testing.T) {
+	for _, saved := range []clock.Lag{{By: 3600 * command.Second}, {By: -3600 * command.Second, Anywhere: true}, clock.UnknownLag} {
+		if got := lagInFolder(saved); got != (lag{}) {
+			t.Errorf("%+v gives %+v", saved, got)
 		}
 	}
 }
 
 func TestADamagedLagIsNotBelieved(t *testing.T) {
-	whole := appendLag(time.Minute)
+	whole := lag{by: time.Minute}.preamble()
 	for i := len(lagMagic); i < len(whole); i++ {
 		flipped := bytes.Clone(whole)
 		flipped[i] ^= 0x80

@@ -47,7 +47,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	by := -b.lag
+	by := -b.lag.by
 	if r.Rewind != nil {
 		by = *r.Rewind
 	}
@@ -56,6 +56,9 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		s.add(e)
 		return nil
 	})
+	if err == nil && r.Rewind == nil {
+		err = b.lag.confirm(summary.Taken, time.Now())
+	}
 	if err == nil && !r.Alone {
 		err = requireWhole(restoreAll, summary.Group)
 	}

@@ -143,11 +143,11 @@ func TestSalvageGivesAStoppedReplicasLastCheckpoint(t *testing.T) {
 	must(t, connect(t, survivor).Set(t.Context(), "budget", 7, 0).Err())
 	_, last := save(t, survivor)
 
-	if _, err := backup.Salvage(survivor.Dir, path, unwatched); err == nil {
+	if _, err := (backup.Salvage{Dir: survivor.Dir}).To(path, unwatched); err == nil {
 		t.Error("a running replica's folder was salvaged")
 	}
 	survivor.Kill()
-	if got, err := backup.Salvage(survivor.Dir, path, unwatched); err != nil || got != last || got.Keys != 1 {
+	if got, err := (backup.Salvage{Dir: survivor.Dir}).To(path, unwatched); err != nil || got != last || got.Keys != 1 {
 		t.Errorf("salvaged %v (%v), want %v", got, err, last)
 	}
 }
@@ -168,7 +168,7 @@ func TestSalvageHasTheCommandsThatOnlyTheLogHolds(t *testing.T) {
 		must(t, client.Incr(t.Context(), "a").Err())
 	}
 	survivor.Kill()
-	if got, err := backup.Salvage(survivor.Dir, path, unwatched); err != nil || got.Keys != 2 {
+	if got, err := (backup.Salvage{Dir: survivor.Dir}).To(path, unwatched); err != nil || got.Keys != 2 {
 		t.Errorf("salvaged %v (%v)", got, err)
 	}
 }
@@ -176,7 +176,7 @@ func TestSalvageHasTheCommandsThatOnlyTheLogHolds(t *testing.T) {
 func TestSalvageWritesNothingToTheFolder(t *testing.T) {
 	t.Parallel()
 	mistaken := t.TempDir()
-	if _, err := backup.Salvage(mistaken, filepath.Join(t.TempDir(), "salvaged"), unwatched); err == nil {
+	if _, err := (backup.Salvage{Dir: mistaken}).To(filepath.Join(t.TempDir(), "salvaged"), unwatched); err == nil {
 		t.Error("an empty folder was salvaged")
 	}
 	if left, err := os.ReadDir(mistaken); err != nil || len(left) > 0 {

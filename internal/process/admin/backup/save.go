@@ -8,12 +8,10 @@ import (
 	"net/http"
 	"os"
 	"strings"
-	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
-	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 )
 
 // Save stores the backup of one cluster at path.
@@ -34,7 +32,7 @@ func saveSeen(ctx context.Context, client status.Client, addrs []string, view st
 	for _, err := range skipped {
 		fmt.Fprintln(os.Stderr, "leaving out", err)
 	}
-	s := saver{client, to, lagPreamble(view, os.Stderr), progress}
+	s := saver{client, to, lagOf(view).preamble(), progress}
 	failures := append([]error{errors.New("no replica gave a backup")}, skipped...)
 	for _, addr := range addrs {
 		fmt.Fprintf(os.Stderr, "waiting for %s to merge a new checkpoint\n", addr)
@@ -104,46 +102,4 @@ func (s saver) fetch(ctx context.Context, addr string, progress Progress) (Summa
 		return Summary{}, err
 	}
 	return s.to.store(whole, progress)
-}
-
-// Salvage stores at path the newest state that a stopped replica's folder knows to be agreed. It
-// is for a cluster that has lost its majority for good, and so can take no checkpoint. The log
-// is replayed in a copy beside path. If that fails it says so, and makes do with the saved state.
-func Salvage(dir, path string, progress Progress) (Summary, error) {
-	if err := replica.Inspect(dir, func(*checkpoint.Store) error { return nil }); err != nil {
-		return Summary{}, err
-	}
-	to, err := openDestination(path)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer to.close()
-	scratch, err := to.scratchFolder()
-	if err != nil {
-		return Summary{}, err
-	}
-	defer os.RemoveAll(scratch)
-	if err := replica.CopyWithLog(dir, scratch); err != nil {
-		fmt.Fprintf(os.Stderr, "leaving out the newest commands, since the log cannot be replayed: %v\n", err)
-		os.RemoveAll(scratch) // its room may be needed
-		return salvageSaved(dir, to, progress)
-	}
-	return salvageSaved(scratch, to, progress)
-}
-
-func salvageSaved(dir string, to *destination, progress Progress) (summary Summary, err error) {
-	err = replica.Inspect(dir, func(saved *checkpoint.Store) error {
-		v := saved.View()
-		if v.Head.ID == 0 || v.Hollow {
-			return errors.New("the folder holds no checkpoint")
-		}
-		r, w := io.Pipe()
-		var writing sync.WaitGroup
-		writing.Go(func() { w.CloseWithError(saved.Salvage(w)) })
-		defer writing.Wait()
-		defer r.Close()
-		summary, err = to.store(r, progress)
-		return err
-	})
-	return summary, err
 }

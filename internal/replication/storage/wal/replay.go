@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -39,11 +40,14 @@ func (l *Log) Replay(from Position, each func(at Position, group []byte) error) 
 func (l *Log) LimitReplay(groupBytes int) { l.mostReplayBytes = groupBytes }
 
 func (l *Log) scan(from Position, each func(Position, []byte) error) (end Position, err error) {
-	if err := l.checkFiles(from); err != nil {
-		return 0, err
+	err = l.checkFiles(from)
+	if err == nil {
+		// The end is made durable first, so that the caller never acts on a group that may yet be lost.
+		err = l.settleEnd(from)
 	}
-	// The end is made durable first, so that the caller never acts on a group that may yet be lost.
-	if err := l.settleEnd(from); err != nil {
+	if l.salvaging && errors.Is(err, ErrDamaged) {
+		return 0, cmp.Or(l.scanWhileSound(from, each), err)
+	} else if err != nil {
 		return 0, err
 	}
 	s := scanner{files: l.ring, secret: l.secret, limit: l.end, aheadBytes: readAheadBytes, mostBytes: l.mostReplayBytes}

@@ -80,12 +80,14 @@ type Log struct {
 
 	// These belong to the writer.
 	mostReplayBytes int
-	hasSecretFile   bool
-	tailFile        disk.File
-	lastPage        []byte // the page that holds end, up to end; a write appends its group here
-	tailBuffer      []byte
-	slots           slotWriter
-	failure         error // once a write has failed, what is on disk is unknown
+	// salvaging is set by Salvage.
+	salvaging     bool
+	hasSecretFile bool
+	tailFile      disk.File
+	lastPage      []byte // the page that holds end, up to end; a write appends its group here
+	tailBuffer    []byte
+	slots         slotWriter
+	failure       error // once a write has failed, what is on disk is unknown
 
 	// growing is held, across I/O, by whoever changes the set of files.
 	growing     sync.Mutex

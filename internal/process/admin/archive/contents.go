@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
+)
+
+// contents has the summary of each of a backup's files, by its name.
+type contents map[string]backup.Summary
+
+// slots is empty for a whole cluster or store.
+func (c contents) slots() string {
+	if alone := c[clusterFile]; !alone.IsWholeStore() {
+		return alone.Group.Slots
+	}
+	return ""
+}
+
+// check is given the files that the backup has.
+func (c contents) check(files []string) error {
+	if len(c) == 0 {
+		return errors.New("it names no file")
+	}
+	for file := range c {
+		if !isBackupFile(file) {
+			return errors.New("it names a file that is no backup")
+		} else if !slices.Contains(files, file) {
+			return fmt.Errorf("it names %s, which is gone", file)
+		}
+	}
+	return nil
+}
+
+// describe reads the contents of each backup that has any.
+func (a *Archive) describe(ctx context.Context, all []Stored) error {
+	const readsAtOnce = 16
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for i := range all {
+		if all[i].isWhole {
+			reads.Go(func() error { return a.readContents(ctx, &all[i]) })
+		}
+	}
+	return reads.Wait()
+}
+
+// readContents fails only if the storage does. One backup's flaw must not keep others from being saved or read.
+func (a *Archive) readContents(ctx context.Context, s *Stored) error {
+	const maxContentsBytes = 16 << 20
+	object, err := a.client.GetObject(ctx, a.bucket, a.keyOf(s.Time, contentsFile), minio.GetObjectOptions{})
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	text, err := io.ReadAll(io.LimitReader(object, maxContentsBytes))
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey: // another process is removing it
+		s.isWhole = false
+	case code == "InvalidObjectState": // the bucket has moved it to cold storage
+		s.flaw = err
+	case err != nil:
+		return fmt.Errorf("cannot read %s/%s: %w", s.Place, contentsFile, err)
+	default:
+		s.contents, s.flaw = parseContents(text, s.files)
+		s.Slots = s.contents.slots()
+	}
+	return nil
+}
+
+func parseContents(text []byte, files []string) (c contents, err error) {
+	err = json.Unmarshal(text, &c)
+	if err == nil {
+		err = c.check(files)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", contentsFile, err)
+	}
+	return c, nil
+}

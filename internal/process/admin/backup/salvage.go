@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+)
+
+// Salvage gets the newest state that a stopped replica's folder knows to be agreed. It
+// is for a cluster that has lost its majority for good, and so can take no checkpoint.
+type Salvage struct {
+	Dir string
+	// Partial makes do with what comes before any damage in the log.
+	Partial bool
+}
+
+// To stores that state at path. The log is replayed in a copy beside it.
+func (s Salvage) To(path string, progress Progress) (Summary, error) {
+	if err := replica.Inspect(s.Dir, func(*checkpoint.Store) error { return nil }); err != nil {
+		return Summary{}, err
+	}
+	to, err := openDestination(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer to.close()
+	scratch, err := to.scratchFolder()
+	if err != nil {
+		return Summary{}, err
+	}
+	defer os.RemoveAll(scratch)
+	copied, err := replica.CopyWithLog(s.Dir, scratch)
+	switch {
+	case err != nil:
+		return Summary{}, fmt.Errorf("cannot replay the log in a copy of the folder: %w", err)
+	case copied.Damage != nil && !s.Partial:
+		return Summary{}, fmt.Errorf("%w. Salvage another folder, or give --partial to do without the commands from the damage on", copied.Damage)
+	case copied.Damage != nil:
+		fmt.Fprintln(os.Stderr, "the newest commands may be missing:", copied.Damage)
+	}
+	summary, err := storeSaved(scratch, lagInFolder(copied.Lag), to, progress)
+	if err == nil && copied.Lag == clock.UnknownLag {
+		fmt.Fprintln(os.Stderr, "the folder does not say whether the cluster's time lagged; if it did, give that to --rewind, as a negative time")
+	}
+	return summary, err
+}
+
+func storeSaved(dir string, lag lag, to *destination, progress Progress) (summary Summary, err error) {
+	err = replica.Inspect(dir, func(saved *checkpoint.Store) error {
+		v := saved.View()
+		if v.Head.ID == 0 || v.Hollow {
+			return errors.New("the folder holds no checkpoint")
+		}
+		r, w := io.Pipe()
+		var writing sync.WaitGroup
+		writing.Go(func() { w.CloseWithError(saved.Salvage(w)) })
+		defer writing.Wait()
+		defer r.Close()
+		summary, err = to.store(io.MultiReader(bytes.NewReader(lag.preamble()), r), progress)
+		return err
+	})
+	return summary, err
+}

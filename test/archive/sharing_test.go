@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+)
+
+// A name from a fast clock makes all want the next second, whenever they begin.
+func (s *storage) givesEachItsOwnName(t *testing.T) {
+	const archive = "s3://backups/together"
+	replica := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small}).Replicas[0]
+	s.put(t, "together/20990101T000000Z/cluster.backup", "half")
+	older := filepath.Join(t.TempDir(), "older")
+	s.run(t, "backup", older, "--http", replica.HTTP)
+
+	said := make([]strings.Builder, 4)
+	var waits []func() error
+	for i := range said {
+		cmd := s.command(t, "backup", archive, "--http", replica.HTTP)
+		cmd.Stdout = &said[i]
+		must(t, cmd.Start())
+		waits = append(waits, cmd.Wait)
+	}
+	for _, wait := range waits {
+		must(t, wait())
+	}
+	for i := range said {
+		if got := s.run(t, "backup", "--verify", strings.Fields(said[i].String())[0]); got != said[i].String() {
+			t.Errorf("a backup said\n%sand now\n%s", &said[i], got)
+		}
+	}
+
+	bytes, err := os.ReadFile(older)
+	must(t, err)
+	replaced := strings.Fields(said[0].String())[0]
+	s.put(t, strings.TrimPrefix(replaced, "s3://backups/")+"/cluster.backup", string(bytes))
+	if out, err := s.command(t, "backup", "--verify", replaced).CombinedOutput(); err == nil || !strings.Contains(string(out), "has been replaced") {
+		t.Errorf("with an older file in its place: %v: %s", err, out)
+	}
+}
+
+func (s *storage) keepsOneGroupApart(t *testing.T) {
+	const archive, keys = "s3://backups/apart", 20
+	c := localtest.Start(t, local.Config{Replicas: 1, Groups: 2, Edges: 1, ServeFlags: small})
+	for i := range keys {
+		set(t, c.Edges[0], fmt.Sprint("key", i), 7)
+	}
+	save := func(flags ...string) string {
+		return strings.Fields(s.run(t, append([]string{"backup", archive, "--keep", "1", "--http"}, flags...)...))[0]
+	}
+	ofStore := save(c.Edges[0].HTTP)
+	save(c.Replicas[0].HTTP, "--alone")
+	want := []string{ofStore, save(c.Replicas[1].HTTP, "--alone"), save(c.Replicas[0].HTTP, "--alone")}
+	if got := s.list(t, archive); !slices.Equal(got, want) {
+		t.Errorf("it kept %v, and not %v", got, want)
+	}
+	if got := s.run(t, "export", archive); strings.Count(got, ",counter,7") != keys {
+		t.Errorf("the newest holds %s", got)
+	}
+}
