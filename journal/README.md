@@ -659,5 +659,14 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3403: [Half of a users file gave a tenant every key](3403-half-a-users-file-gave-every-key.md)
 - 3408: [A body was run as the next request](3408-a-body-was-run-as-a-request.md)
 - 3430: [The gate let a user test guesses with no audit line](3430-the-gate-let-a-user-test-guesses-unaudited.md)
+- 3501: [3501: An import copied a third of a cluster](3501-an-import-copied-a-third-of-a-cluster.md)
 - 3502: [3502: A verified backup was called malformed](3502-a-verified-backup-was-called-malformed.md)
+- 3503: [3503: A salvage forgot the lag](3503-a-salvage-forgot-the-lag.md)
+- 3504: [3504: A salvage dropped a sound log](3504-a-salvage-dropped-a-sound-log.md)
+- 3505: [3505: The restore steps overwrote the files that they kept](3505-the-restore-steps-overwrote-the-files-that-they-kept.md)
+- 3506: [3506: A failed backup of groups spoilt the earlier one](3506-a-failed-backup-of-groups-spoilt-the-earlier-one.md)
+- 3507: [3507: Backups in S3 replaced and removed each other](3507-backups-in-s3-replaced-and-removed-each-other.md)
 - 3510: [3510: Times that a restore left behind](3510-times-that-a-restore-left-behind.md)
+- 3511: [3511: A restore chose another group](3511-a-restore-chose-another-group.md)
+- 3512: [3512: An export overstated a sliding window](3512-an-export-overstated-a-sliding-window.md)
+- 3513: [3513: An import lengthened lives and doubled lists](3513-an-import-lengthened-lives-and-doubled-lists.md)
