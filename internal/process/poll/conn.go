@@ -22,6 +22,8 @@ type Conn struct {
 	secure atomic.Pointer[secured]
 	onWake atomic.Pointer[func()]
 	closed atomic.Bool
+	// recordBytes belongs to the reader.
+	recordBytes int64
 	// server is nil while it runs, and done follows the last.
 	server, done func()
 
@@ -208,6 +210,9 @@ func (c *Conn) ReadArrived(p []byte) int {
 	return n
 }
 
+// RecordBytes is how many TLS has taken from the socket. Only the reader may ask.
+func (c *Conn) RecordBytes() int64 { return c.recordBytes }
+
 // HasNews reports that the loop has seen input, or its end, since the socket was last read.
 func (c *Conn) HasNews() bool { return c.hasNews() }
 
@@ -290,7 +295,11 @@ func (c *Conn) SetReadDeadline(t time.Time) error {
 // beneath is a Conn without its TLS.
 type beneath struct{ *Conn }
 
-func (b beneath) Read(p []byte) (int, error) { return b.read(p) }
+func (b beneath) Read(p []byte) (int, error) {
+	n, err := b.read(p)
+	b.recordBytes += int64(n)
+	return n, err
+}
 
 func (b beneath) Write(p []byte) (int, error) {
 	b.writing.Lock()

@@ -94,7 +94,8 @@ func (r *reader) consume(n int) bool {
 	r.admission.begin(first, r.pipe.owed())
 	r.extendInput(n, last)
 	// Before any command is refused, as much as possible must be known of the backlog.
-	for more := r.admission.overloaded(); more; {
+	// TLS gives one record at a time, so there a short read does not show that the socket is empty.
+	for overloaded, more := r.admission.overloaded(), true; more && (overloaded || r.server.config.TLS != nil && len(r.in) < cap(r.in)); {
 		more = r.readMore()
 	}
 	r.checkAge()
@@ -120,11 +121,12 @@ func (r *reader) readMore() bool {
 	if len(r.in) == cap(r.in) && cap(r.in) < fullReadBytes && !r.starved() {
 		r.resizeInput(2 * cap(r.in))
 	}
-	if r.admission.firstRead.IsZero() { // even if nothing comes of it, TLS may read from the socket
-		r.admission.firstRead = r.socket.NotBefore()
-	}
-	n := 0
+	n, notBefore, received := 0, r.socket.NotBefore(), r.socket.RecordBytes()
 	r.unlocked(func() { n = r.socket.ReadArrived(r.in[len(r.in):cap(r.in)]) })
+	// Even if nothing comes of it, TLS may have read from the socket.
+	if r.admission.firstRead.IsZero() && (n > 0 || r.socket.RecordBytes() != received) {
+		r.admission.firstRead = notBefore
+	}
 	_, last := r.arrival()
 	r.extendInput(n, last)
 	return n > 0

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,4 +75,46 @@ func dialEither(t *testing.T, config Config, secure bool) *wire {
 	config.TLS = certs.Server()
 	_, addr := start(t, config)
 	return wrap(t, must(tls.Dial("tcp", addr, certs.Client())))
+}
+
+// impatient counts the packs that came without the patience of a deep pipeline.
+type impatient struct {
+	*gated
+	packs atomic.Int64
+}
+
+func (i *impatient) Open(deliver func(submit.Pack)) submit.Source {
+	i.gated.Open(deliver)
+	return i
+}
+
+func (*impatient) Overloaded(time.Duration) bool { return false }
+
+func (i *impatient) Submit(commands submit.Pack, terms submit.Terms) {
+	if i.entered == nil && !terms.Deep {
+		i.packs.Add(1)
+	}
+	i.gated.Submit(commands, terms)
+}
+
+// TLS gives one record at each read, however much lies behind it.
+func TestAPipelineThatHasWaitedIsDeepFromItsFirstCommand(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		entered := make(chan struct{})
+		backend := &impatient{gated: &gated{Backend: constant(command.AppendInt(nil, 7)), entered: entered, gate: make(chan struct{})}}
+		w := dialEither(t, Config{Backend: backend, Browser: constant(nil)}, secure)
+		w.send("GET first")
+		<-entered
+		var lines []string
+		for i := range admit.DeepPipeline {
+			lines = append(lines, fmt.Sprint("GET a-rather-long-key-", i))
+		}
+		w.send(lines...)
+		time.Sleep(50 * time.Millisecond)
+		close(backend.gate)
+		w.expect(slices.Repeat([]string{"7"}, 1+len(lines))...)
+		if packs := backend.packs.Load(); packs > 0 {
+			t.Errorf("with TLS %t, %d parts of it could have been refused", secure, packs)
+		}
+	}
 }
