@@ -643,6 +643,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3002: [A top-up made a debt of a held allowance](3002-a-top-up-made-a-debt-of-a-hold.md)
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
+- 3081: [TLS hid a deep pipeline](3081-tls-hid-a-deep-pipeline.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
