@@ -113,7 +113,7 @@ type usage struct {
 	// The room that they take (room.go), less what could be trimmed.
 	imageBytes, deltaBytes          int64
 	overlapBytes, fullestChunkBytes int64
-	// deltas counts those that are not empty.
+	// deltas counts those that are not empty. One with a long cover counts as several, since their limit is what bounds the catalog.
 	deltas int
 	// No merge can go to a cut before mergeFloor: some chunk's image is past it, or
 	// some chunk came from a peer and never stopped there.
@@ -132,11 +132,18 @@ func (v *View) tidy(o Options) {
 	needed := v.current.needed(v.chunks)
 	spareBytes := max(v.Head.Size.Owners+v.Head.Size.Dependents, o.Bytes/16)
 	v.usage = usage{overlapBytes: v.current.among(needed).overlapBytes(o), fullestChunkBytes: fullestChunkBytes(needed, v.chunks)}
+	newer, spareEntries := &v.Head, 0
 	for _, s := range slices.Backward(v.current) {
+		more := s.cut.moreEntriesBeside(newer)
 		if first, ok := needed[s]; ok {
 			v.usage.add(s, first, o)
+			newer = &s.cut
+			if !s.isImage() {
+				v.deltas += more
+			}
 		} else if !s.isImage() && s.extents.end() <= o.Bytes {
-			if spareBytes -= s.extents.bytes(); spareBytes >= 0 && len(v.spares) < o.maxDeltas() {
+			if spareBytes -= s.extents.bytes(); spareBytes >= 0 && spareEntries+more < o.maxDeltas() {
+				newer, spareEntries = &s.cut, spareEntries+1+more
 				needed[s], v.spares = s.first, append(v.spares, s)
 			}
 		}

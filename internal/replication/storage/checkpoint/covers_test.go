@@ -35,3 +35,20 @@ func TestCutsKeepALongEndOnceThoughTheHeadLacksIt(t *testing.T) {
 		}
 	}
 }
+
+// Each Join changes the end of a group's cover, so that the catalog cannot share its long middle.
+func TestLongCoversKeepTheCatalogInItsRoom(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1)
+	n := newNode(t, h)
+	for round := range 100 {
+		h.write(1)
+		n.apply()
+		n.manager.Cut(n.applied, append(make([]byte, 300), byte(round)), n.manager.Due() == NeedCheckpoint, 1, 2)
+		n.stepWhile(n.manager.Saving)
+		n.stepWhile(n.manager.merging)
+		if listed := len(n.View().spares) + n.View().deltas; len(n.View().encode(true)) > 3*n.maxDeltas()*200 {
+			t.Fatalf("the catalog has %d bytes for %d deltas", len(n.View().encode(true)), listed)
+		}
+	}
+}

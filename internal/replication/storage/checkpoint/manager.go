@@ -122,6 +122,7 @@ type pace struct {
 	at          time.Duration
 	log         uint64
 	inflowBytes int64
+	deltas      int
 	// Its last step began at this time, with so many bytes done.
 	steppedAt        time.Duration
 	steppedFromBytes int64
@@ -445,16 +446,18 @@ func (k *Manager) beginMerge(blocked bool) {
 	case !agreed:
 		return
 	}
-	k.merge, k.mergePace = newMerge(v, cut), pace{at: k.now, log: k.log.End, inflowBytes: k.inflowBytes()}
+	k.merge, k.mergePace = newMerge(v, cut), pace{at: k.now, log: k.log.End, inflowBytes: k.inflowBytes(), deltas: v.deltas}
 }
 
 // mergeShare is how much of the merge is due. All is, when the next checkpoint is three quarters
 // due, or when new deltas have taken steadyPressure of their room. It frees old ones as it goes,
-// so in a full store merges follow each other at one even pace, and that share stays taken.
+// so in a full store merges follow each other at one even pace, and that share stays taken. Small
+// deltas fill the catalog sooner than the disk, so their number counts too.
 func (k *Manager) mergeShare() float64 {
 	p, room := k.mergePace, k.deltaRoom()
 	allowedBytes := max(min(steadyPressure*room, mostPressure*room-float64(k.merge.lastingBytes)), 0.01*room)
-	return max(float64(k.sinceLog(p.log))/float64(k.CheckpointEvery())/0.75, float64(k.inflowBytes()-p.inflowBytes)/allowedBytes)
+	listed := float64(k.store.View().deltas-p.deltas) / float64(k.store.listableDeltas())
+	return max(listed, float64(k.sinceLog(p.log))/float64(k.CheckpointEvery())/0.75, float64(k.inflowBytes()-p.inflowBytes)/allowedBytes)
 }
 
 func (k *Manager) mergeIsLate() bool {

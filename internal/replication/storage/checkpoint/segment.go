@@ -95,6 +95,13 @@ func (c Cut) writeBeside(w *wire.Writer, head, previous *Cut) {
 	w.Byte(flags)
 }
 
+// moreEntriesBeside says for how many more of a catalog's usual entries a cut takes the room. After a change
+// of voters, each Join keeps the next cover from sharing its ownership with the last, and that may be kilobytes.
+func (c *Cut) moreEntriesBeside(other *Cut) int {
+	const usualBytes = 256
+	return (len(c.Cover) - sharedEnd(c.Cover, other.Cover)) / usualBytes
+}
+
 func sharedEnd(a, b []byte) (bytes int) {
 	for bytes < min(len(a), len(b)) && a[len(a)-1-bytes] == b[len(b)-1-bytes] {
 		bytes++

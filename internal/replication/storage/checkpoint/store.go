@@ -74,7 +74,10 @@ func (o Options) chainsCuts() bool { return o.ChainsCuts != nil && o.ChainsCuts(
 
 // maxDeltas bounds the catalog, and the reads that a chunk takes, when deltas are
 // tiny. That many make a merge due, and that many more are kept for peers.
-func (o Options) maxDeltas() int { return int(min(max(o.Bytes>>18, 16), 256)) }
+func (o Options) maxDeltas() int { return min(o.listableDeltas(), 256) }
+
+// listableDeltas is a third of those that the catalog has room for: the spares, those that a merge takes, and those that come meanwhile.
+func (o Options) listableDeltas() int { return int(max(o.Bytes>>18, 16)) }
 
 // MergeBytes is the room that is always kept free for a merge. It holds the new image
 // that is being written, an old one that is only partly replaced, and the last chunk of each,
