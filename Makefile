@@ -85,6 +85,7 @@ sim-members:
 
 sim-splits:
 	go run ./internal/lab/sim/simulate -splits -seeds 1000 $(ARGS)
+	go run ./internal/lab/sim/simulate -plans -seeds 1000 $(ARGS)
 
 sim-followers:
 	go run ./internal/lab/sim/simulate -followers -seeds 2000 $(ARGS)

@@ -45,11 +45,12 @@ Groups cannot be merged again. It needs an admin. If it is interrupted, run it a
 	flags.StringVar(&r.Slots, "slots", "", "give them these `slots`, such as 8192-16383")
 	flags.StringSliceVar(&r.Together, "together", nil, "`prefixes` whose keys all have one slot, such as Envoy's domains; only at the first split")
 	flags.DurationVar(&r.Watch, "watch", timeouts.DefaultSurvey, "how long to watch the commands")
-	flags.DurationVar(&r.Wait, "wait", timeouts.DefaultSplitWait, "how long to wait for the followers, and for each checkpoint")
+	flags.DurationVar(&r.Wait, "wait", timeouts.DefaultSplitWait, "how long to wait for the followers, for open holds, and for each checkpoint")
 	flags.StringSliceVar(&r.ChildHTTP, "child-http", nil, "the --http `addresses` of the new group, if it has moved before its split has ended")
 	// These choose another job than a plain split, so they are off; there is no gain to measure. journal/1910 says what each is for.
 	flags.BoolVar(&r.Check, "check", false, "only say which slots would go, and which commands would be refused")
 	flags.BoolVar(&r.Force, "force", false, "split although commands would be refused")
+	flags.BoolVar(&r.AbandonHolds, "abandon-holds", false, "split although holds that may have keys in several slots have not been closed")
 	flags.BoolVar(&r.Undo, "undo", false, "take back a split that was interrupted before it gave slots away")
 	flags.BoolVar(&r.ChildLost, "child-lost", false, "the new group of an unfinished split is gone for good: give its slots to other followers, and lose what it has answered")
 	cmd.MarkFlagsMutuallyExclusive("tenant", "slots", "undo", "child-lost")

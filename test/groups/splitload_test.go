@@ -238,7 +238,13 @@ func TestTheKeysOfAChildThatDiesGoToAnother(t *testing.T) {
 	must(t, errors.Join(err, other[0].Start(), other[0].WaitReady(localtest.Context(t))))
 	tool(t, true, "The split is done", splitOf(c.Replicas, "--child-lost")...)
 	edge.await("GET {a}", "70")
-	must(t, c.Start(localtest.Context(t)))
+	must(t, child[0].Start())
+	for ctx := localtest.Context(t); child[0].Running(); time.Sleep(10 * time.Millisecond) {
+		must(t, ctx.Err())
+	}
+	if log := child[0].LogTail(5); !strings.Contains(log, "has given its slots to others") {
+		t.Errorf("the child that was replaced has not been fenced:\n%s", log)
+	}
 	edge.expect("INCR {a}", "71")
 	connect(t, other[0]).expect("GET {a}", "71")
 }

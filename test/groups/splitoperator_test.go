@@ -73,3 +73,28 @@ func TestOldAddressesLeadToAChildWhoseVotersHaveAllChanged(t *testing.T) {
 	must(t, c.Start(localtest.Context(t)))
 	connect(t, c.Edges[0]).await("SET {a} 1", "OK")
 }
+
+// A cursor has only the low bits of its date, so half of all old ones seem to be from the future.
+func TestAnOldCursorGetsItsPage(t *testing.T) {
+	t.Parallel()
+	const date = 5000 << 31
+	connect(t, localtest.Start(t, threeGroups(1)).Edges[0]).await(fmt.Sprint("SCAN ", date+1), "[]]")
+}
+
+func TestAGoClientWithAnEdgeAmongItsReplicasListsEachKeyOnce(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	goClient := dial(t, c.Edges[0].Addr+","+c.Replicas[0].Addr)
+	connect(t, c.Edges[0]).expect("TH.PLAN SET pro ALLOWANCE 10", "OK", "TH.SPEND {a} 1 PLAN pro", "[1", "TH.SPEND {b} 1 PLAN pro", "[1")
+	follow(t, c, c.Replicas)
+	tool(t, true, "is done", splitOf(c.Replicas, "--slots", "8192-16383")...)
+	rows := 0
+	for _, err := range goClient.Books(t.Context(), "", time.Time{}) {
+		must(t, err)
+		rows++
+	}
+	if rows != 2 {
+		t.Errorf("it lists %d rows", rows)
+	}
+}

@@ -240,6 +240,9 @@ const (
 	// GroupsGather is how long a new edge or Go client that has one group waits for the rest, before it says that it is
 	// ready without them. Groups that start together are ready a moment apart, and it may take a ping to hear of that.
 	GroupsGather = 2 * LongestPing
+	// PlansApart is how long groups may seem to have different plans before an edge reads all their records to mend that.
+	// After any change they seem so until the next pings. A repair that has failed is tried again after PlansAgain.
+	PlansApart, PlansAgain = 2 * LongestPing, 30 * time.Second
 	// A report of usage that could not be charged is tried again after FirstResendOfUsage, in which others can be added to it.
 	// The pause doubles while nothing is charged, up to LongestResendOfUsage, which is how late a budget can be after an outage.
 	FirstResendOfUsage, LongestResendOfUsage = 10 * time.Millisecond, 500 * time.Millisecond

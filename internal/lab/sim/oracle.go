@@ -200,6 +200,9 @@ type acknowledgement struct {
 
 // noteSent keeps the acknowledgement that a client has put on a command.
 func (o *oracle) noteSent(c command.Command) {
+	if c.CopiesPlan() { // which a router makes up
+		o.submitted[identity(c)] = true
+	}
 	if n, _, numbered := c.Numbering(); numbered {
 		o.acknowledged[acknowledgement{n.Session, n.Acked}] = true
 	}

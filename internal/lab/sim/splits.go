@@ -19,7 +19,12 @@ import (
 // owners. In the end every key must be served, and only its owner may keep it. Without an accident, no request may fail.
 
 // RunSplits is Run for splits.
-func RunSplits(seed uint64, trace io.Writer) Result {
+func RunSplits(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, false) }
+
+// RunPlans is RunSplits with admins at work.
+func RunPlans(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, true) }
+
+func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape, calm := randomShape(rng), seed%4 == 0
 	shape.replicas, shape.logBytes = pick(rng, 1, 3, 3, 3, 5), max(shape.logBytes, 64<<10)
@@ -28,11 +33,17 @@ func RunSplits(seed uint64, trace io.Writer) Result {
 		shape.loss, shape.deadline, shape.sessionHorizon, shape.changesBytes = 0, time.Second, time.Hour, 1<<20
 		shape.keysBytes, shape.stateBytes, shape.logBytes, shape.checkpointBytes = 1<<20, 2<<20, 1<<20, 0
 	}
+	if withAdmins { // their edges need sessions too
+		shape.keysBytes, shape.stateBytes = 1<<20, 2<<20
+	}
 	s := &splits{changes: newChanges(shape, rng, trace), calm: calm}
 	return s.run(seed, func() {
 		s.rehearsals, s.children, s.groups = rehearsals{}, map[uint64]*oracle{}, [][]*machine{s.machines}
 		s.settle()
 		s.startClients()
+		if withAdmins {
+			s.admins = s.startAdmins()
+		}
 		keys, spare := slices.Concat(plainKeys, []string{richPrefix}), s.followers
 		rng.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 		for rounds := 1 + rng.IntN(2); rounds > 0 && len(spare) > 0 && s.err == nil; rounds-- {
@@ -52,8 +63,9 @@ const richPrefix = "r"
 
 type splits struct {
 	*changes
-	calm  bool
-	edges []*storeEdge
+	calm   bool
+	edges  []*storeEdge
+	admins *admins
 	// groups has the parent first.
 	groups [][]*machine
 	// version is that of the last step that was taken.
@@ -287,6 +299,9 @@ func (s *splits) conclude() {
 			}
 			return r.ran()
 		})
+	}
+	if s.admins != nil {
+		s.admins.conclude()
 	}
 	s.await("keys are kept twice", func() bool { return s.keysKept() <= len(plainKeys)+len(richKeys)+1 })
 	for _, m := range s.followers {

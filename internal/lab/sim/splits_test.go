@@ -21,6 +21,23 @@ func TestSplitSeeds(t *testing.T) {
 	}
 }
 
+func TestPlansAndIDsInSplits(t *testing.T) {
+	t.Parallel()
+	seeds := 32
+	if testing.Short() {
+		seeds = 8
+	}
+	result := Campaign(RunPlans, 1, seeds, 1)
+	for _, err := range result.Failures {
+		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -plans -trace -seed N", err)
+	}
+	for _, path := range []string{"changed a plan in several groups", "used a forgotten id again"} {
+		if result.Reached[path] == 0 {
+			t.Errorf("no run %s, so this proves nothing about that", path)
+		}
+	}
+}
+
 // A child's checkpoint could otherwise be confirmed only while all its members run.
 func TestAFollowerThatHasFetchedItsStateBecomesAWitness(t *testing.T) {
 	err := withFollower(t, plainShape(3), func(w *world, _ *machine) {
@@ -31,5 +48,13 @@ func TestAFollowerThatHasFetchedItsStateBecomesAWitness(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// In this seed small deltas come much faster than a merge would go by their size.
+func TestManySmallDeltasKeepTheCatalogInItsRoom(t *testing.T) {
+	t.Parallel()
+	for _, err := range Campaign(RunSplits, 211, 1, 1).Failures {
+		t.Error(err)
 	}
 }

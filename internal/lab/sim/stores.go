@@ -88,6 +88,7 @@ func (e *edge) pongOf(p *process) session.Pong {
 	pong := p.pong()
 	if e.store != nil {
 		pong.Cluster, pong.Ready = p.node.Name().Cluster, pong.Ready && p.votes()
+		pong.Plans = p.node.Plans()
 	}
 	pong.Ready = pong.Ready && (p.votes() || !e.shunsFollowers)
 	return pong

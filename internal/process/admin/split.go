@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -14,7 +15,7 @@ import (
 type Splitter interface {
 	SplitState() (replica.SplitState, error)
 	TakeSplitStep(context.Context, replica.SplitStep) (replica.SplitAnswer, error)
-	Survey(context.Context, time.Duration) (replica.SurveyAnswer, error)
+	Survey(ctx context.Context, watch, linger time.Duration) (replica.SurveyAnswer, error)
 	SaveOwnSlots(context.Context) error
 }
 
@@ -46,7 +47,12 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "say how long, as in ?for=10s, up to "+timeouts.LongestSurvey.String(), http.StatusBadRequest)
 		return
 	}
-	seen, err := s.Splitter.Survey(r.Context(), d)
+	linger, err := time.ParseDuration(cmp.Or(r.URL.Query().Get("linger"), "0s"))
+	if err != nil || linger < 0 {
+		http.Error(w, "?linger= takes a time, such as 10m", http.StatusBadRequest)
+		return
+	}
+	seen, err := s.Splitter.Survey(r.Context(), d, min(linger, timeouts.LongestSurvey))
 	answer(w, seen, err)
 }
 

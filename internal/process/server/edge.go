@@ -56,6 +56,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		return err
 	}
 	defer e.Close()
+	go e.RepairPlans()
 	n.scripts.Spread, n.scripts.Fetch = e.SpreadScript, e.FetchScript
 	n.collect(func(m admin.Scrape) {
 		stats := e.Stats()

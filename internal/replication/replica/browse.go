@@ -161,16 +161,26 @@ func (n *Node) Browse(work func(*quota.Machine), done func(sound bool)) (joined 
 
 // page is browse for work that goes on from a cursor.
 func (s *Server) page(ctx context.Context, cursor uint64, work func(m *quota.Machine, stamp command.Time)) error {
+	short := quota.IsShortCursor(cursor)
+	if err := s.whyNoFence(); short && err != nil {
+		return err
+	}
 	var reached bool
 	err := s.browse(ctx, func(m *quota.Machine, stamp command.Time) {
 		if reached = m.Reached(cursor); reached {
 			work(m, stamp)
 		}
 	})
-	if err == nil && !reached {
+	if err != nil || reached {
+		return err
+	}
+	if !short {
 		return errBehind
 	}
-	return err
+	if err := s.Fence(ctx); err != nil {
+		return err
+	}
+	return s.browse(ctx, work)
 }
 
 // Scan implements submit.Browser.

@@ -16,16 +16,16 @@ import (
 // on beside theirs, with the same numbers. So they take another name, and keep nothing of the parent's from beyond it.
 
 // founders returns the voters of the child that has frozen slots. It is zero if there is none, or if they are not known.
-func (p *place) founders() (members roster.Roster) {
-	if p.ownership.Stage() == slot.StageCeded {
-		members, _ = roster.Parse([]byte(p.ownership.Leaving().Members))
+func founders(o *slot.Ownership) (members roster.Roster) {
+	if o.Stage() == slot.StageCeded {
+		members, _ = roster.Parse([]byte(o.Leaving().Members))
 	}
 	return members
 }
 
 // branchOff takes an ownership that a barrier has just put in force. If that names this Node's disk, it returns the child's cover.
-func (n *Node) branchOff() (cover paxos.Cover, named bool) {
-	members := n.place.founders()
+func (n *Node) branchOff(before *slot.Ownership) (cover paxos.Cover, named bool) {
+	members := founders(n.place.ownership)
 	if !slices.ContainsFunc(members.Members, func(m roster.Member) bool { return m.Disk == n.Protocol.Disk }) {
 		return cover, false
 	}
@@ -35,6 +35,9 @@ func (n *Node) branchOff() (cover paxos.Cover, named bool) {
 	cover = n.paxos.Cover().Under(members)
 	cover.Identity.Cluster, cover.Identity.Ownership = name.Cluster, ownership.Encode()
 
+	if replaced := founders(before); replaced.Members != nil {
+		n.succeed(n.Name().OfChild(before.Leaving().Born), replaced.Addresses())
+	}
 	n.fetcher.leaveParent()
 	n.place.adopt(cover.Identity.Ownership, cover.Base)
 	n.executor.Do((*quota.Machine).ForgetEvents, nil)

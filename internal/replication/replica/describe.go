@@ -31,7 +31,7 @@ func (n *Node) describeHolding(s *Status) {
 	machine := n.executor.Summary()
 	s.Ready, s.Base, s.Keys, s.Format, s.SessionsFullness = n.Ready(), n.paxos.Base(), machine.Keys, machine.Format, machine.SessionsFullness
 	s.Group, s.Split = DescribeGroup(n.Ownership()), describeSplit(n.Ownership())
-	s.HotKeys = n.applier.samples.hottest
+	s.HotKeys, s.Plans = n.applier.samples.hottest, machine.Plans
 	n.describeStorage(s)
 }
 

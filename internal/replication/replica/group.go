@@ -7,6 +7,8 @@ type Group struct {
 	Store    string   `json:"store"`
 	Slots    string   `json:"slots"`
 	Prefixes []string `json:"prefixes,omitempty"`
+	// Rank is slot.Ownership's. Release 0.2 tells of none.
+	Rank uint64 `json:"rank,omitempty,string"`
 }
 
 // DescribeGroup returns nil for a cluster that is no group.
@@ -14,7 +16,7 @@ func DescribeGroup(o *slot.Ownership) *Group {
 	if !o.IsGroup() {
 		return nil
 	}
-	return &Group{o.Name, o.Slots(), o.Prefixes}
+	return &Group{o.Name, o.Slots(), o.Prefixes, o.Rank()}
 }
 
 // Claim is for slot.NewMap. A description that makes no sense counts as that of no group.
@@ -35,6 +37,14 @@ func (n *Node) Ownership() *slot.Ownership {
 		return nil
 	}
 	return n.place.ownership
+}
+
+// Plans is a hash of those that the Node has.
+func (n *Node) Plans() uint64 {
+	if n.standing == blank {
+		return 0
+	}
+	return n.executor.Summary().Plans
 }
 
 func describeSplit(o *slot.Ownership) string {

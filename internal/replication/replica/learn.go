@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // learnCommands is about the most that one turn settles. A replica with a
@@ -33,7 +34,7 @@ type applier struct {
 	// enter begins the next epoch: see epoch.go.
 	enter func(cover paxos.Cover, cut func())
 
-	branchOff func() (cover paxos.Cover, named bool)
+	branchOff func(before *slot.Ownership) (cover paxos.Cover, named bool)
 
 	commands []command.Command
 	samples  keySamples
@@ -98,8 +99,9 @@ func (a *applier) applyBarrier(b paxos.Barrier) {
 	}
 	a.executor.Barrier(command.Time(b.Stamp))
 	a.trace.Print(tracelog.Passed, slog.Uint64("base", a.paxos.Base()), slog.Any("barrier", b))
+	before := a.place.ownership
 	if amended := a.place.adopt(a.paxos.State().Identity.Ownership, a.paxos.Base()); amended {
-		if cover, named := a.branchOff(); named {
+		if cover, named := a.branchOff(before); named {
 			a.enter(cover, func() { a.barriers.pass(b.Kind) })
 			return
 		}

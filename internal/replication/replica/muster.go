@@ -108,7 +108,7 @@ func (m *muster) plan(n *Node) (roster.Roster, error) {
 			members = append(members, roster.Member{Contact: n.seat.voters.Members[id].Contact, Was: id})
 		case answer == nil:
 			return roster.Roster{}, n.whySilent(address)
-		case !m.apart && slices.ContainsFunc(n.place.founders().Members, func(f roster.Member) bool { return f.Disk == answer.Disk }):
+		case !m.apart && slices.ContainsFunc(founders(n.place.ownership).Members, func(f roster.Member) bool { return f.Disk == answer.Disk }):
 			return roster.Roster{}, fmt.Errorf("%s has been given to the new group of a split; %w", address, ErrUnchanged)
 		case answer.barred:
 			return roster.Roster{}, fmt.Errorf("%s has a follower's certificate, which cannot vote: put a replica's in its place, "+

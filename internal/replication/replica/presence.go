@@ -32,6 +32,9 @@ func (s *Server) publishPresence(n *Node, ready bool) {
 	case next.Cluster == last.Cluster: // it is fetching its state again
 		next.Ownership = last.Ownership
 	}
+	if next.Ownership.IsGroup() {
+		next.Plans = n.Plans()
+	}
 	if next != *last {
 		s.presence.Store(new(next))
 	}

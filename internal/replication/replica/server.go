@@ -200,9 +200,7 @@ func Start(c Config) (*Server, error) {
 	settings.Log.Info("starting", "id", id, "replicas", cmp.Or(len(found.Roster().Members), len(c.Peers)),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.MaxUnsavedLogBytes())
 	s.notReady.Store(health.Loading)
-	if !c.Follow {
-		s.deposePredecessor()
-	}
+	s.deposePredecessor()
 	go s.run()
 	return s, nil
 }
@@ -434,6 +432,7 @@ func (s *Server) serve(node *Node) {
 		next := node.Turn()
 		s.env.transport.SetName(node.Name())
 		s.publishTurn(node)
+		s.deposeReplacedChild()
 		if node.Err() != nil && node.Idle() {
 			node.Turn() // to answer whoever still waits
 			s.node = nil

@@ -103,6 +103,8 @@ type Handover struct {
 	leaps clock.Leaps
 	// child is the name of the group that one of them has founded, though perhaps not durably.
 	child lineage.Name
+	// toDepose is a child that this one has replaced, until the Server has begun to fence it.
+	toDepose *Standby
 }
 
 // lone reports that there is no other replica from which to repair the folder.

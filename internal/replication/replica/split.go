@@ -109,7 +109,7 @@ func (a *Amendment) gather(n *Node) (members roster.Roster, err error) {
 // childHasMissed reports that most of the disks which a cede has named still follow, from beyond it. They
 // have fetched a later state in place of that barrier, so the child has never had a majority, and never will.
 func (n *Node) childHasMissed() bool {
-	members, missed := n.place.founders().Members, 0
+	members, missed := founders(n.place.ownership).Members, 0
 	for _, m := range members {
 		for f := range n.followers.All(n.now) {
 			if f.Disk == m.Disk && f.Base > n.place.knownAt {

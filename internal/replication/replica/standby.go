@@ -28,7 +28,7 @@ const (
 )
 
 // ErrDeposed ends such a replica.
-var ErrDeposed = errors.New("this cluster's followers have been promoted, and have taken its place. " +
+var ErrDeposed = errors.New("this cluster's followers have been promoted, and have taken its place, or 'split --child-lost' has given its slots to others. " +
 	"The folder is kept as it is: see \"The region is gone\" in the runbook")
 
 // Standby is what a follower's folder records of the cluster that it follows.
@@ -141,7 +141,7 @@ func vacateFollower(_ string, folder disk.Folder) error {
 	return s.write(folder)
 }
 
-// deposePredecessor is for the start of a voter's process. A promotion that never got as far as the new label deposes nobody.
+// deposePredecessor is for the start of a process. A promotion that never got as far as the new label deposes nobody.
 func (s *Server) deposePredecessor() {
 	own, _ := label.Read(s.settings.Folder, s.settings.Formats)
 	switch old, err := readStandby(s.settings.Folder); {
@@ -149,6 +149,21 @@ func (s *Server) deposePredecessor() {
 		s.env.transport.Depose(old.Name, old.Voters)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		s.settings.Log.Error("this replica cannot fence the cluster that it once followed", "cause", err)
+	}
+}
+
+// succeed has this process fence a child whose slots it takes, now and after any restart.
+func (n *Node) succeed(name lineage.Name, voters []string) {
+	old := &Standby{Name: name, Voters: voters, Promoted: true}
+	n.Handover.toDepose = old
+	n.background(LogWorker, func() error { return old.write(n.Folder) }, func() {})
+}
+
+// deposeReplacedChild follows each turn.
+func (s *Server) deposeReplacedChild() {
+	if old := s.settings.Handover.toDepose; old != nil {
+		s.settings.Handover.toDepose = nil
+		s.env.transport.Depose(old.Name, old.Voters)
 	}
 }
 

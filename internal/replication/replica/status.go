@@ -109,6 +109,8 @@ type Status struct {
 
 	// Group is there if the cluster is one of several in a store.
 	Group *Group `json:"group,omitempty"`
+	// Plans is the same wherever the plans are.
+	Plans uint64 `json:"plans_hash,omitempty,string"`
 	// Split is the stage of one that is under way.
 	Split string `json:"split,omitempty"`
 

@@ -260,6 +260,7 @@ func (e *Edge) browsable(g *group) (replicas []browsableReplica) {
 	for turn := range links {
 		i := (first + turn) % len(links)
 		switch r := (browsableReplica{i, g.links[i].client}); {
+		case len(e.groupsInUse()) > 1 && !g.IsReplica(i):
 		case links[i].Health <= session.Shedding:
 			replicas = append(replicas, r)
 		case links[i].Health <= session.Silent: // which it is after a few milliseconds, and a scan can wait those out

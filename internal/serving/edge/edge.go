@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"strconv"
 	"sync"
@@ -139,6 +140,7 @@ func assemble(config Config) (*Edge, error) {
 		config.Tuning.Cluster, store = name, ""
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.Program.Instance = rand.Uint64()
 	e := &Edge{config: config, start: time.Now()}
 	var ways []*route.Group
 	for _, addresses := range lists {

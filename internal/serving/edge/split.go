@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -49,7 +50,9 @@ func (e *Edge) present(view *route.View) {
 	}
 	e.inUse.Store(&groups)
 
-	e.presence.Store(presenceOf(view, e.groups[0].cluster, e.presence.Load()))
+	p := presenceOf(view, e.groups[0].cluster, e.presence.Load())
+	p.Members, p.Successions = upstream.EncodeMembers(view.Members), view.Successions
+	e.presence.Store(p)
 }
 
 func presenceOf(view *route.View, lone uint64, last *submit.Presence) *submit.Presence {

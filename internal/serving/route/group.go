@@ -38,17 +38,25 @@ const (
 // those for all the others. So a group that owes answers and gives none for timeouts.GroupDown is down: what it
 // owes is given up, and new commands are refused at once. Probes tell that from a slow script, and find when it is back.
 type Group struct {
-	client *session.Client
-	index  int
+	client    *session.Client
+	index     int
+	addresses []string
 	// said is the last word of each replica, and claim that of the cluster which the client uses.
 	said  []word
 	claim slot.Claim
+	// member is who it was when it was last heard, and successions its part of the View's.
+	member      session.Member
+	successions int
 	// mixed means that its addresses are those of several groups, and none has most of them.
 	mixed bool
 	// replaced means that it was given, and its parent has since handed its slots to another child.
 	replaced bool
 	// changed means that the Router must make its view again.
 	changed bool
+
+	// plans is their hash in its last ready pong, if its cluster has toldPlans. unvouched tells reviewPlans to doubt them.
+	plans                uint64
+	toldPlans, unvouched bool
 
 	kin
 
@@ -66,7 +74,7 @@ type Group struct {
 
 // NewGroup takes the words by which errors name the group.
 func NewGroup(who string, config session.Config) *Group {
-	return &Group{client: session.New(config), said: make([]word, config.Replicas), claim: slot.Claim{Who: who}}
+	return &Group{client: session.New(config), addresses: config.Addresses, said: make([]word, config.Replicas), claim: slot.Claim{Who: who}}
 }
 
 // Client is for questions.
@@ -77,6 +85,9 @@ func (g *Group) Input() *session.Client {
 	g.next = 0
 	return g.client
 }
+
+// IsReplica reports that a link is known to lead to a replica of a group. An edge may bear the same name, and answers for the whole store.
+func (g *Group) IsReplica(replica int) bool { return g.said[replica].ownership.VersionOrZero() > 0 }
 
 // Down reports whether gateways' commands for the group are being refused.
 func (g *Group) Down() bool { return g.condition != answering }
@@ -106,6 +117,7 @@ func (g *Group) owes() bool { return g.Down() || !g.client.Idle() || !g.client.R
 func (g *Group) watch(now time.Duration) {
 	g.silence, g.lookedAt = g.silence+min(now-g.lookedAt, 2*timeouts.OutageLook), now
 	if verdicts := g.client.Verdicts(); verdicts != g.verdicts || !g.owes() {
+		g.unvouched = g.unvouched || g.Down() // it has had no part in what was levelled meanwhile
 		g.verdicts, g.silence, g.condition = verdicts, 0, answering
 	}
 	if g.silence < timeouts.GroupProbe {

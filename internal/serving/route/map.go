@@ -2,8 +2,10 @@ package route
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -31,6 +33,9 @@ type View struct {
 	Fault error
 	// InUse lists the groups that have slots, or may have.
 	InUse []int
+	// Members are those that have ever been heard. Successions counts the times that one has turned out to be a cluster which was not expected.
+	Members     []session.Member
+	Successions int
 }
 
 // passesOn reports that commands need no look at their keys. A lone cluster's session client keeps them until that has been heard.
@@ -107,27 +112,31 @@ func (r *Router) judge() *View {
 // confirmStore does for a store what a session client does for a cluster. Unless it was named, more than half
 // of the groups that were given must have borne its name. Those that answer might otherwise be a mistake in the list.
 func (r *Router) confirmStore(name string) bool {
-	if given, unheard := r.countGiven(); name == r.store || 2*unheard < given {
+	lead := 0
+	for _, g := range r.groups {
+		switch {
+		case g.parent != nil:
+		case g.claim.Heard || slices.ContainsFunc(r.groups, g.isNamedBy):
+			lead++
+		default:
+			lead--
+		}
+	}
+	if name == r.store || lead > 0 {
 		r.confirmed = name
 	}
 	return name == r.confirmed
 }
 
-func (r *Router) countGiven() (given, unheard int) {
-	for _, g := range r.groups {
-		if g.parent != nil {
-			break
-		}
-		if given++; !g.claim.Heard {
-			unheard++
-		}
-	}
-	return given, unheard
-}
-
 func (r *Router) setView(now time.Duration, view *View) {
 	for _, g := range r.inUse {
 		view.InUse = append(view.InUse, g.index)
+		if g.member.Rank != 0 {
+			view.Members = append(view.Members, g.member)
+		}
+	}
+	for _, g := range r.groups {
+		view.Successions += g.successions
 	}
 	// What was queued for a whole cluster has not been looked at. If it was never one, Envoy's keys lack their tags.
 	unfit := view.Stage == Wrong || r.view.Stage == Whole && view.Map != nil && view.Map.Origin == 0

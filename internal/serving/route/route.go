@@ -5,7 +5,7 @@
 //
 // The Router learns the map from the groups (words.go, map.go), sends each command to its slot's owner (here), or
 // to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
-// It follows a split (split.go). With one cluster it only passes commands on.
+// It follows a split (split.go), and keeps the groups' plans alike (plans.go, repair.go). With one cluster it only passes commands on.
 package route
 
 import (
@@ -38,6 +38,11 @@ type Router struct {
 	touched  []*Group
 	refusals submit.Pack
 
+	// sequels are those of the errands that have been answered.
+	sequels []sequel
+	// levelled is nil unless the groups' plans are in doubt. It then has the names of those that no longer are.
+	levelled map[string]bool
+
 	timekeeper timekeeper
 }
 
@@ -68,8 +73,9 @@ type Source struct {
 	// spread has the commands that went to every group, by tag.
 	spread map[uint64]*spread
 	// hurriedUntil is a moment after it last sent anything but a deep pipeline that names no deadline.
-	hurriedUntil time.Duration
-	closed       bool
+	hurriedUntil     time.Duration
+	closed, isErrand bool
+	held             heldBack
 	// chainView is the view in which its latest chain began.
 	chain     uint32
 	chainView *View
@@ -108,7 +114,7 @@ func (r *Router) Submit(now time.Duration, s *Source, commands submit.Pack, term
 	}
 	if r.view.passesOn() {
 		r.pass(now, r.groups[0], s, commands, terms)
-	} else {
+	} else if !r.holdBack(now, s, commands, terms) {
 		r.divide(now, s, commands, terms)
 	}
 }
@@ -136,7 +142,7 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 	}
 	r.refusals = r.refusals[:0]
 	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
-		if refusal := r.place(s, tag, cmd); refusal != nil {
+		if refusal := r.place(s, terms.User, tag, cmd); refusal != nil {
 			r.refusals = r.refusals.Append(tag, refusal)
 		}
 	}
@@ -154,7 +160,7 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 }
 
 // place adds a command to the pack of each group that must run it, or returns why it runs nowhere.
-func (r *Router) place(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
+func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) (refusal command.Reply) {
 	m := r.view.Map
 	if m == nil {
 		return r.view.refusal()
@@ -162,7 +168,7 @@ func (r *Router) place(s *Source, tag uint64, cmd command.Command) (refusal comm
 	var owner int
 	switch at := m.Of(cmd); at {
 	case slot.Every:
-		return r.placeEverywhere(s, tag, cmd)
+		return r.placeEverywhere(s, user, tag, cmd)
 	case slot.Crossed:
 		// A copy of a numbered one may have run before the store had slots. Any group would then have inherited its reply.
 		if m.Final && (m.Origin == 0 || cmd.Kind() != command.KindNumbered) {
@@ -171,7 +177,7 @@ func (r *Router) place(s *Source, tag uint64, cmd command.Command) (refusal comm
 		fallthrough
 	case slot.Any:
 		if cmd.IsWithdrawal() && len(r.inUse) > 1 {
-			return replyNoWithdrawal
+			return r.placeEverywhere(s, user, tag, cmd)
 		}
 		owner = slices.IndexFunc(r.groups, (*Group).serves)
 	default:
@@ -187,6 +193,9 @@ func (r *Router) place(s *Source, tag uint64, cmd command.Command) (refusal comm
 	if !g.serves() && !g.keeps(s) {
 		g.refused++
 		return command.GroupDown
+	}
+	if s.held.lacking != nil && s.held.usesOldPlan(cmd, g) {
+		return replyPlansDiffer
 	}
 	r.add(g, tag, cmd)
 	return nil
@@ -213,6 +222,7 @@ func (r *Router) Close(s *Source) {
 // for. Its results are as in session.Effects. A group with no input and nothing due costs next to nothing.
 func (r *Router) Flush(now time.Duration, perform func(group int, out *session.Effects)) (next, hold time.Duration) {
 	r.review(now)
+	r.reviewPlans()
 	next, hold = never, never
 	for i, g := range r.groups {
 		if g.next <= now || len(r.groups) == 1 {
@@ -229,6 +239,7 @@ func (r *Router) Flush(now time.Duration, perform func(group int, out *session.E
 			}
 		}
 	}
+	r.runSequels(now)
 	for _, g := range r.groups {
 		if next, hold = min(next, g.next), min(hold, g.hold); g.changed {
 			next = now
@@ -272,7 +283,7 @@ func blameGroup(replies submit.Pack) submit.Pack {
 
 // Idle reports whether every command submitted has been answered. A group that is gone owes only a probe.
 func (r *Router) Idle() bool {
-	return len(r.early) == 0 && !slices.ContainsFunc(r.groups, func(g *Group) bool { return g.condition != gone && !g.client.Idle() })
+	return len(r.early)+len(r.sequels) == 0 && !slices.ContainsFunc(r.groups, func(g *Group) bool { return g.condition != gone && !g.client.Idle() })
 }
 
 // Abandon answers every command at the next Flush, for a caller that is about to stop.

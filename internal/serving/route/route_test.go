@@ -39,7 +39,9 @@ type fakeGroup struct {
 	ownership *slot.Ownership
 	skew      time.Duration
 	// name, if set, is that of a cluster which was restored.
-	name uint64
+	name      uint64
+	format    format.Number
+	plansHash uint64
 	// ignores, if set, picks the commands that get no reply. perStep, if set, is how many get one in a millisecond.
 	ignores func(command.Command) bool
 	perStep int
@@ -71,7 +73,7 @@ func newWorld(t *testing.T, store string) *world {
 }
 
 func (g *fakeGroup) pong() session.Pong {
-	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: cmp.Or(g.name, g.firstName, uint64(1+g.index)), Format: format.First}
+	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: cmp.Or(g.name, g.firstName, uint64(1+g.index)), Format: cmp.Or(g.format, format.First), Plans: g.plansHash}
 }
 
 func (w *world) connect(groups ...int) *world {
@@ -116,8 +118,12 @@ func (g *fakeGroup) answer(now time.Duration) {
 }
 
 func (w *world) send(kind command.Kind, key string) (tag int) {
+	return w.submit(command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil))
+}
+
+func (w *world) submit(cmd command.Command) (tag int) {
 	tag, w.replies = len(w.replies), append(w.replies, "")
-	w.router.Submit(w.now, &w.source, submit.Pack(nil).Append(uint64(tag), command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil)), w.terms)
+	w.router.Submit(w.now, &w.source, submit.Pack(nil).Append(uint64(tag), cmd), w.terms)
 	return tag
 }
 

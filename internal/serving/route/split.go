@@ -13,15 +13,11 @@ import (
 // A group's ownership names its children for good, so the addresses of a store's first groups lead to all the
 // others. The Router connects to a child once that is planned, and uses it once either side says that it has its slots.
 
-var replyNoWithdrawal = command.AppendError(nil, command.CodeTryAgain, "the store has been split, and a withdrawal has no key by which to find its group")
-
 // kin is for a group that the Router was not given, but has heard of from its parent.
 type kin struct {
 	parent *Group
 	// parentName is that of the cluster which planned it, and firstName what its own is called until it is restored.
 	parentName, firstName uint64
-	// met means that it has been heard.
-	met bool
 	// begun means that it has been in use. dropped means that it was undone or replaced, or that it is one of those given.
 	begun, dropped bool
 }
@@ -34,7 +30,7 @@ func (g *Group) isKnown() bool { return g.claim.Heard || g.claim.Given != nil }
 // mayBeChild judges who answers at a child's addresses. Those may be followers of the parent still, or have been put to another
 // use since. So only a Router that has met the child itself there takes a restored copy for its successor.
 func (g *Group) mayBeChild(cluster uint64, o *slot.Ownership) bool {
-	return cluster == g.firstName || g.met && cluster != g.parentName && bornOf(o) == g.claim.Born
+	return cluster == g.firstName || g.member.Cluster != 0 && cluster != g.parentName && bornOf(o) == g.claim.Born
 }
 
 func (g *Group) inUse() bool {
@@ -95,6 +91,14 @@ func (r *Router) follow(parent *Group, child slot.Child) {
 	}
 }
 
+// isNamedBy reports that a group tells of a child at one of this one's addresses.
+func (g *Group) isNamedBy(parent *Group) bool {
+	o := parent.claim.Ownership
+	return o != nil && slices.ContainsFunc(o.Children, func(c slot.Child) bool {
+		return slices.ContainsFunc(c.Addresses, func(address string) bool { return slices.Contains(g.addresses, address) })
+	})
+}
+
 // disowns reports that this very cluster planned a child, and has since undone or replaced it.
 func (g *Group) disowns(cluster, born uint64) bool {
 	o := g.claim.Ownership
@@ -105,7 +109,13 @@ func (g *Group) disowns(cluster, born uint64) bool {
 // mayHaveBeenGivenAChild reports that a silent group of the list may be the successor of whoever runs at some child's first addresses.
 // One that is needed for slots of which nobody else knows cannot be that.
 func (r *Router) mayHaveBeenGivenAChild() bool {
-	if _, unheard := r.countGiven(); unheard != 1 {
+	unheard := 0
+	for _, g := range r.groups {
+		if g.parent == nil && !g.claim.Heard {
+			unheard++
+		}
+	}
+	if unheard != 1 {
 		return unheard > 1
 	}
 	var known []slot.Set

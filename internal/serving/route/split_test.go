@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -134,13 +133,22 @@ func TestAnEdgeThatHasMissedTheWholeSplitStillReachesEveryGroup(t *testing.T) {
 }
 
 func TestAWithdrawalIsNotLeftToTheWrongGroup(t *testing.T) {
-	s := newSplitting(t)
-	s.plan()
-	s.pass(slot.VerbCede)
-	s.connect(1).replies = []string{""}
-	withdrawal := command.AppendWithdrawal(nil, command.NewSessionID(command.Time(zero.UnixNano()), 1), 1, 0)
-	s.router.Submit(s.now, &s.source, submit.Pack(nil).Append(0, withdrawal), s.terms)
-	s.expect(0, replyNoWithdrawal.String())
+	id := command.NewSessionID(command.Time(zero.UnixNano()), 1)
+	numbered := func(number uint64) command.Command {
+		return command.AppendNumbered(nil, command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 7}.Append(nil), id, number, 0)
+	}
+	for _, knowsOfTheSplit := range []bool{true, false} {
+		s := newSplitting(t)
+		s.child.store.Do(numbered(1))
+		if s.pass(slot.VerbCount, slot.VerbTry, slot.VerbPlan, slot.VerbCede); knowsOfTheSplit {
+			s.run(time.Millisecond)
+		}
+		ran, neverRan := s.submit(command.AppendWithdrawal(nil, id, 1, 0)), s.submit(command.AppendWithdrawal(nil, id, 2, 0))
+		s.run(5 * time.Millisecond)
+		s.connect(1).expect(ran, "7")
+		s.expect(neverRan, command.Withdrawn.String())
+		s.expect(s.submit(numbered(2)), command.Withdrawn.String())
+	}
 }
 
 func TestAPlanThatIsUndoneLeavesOneCluster(t *testing.T) {

@@ -10,25 +10,37 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// spread is a command that has gone to every group: TH.FORGET, TH.PLAN, or a Go client's acknowledgement on its way through an edge.
+// spread is a command that has gone to every group: TH.FORGET, TH.PLAN, or a Go client's acknowledgement or withdrawal on its way through an edge.
 type spread struct {
 	due   int
 	reply command.Reply
 	// anyWillDo is for an acknowledgement. Most groups may never have heard of its session.
 	anyWillDo bool
+	// withdraws is for a withdrawal, which has no key by which to find its group.
+	withdraws bool
 	// sentTo may lack a group that a split has founded meanwhile.
 	sentTo []*Group
+	// change, if set, takes the reply and goes on from there.
+	change *planChange
 }
 
 var replyPartly = command.AppendError(nil, command.CodeUnknown, "not every group answered, so it may have taken effect in some and not in others; send it again")
 
 var replyPlansDiffer = command.AppendError(nil, command.CodeTryAgain, "the groups have different versions of this plan; if that lasts, set it again")
 
-func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
+func (r *Router) placeEverywhere(s *Source, user string, tag uint64, cmd command.Command) (refusal command.Reply) {
 	serving := slices.DeleteFunc(slices.Clone(r.inUse), func(g *Group) bool { return !g.serves() })
-	all := &spread{due: len(serving), anyWillDo: cmd.IsAcknowledgement(), sentTo: serving}
+	all := &spread{due: len(serving), anyWillDo: cmd.IsAcknowledgement(), withdraws: cmd.IsWithdrawal(), sentTo: serving}
 	if len(serving) == 0 || len(serving) < len(r.inUse) && !all.anyWillDo {
 		return command.GroupDown
+	}
+	if change := r.asPlanChange(s, tag, cmd); change != nil {
+		order := r.view.Map.Order()
+		if order == nil {
+			return command.GroupDown
+		}
+		r.sequels = append(r.sequels, func(now time.Duration) { change.begin(now, r.groups[order[0]], user) })
+		return nil
 	}
 	for _, g := range serving {
 		r.add(g, tag, cmd)
@@ -41,11 +53,11 @@ func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (re
 // A replica tells of a split ahead of its replies, so the view has every child that may lack the command.
 func (r *Router) passToChildren(now time.Duration, from *Group, run session.Run) {
 	s, ok := run.Source.Owner.(*Source)
-	if !ok || s.closed || r.view.Stage == Whole {
+	if !ok || s.closed || s.isErrand || r.view.Stage == Whole {
 		return
 	}
 	if s.spread[run.Tag] == nil { // it was passed on while the store seemed to be one cluster
-		s.await(run.Tag, &spread{due: 1, sentTo: []*Group{from}})
+		s.await(run.Tag, &spread{due: 1, withdraws: run.Numbered.IsWithdrawal(), sentTo: []*Group{from}, change: r.asPlanChange(s, run.Tag, run.Numbered)})
 	}
 	all := s.spread[run.Tag]
 	if m := r.view.Map; m == nil || m.Order() == nil {
@@ -53,7 +65,7 @@ func (r *Router) passToChildren(now time.Duration, from *Group, run session.Run)
 		return
 	}
 	for _, g := range r.inUse {
-		if g.parentName == from.claim.Cluster && !slices.Contains(all.sentTo, g) {
+		if all.change == nil && g.parentName == from.claim.Cluster && !slices.Contains(all.sentTo, g) {
 			all.sentTo, all.due = append(all.sentTo, g), all.due+1
 			r.pass(now, g, s, submit.Pack(nil).Append(run.Tag, run.Numbered), submit.Terms{User: run.Source.User()})
 		}
@@ -82,6 +94,10 @@ func (s *Source) gather(replies submit.Pack) submit.Pack {
 			return nil
 		}
 		delete(s.spread, tag)
+		if c := all.change; c != nil {
+			c.router.sequels = append(c.router.sequels, func(now time.Duration) { c.finish(now, all.reply) })
+			return nil
+		}
 		return all.reply
 	})
 }
@@ -90,7 +106,13 @@ func (all *spread) merged(next command.Reply) command.Reply {
 	switch before := all.reply; {
 	case before == nil, all.anyWillDo && next.Code() == 0:
 		return next
-	case all.anyWillDo, bytes.Equal(before, replyPlansDiffer):
+	case all.withdraws && (before.IsWithdrawn() || next.Code().IsOutcome()): // one group may have the outcome, and otherwise all must withdraw
+		return next
+	case all.anyWillDo, all.withdraws, bytes.Equal(before, replyPlansDiffer):
+		return before
+	case before.Code() == 0 && next.Code() == command.CodeErr: // as for the name of a hold that is open in one group
+		return next
+	case before.Code() == command.CodeErr && next.Code() == 0:
 		return before
 	case before.Code() != next.Code():
 		return replyPartly

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ func (g *Group) Pong(now time.Duration, replica int, pong session.Pong, ownershi
 
 // vet leaves a stranger neither a name nor readiness, so that it gets no command and has no say.
 func (g *Group) vet(pong session.Pong, o *slot.Ownership) session.Pong {
+	pong.Cluster = g.client.NameOf(pong)
 	if g.isTorn(pong.Cluster, o) || g.parent != nil && !g.mayBeChild(pong.Cluster, o) {
 		pong.Cluster, pong.Ready = 0, false
 	}
@@ -57,6 +59,9 @@ func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 		g.said[replica] = word{true, pong.Cluster, ownership}
 	}
 	g.weighWords() // any pong may have made a majority for a cluster
+	if pong.Ready && g.claim.Heard && pong.Cluster == g.claim.Cluster {
+		g.plans, g.toldPlans = pong.Plans, true
+	}
 }
 
 // HearSlots takes a replica's news between two pongs. If that has gone to another group, its next pong will say so.
@@ -88,11 +93,26 @@ func (g *Group) weighWords() {
 	if best.heard != c.Heard || best.cluster != c.Cluster || best.ownership != c.Ownership && best.ownership.Encode() != c.Ownership.Encode() {
 		g.changed = true
 	}
+	if best.cluster != c.Cluster {
+		g.toldPlans, g.unvouched = false, true
+	}
 	c.Heard, c.Cluster, c.Ownership = best.heard, best.cluster, best.ownership
-	g.met = g.met || best.heard
+	if best.heard {
+		g.meet(best)
+	}
 	// Nobody has typed a child's addresses, so they are no mistake to report.
 	if mixed := g.parent == nil && !best.heard && areOfSeveralGroups(g.said); mixed != g.mixed {
 		g.mixed, g.changed = mixed, true
+	}
+}
+
+func (g *Group) meet(w word) {
+	if w.cluster != cmp.Or(g.member.Cluster, g.firstName) {
+		g.successions++
+	}
+	g.member = session.Member{Cluster: w.cluster}
+	if w.ownership.IsGroup() && w.ownership.Version > 0 { // and so no edge
+		g.member.Rank = w.ownership.Rank()
 	}
 }
 

@@ -23,7 +23,7 @@
 //     until its deadline, and then says UNKNOWN.
 //   - withdraw.go: if the refusal would only be repeated, the client has the replicas settle whether a copy ran.
 //   - moved.go: a command whose slot has gone to another group is handed back.
-//   - cluster.go: only the cluster that most of the addresses lead to is used at all.
+//   - cluster.go, copies.go: only the cluster that most of the addresses lead to is used at all.
 //   - ready.go: if writes do nothing but fail, the client says that it is not ready.
 //
 // Outside a chain the client does not order commands, not even those of one source: a copy may
@@ -140,6 +140,10 @@ type Client struct {
 	// cluster is the one in use, and heardName means that some link has named one.
 	cluster   uint64
 	heardName bool
+	copies    []*storeCopy
+	// succeededAt is when another cluster last took the place of the first.
+	firstCluster uint64
+	succeededAt  time.Duration
 
 	failures failures
 	moves    moves

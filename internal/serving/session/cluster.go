@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -92,13 +93,19 @@ func (c *Client) setClock(l *link) {
 
 func (c *Client) chooseCluster(now time.Duration) {
 	chosen := c.commonCluster()
+	if given := c.config.Cluster; given != 0 && !c.isCopyOf(chosen, given) {
+		chosen = given
+	}
 	if chosen == c.cluster {
 		return
 	}
 	if c.cluster != 0 {
 		c.leaveCluster(now)
 	}
-	c.cluster = chosen
+	c.cluster, c.firstCluster = chosen, cmp.Or(c.firstCluster, chosen)
+	if chosen != c.firstCluster {
+		c.succeededAt = now + 1
+	}
 	for i := range c.links {
 		if l := &c.links[i]; l.up {
 			c.believe(now, l)
@@ -106,11 +113,8 @@ func (c *Client) chooseCluster(now time.Duration) {
 	}
 }
 
-// commonCluster returns the name that more than half of the listed links hold, unless the client was given one.
+// commonCluster returns the name that more than half of the listed links hold.
 func (c *Client) commonCluster() uint64 {
-	if c.config.Cluster != 0 {
-		return c.config.Cluster
-	}
 	for i := range c.links {
 		name, lead := c.links[i].said.Cluster, 0
 		for j := range c.links {

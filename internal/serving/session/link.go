@@ -19,6 +19,10 @@ type Pong struct {
 	RoomBytes int
 	// Format is the cluster's, as far as it knows. It is zero for a server of release 0.1, which does not say.
 	Format format.Number
+	// Plans is a hash of a group's plans.
+	Plans uint64
+	// Members are the groups that an edge has heard, if its store has any.
+	Members []Member
 }
 
 // Health is the client's opinion of a replica. Lower is better.

@@ -67,6 +67,10 @@ func (c *Client) nextQueued(now time.Duration, turn *link) *pending {
 			c.refuseQueued(&next, command.ChainBroken)
 			continue
 		}
+		if next.ArrivedAt < c.succeededAt && command.Command(next.Body).Kind() == command.KindNumbered {
+			c.refuseQueued(&next, replyNoReplica) // another copy may have run in the cluster that its client meant
+			continue
+		}
 		undatable := c.cameBeforeTheTime(next.Body, next.ArrivedAt)
 		next.Date, ok = c.dateOfReserve(now, next)
 		if undatable || !ok {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -119,6 +120,10 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		c.disowned(now, cmd)
 		return
 	}
+	if isOneEdges(reply, from) && cmd.chain == nil && cmd.open == 0 && c.offerElsewhere(now, cmd) {
+		cmd.noteRefusal(reply)
+		return
+	}
 	switch code {
 	case command.CodeSessionExpired:
 		c.sessionExpired(now, cmd, from, reply)
@@ -132,6 +137,11 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		cmd.doubtful = true
 	}
 	c.reroute(now, cmd, from)
+}
+
+// isOneEdges reports a refusal that another edge need not repeat, since that may reach the group, or be of a later release.
+func isOneEdges(reply command.Reply, from *link) bool {
+	return reply.IsGroupDown() || from.said.Format == 0 && bytes.Equal(reply, command.NeedsUpgrade)
 }
 
 // learn takes from a reply what it says about the replica.

@@ -18,6 +18,11 @@ const mostStuckSessions = 4
 // takesChains reports whether the link's server runs chained commands and withdrawals.
 func (l *link) takesChains() bool { return l.said.Format >= format.Eight }
 
+// withdrawsInEveryGroup is for an edge that has several. Its reply to a withdrawal is one group's, so it cannot speak for a command that all must run.
+func (l *link) withdrawsInEveryGroup(cmd *pending, verdict command.Reply) bool {
+	return len(l.said.Members) > 0 && !verdict.IsGroupDown() && !command.Command(cmd.body).IsForEveryGroup()
+}
+
 // hearVerdict passes a verdict on if no copy can run, and otherwise sets out to make sure of that.
 func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdict []byte) {
 	if !cmd.mayRun() {
@@ -27,7 +32,7 @@ func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdic
 	cmd.noteRefusal(verdict)
 	switch s := cmd.session; {
 	case cmd.withdrawing, cmd.open > 0 && cmd.last != from:
-	case from.takesChains():
+	case from.takesChains(), from.withdrawsInEveryGroup(cmd, verdict):
 		cmd.withdrawing, cmd.asked = true, 0
 		c.stats.Withdrawals++
 	case s != nil && cmd.doubtful && len(s.account.sessions) < mostStuckSessions:
@@ -39,6 +44,9 @@ func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdic
 
 // withdrawn ends a command whose number will never run.
 func (c *Client) withdrawn(cmd *pending) {
+	if command.Command(cmd.body).IsWithdrawal() { // a Go client's, whose command may have run in a child
+		c.moves.noteRun(cmd)
+	}
 	if cmd.withdrawing {
 		c.passVerdict(cmd, cmd.refusal)
 	} else {

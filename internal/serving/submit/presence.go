@@ -9,6 +9,11 @@ type Presence struct {
 	Cluster uint64
 	// Ownership is nil for a follower, and for a cluster that is no group.
 	Ownership *slot.Ownership
+	// Plans is a hash of a group's plans.
+	Plans uint64
+	// Members is an edge's session.Members, as a pong has them. Its clients must connect again when Successions changes.
+	Members     string
+	Successions int
 	// Serves means that it takes that cluster's commands.
 	Serves bool
 }

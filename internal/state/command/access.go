@@ -20,7 +20,7 @@ func (op Op) Access() Access {
 			return AccessAdmin
 		}
 	case KindPlan:
-		if op.Flags == FlagGet {
+		if op.Flags.Any(FlagGet) {
 			return AccessRead
 		}
 	case KindWatch:

@@ -50,7 +50,7 @@ const (
 	KindExpectVersion = KindWatch + 1
 	// KindSlide is TH.SLIDE, with the fields and options of a KindWindow.
 	KindSlide = KindExpectVersion + 1
-	// KindPlan is TH.PLAN, and its Key is a plan's name: FlagPlan (set), FlagGet, or neither (delete). It stands alone.
+	// KindPlan is TH.PLAN, and its Key is a plan's name: FlagPlan (set), FlagGet, or neither (delete). It stands alone. See also PlanCopy.
 	KindPlan = KindSlide + 1
 	// OpKindsEnd follows the last kind of Op, to size tables with.
 	// docs/internals/adding-a-command.md lists what else a new kind needs.

@@ -96,8 +96,10 @@ func (op *Op) validatePlan() error {
 	switch {
 	case !validPlanName(op.Key):
 		return errPlanName
-	case op.Flags == 0 || op.Flags == FlagGet:
+	case op.Flags == 0 || op.Flags&^flagCopy == FlagGet:
 		return nil
+	case op.Flags == FlagPlan|flagCopy:
+		return PlanCopy(op.Facts).validate()
 	case op.Flags != FlagPlan:
 		return errMalformed
 	}
@@ -120,7 +122,7 @@ func validPlanName(name []byte) bool {
 // planMode is the Mode of the KindPlan that comes next.
 func (r Reader) planMode() Mode {
 	var op Op
-	if r.Op(&op); op.Flags == FlagGet {
+	if r.Op(&op); op.Flags.Any(FlagGet) {
 		return ModeRead
 	}
 	return ModeWrite
@@ -158,7 +160,7 @@ func IsMarkedID(id []byte) bool { return bytes.HasSuffix(id, []byte(recordMark))
 // a command's Touches: thousands of commands read one plan, and need no order among themselves.
 func (op *Op) Plans(yield func(name []byte, mode Mode) bool) {
 	switch {
-	case op.Kind == KindPlan && op.Flags == FlagGet:
+	case op.Kind == KindPlan && op.Flags.Any(FlagGet):
 		yield(op.Key, ModeRead)
 	case op.Kind == KindPlan:
 		yield(op.Key, ModeWrite)
@@ -172,7 +174,7 @@ func (op *Op) Plans(yield func(name []byte, mode Mode) bool) {
 // conflictOnAPlan reports whether one command changes a plan that the other uses.
 func conflictOnAPlan(change, other Command) bool {
 	changed, _ := change.Op()
-	if changed.Kind != KindPlan || changed.Flags == FlagGet {
+	if changed.Kind != KindPlan || changed.Flags.Any(FlagGet) {
 		return false
 	}
 	for op := range other.Ops() {

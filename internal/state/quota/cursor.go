@@ -20,7 +20,7 @@ const (
 // Reached reports whether the machine is far enough on for a cursor.
 func (m *Machine) Reached(cursor uint64) bool {
 	eras := uint64(1) << eraBits
-	if isShort(cursor) {
+	if IsShortCursor(cursor) {
 		eras = 1 << shortEraBits
 	} else if cursor < datedCursor || cursor == command.FreshScan {
 		return true
@@ -29,14 +29,15 @@ func (m *Machine) Reached(cursor uint64) bool {
 	return erasSince < eras/2
 }
 
-func isShort(cursor uint64) bool { return cursor/command.ShortCursor == 1 }
+// IsShortCursor reports one whose date is too short to tell a replica that is behind from a cursor that is old.
+func IsShortCursor(cursor uint64) bool { return cursor/command.ShortCursor == 1 }
 
 // splitCursor gives a date to a cursor that starts a listing.
 func (m *Machine) splitCursor(cursor uint64) (date, place uint64) {
 	switch {
 	case cursor == command.FreshScan:
 		return command.FreshCursor | m.sessions.era<<placeBits, 0
-	case (cursor == 0 || isShort(cursor)) && m.datesCursors():
+	case (cursor == 0 || IsShortCursor(cursor)) && m.datesCursors():
 		return datedCursor | m.sessions.era%(1<<eraBits)<<placeBits, cursor % (1 << placeBits)
 	}
 	return cursor >> placeBits << placeBits, cursor % (1 << placeBits)

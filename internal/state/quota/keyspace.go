@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"sync/atomic"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
@@ -29,6 +31,7 @@ type keyspace struct {
 	pagesPut              int            // since the sweeper last kept pace
 	openHolds, jointHolds endings        // if there is a feed
 	outlook               outlook
+	planSum               *atomic.Uint64 // chunks are loaded side by side
 	census
 
 	// Scratch space.
@@ -45,7 +48,7 @@ func newKeyspace(config Config) keyspace {
 	return keyspace{
 		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
-		expiries: expiries{byTick: map[int64]*[]table.Position{}}, outlook: newOutlook(config, records),
+		expiries: expiries{byTick: map[int64]*[]table.Position{}}, outlook: newOutlook(config, records), planSum: new(atomic.Uint64),
 	}
 }
 

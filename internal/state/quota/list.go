@@ -18,11 +18,11 @@ func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, item
 		case space == spaceOnce && l.Of == command.Books:
 			item = m.listBooks(name, decodeRemembered(b), l.Prefix)
 		case space == spaceOnce && l.Of == command.Plans:
-			if plan, ok := command.PlanOf(name); ok && bytes.HasPrefix(plan, l.Prefix) {
+			if plan, ok := command.PlanOf(name); ok && bytes.HasPrefix(plan, l.Prefix) && len(decodeRemembered(b).contents(command.TypePlan)) > 0 {
 				item = command.AppendBulk(command.AppendArray(nil, 1), plan)
 			}
 		case space == spaceOnce && l.Of == command.IDs:
-			if ends := decodeRemembered(b).deadline; ends > now && bytes.HasPrefix(name, l.Prefix) && !command.IsMarkedID(name) {
+			if ends := decodeRemembered(b).deadline; ends > now && bytes.HasPrefix(name, l.Prefix) && !command.IsMarkedID(name) && !m.holdsElsewhere(decodeRemembered(b)) {
 				item = command.AppendInt(command.AppendBulk(command.AppendArray(nil, 2), name), ceilMs(ends-now))
 			}
 		case space == spaceOnce && l.Of == command.Holds:

@@ -101,6 +101,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 				if err := command.ValidatePlan(plan); err != nil {
 					return fmt.Errorf("a stored plan: %w", err)
 				}
+				m.planSum.Add(e.remembered().planHash(e.Key))
 			}
 			m.table.Hash(&key, spaceOnce, e.Key)
 			b := batch.Add(&key, rememberedBytes+len(e.Reply))

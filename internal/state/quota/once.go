@@ -3,6 +3,7 @@ package quota
 import (
 	"cmp"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -135,6 +136,10 @@ const textPinned = "the id is an open hold; close it, or TH.PURGE HOLDS"
 // forget runs TH.FORGET.
 func (e *evaluator) forget(key *table.Key) {
 	first := decodeRemembered(e.table.Get(key))
+	if first.pins(e.clock) && e.format >= format.Nine && e.holdsElsewhere(first) {
+		e.out = command.AppendInt(e.out, 0) // it stays, since keys that are frozen here may count on it
+		return
+	}
 	if first.pins(e.clock) {
 		e.out = command.AppendError(e.out, command.CodeErr, textPinned)
 		return

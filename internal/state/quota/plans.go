@@ -45,13 +45,13 @@ func (e *evaluator) planOp(op *command.Op) {
 	var p command.Plan
 	found, key := e.loadPlan(&p, op.Key), &e.planKey.Key
 	switch {
+	case op.CopiesPlan():
+		e.copyPlan(op, key)
 	case op.Flags.Any(command.FlagPlan):
-		record := remembered{deadline: command.Never, reply: command.AppendBytes([]byte{byte(command.TypePlan)}, op.Facts)}
-		e.putRemembered(key, record)
-		e.changedOnce(key, record)
+		e.storePlan(key, e.nextPlanVersion(key), op.Facts)
 		e.out = command.AppendOK(e.out)
 	case !op.Flags.Any(command.FlagGet):
-		e.remove(spaceOnce, key)
+		e.deletePlan(key, found)
 		e.out = command.AppendInt(e.out, oneIf(found))
 	case found:
 		describePlan(startMap(&e.out), op.Key, &p)

@@ -22,6 +22,9 @@ type Summary struct {
 	// Writes is as of the last barrier.
 	Writes WriteSum
 
+	// Plans is a hash of all the plans, which is the same in groups that have the same ones.
+	Plans uint64
+
 	// Feed is the size of the feed of events.
 	Feed events.Size
 
@@ -56,7 +59,7 @@ func (m *Machine) Summarize(s *Summary) {
 	m.ledger.copyTo(&s.ledger)
 	*s = Summary{
 		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
-		Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(), Shedding: m.Shedding(),
+		Plans: m.planSum.Load(), Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(), Shedding: m.Shedding(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
 		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes)-m.unpaidNodeBytes()-m.openHolds.bytes(), 0),

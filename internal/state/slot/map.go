@@ -79,25 +79,21 @@ func (m *Map) number(claims []Claim) {
 			m.order = append(m.order, i)
 		}
 	}
-	slices.SortFunc(m.order, func(a, b int) int {
-		return cmp.Or(cmp.Compare(claims[a].born(), claims[b].born()), cmp.Compare(claims[a].lowestEver(), claims[b].lowestEver()))
-	})
+	slices.SortFunc(m.order, func(a, b int) int { return cmp.Compare(claims[a].rank(), claims[b].rank()) })
 }
 
-// lowestEver counts the slots that the group has given away, so no split changes it.
-func (c Claim) lowestEver() Slot {
-	ever := c.Given
-	if c.Heard {
-		ever = c.Ownership.Ranges
-		for _, child := range c.Ownership.Children {
-			ever = slices.Concat(ever, child.Ranges)
-		}
+func (c Claim) rank() uint64 { return cmp.Or(c.Ownership, &Ownership{Born: c.Born}).Rank() }
+
+// Rank puts a store's groups in the order of their numbers. It counts the slots that a group has given away, so no split changes it.
+func (o *Ownership) Rank() uint64 {
+	if o.Born != 0 {
+		return Count + o.Born
 	}
-	lowest := Slot(Count)
-	for _, r := range ever {
-		lowest = min(lowest, r.First)
+	lowest := o.Ranges[0].First
+	for _, child := range o.Children {
+		lowest = min(lowest, child.Ranges[0].First)
 	}
-	return lowest
+	return 1 + uint64(lowest)
 }
 
 func (c Claim) born() uint64 {

@@ -15,6 +15,8 @@ type Survey struct {
 	// Crossed are in no one slot. Direct are from clients that would not find another group.
 	Crossed Tally `json:"crossed"`
 	Direct  Tally `json:"direct"`
+	// Unclosed are joint holds from before the survey that may span slots, and whose closes did not come.
+	Unclosed Tally `json:"unclosed"`
 }
 
 // Tally is some commands that a split would break.
@@ -55,6 +57,14 @@ func (t *Tally) note(cmd command.Command, user string) {
 	t.Examples = append(t.Examples, example)
 }
 
+// NoteUnclosed takes the names of such holds.
+func (v *Survey) NoteUnclosed(names [][]byte) {
+	v.Unclosed.Count = uint64(len(names))
+	for _, name := range names[:min(len(names), maxExamples)] {
+		v.Unclosed.Examples = append(v.Unclosed.Examples, fmt.Sprintf("TH.CLOSE %.80q", name))
+	}
+}
+
 // Add takes in another replica's.
 func (v *Survey) Add(other *Survey) {
 	for s := range min(len(other.Load), Count) {
@@ -62,6 +72,9 @@ func (v *Survey) Add(other *Survey) {
 	}
 	v.Crossed.add(other.Crossed)
 	v.Direct.add(other.Direct)
+	if other.Unclosed.Count > v.Unclosed.Count { // every replica has the same holds
+		v.Unclosed = other.Unclosed
+	}
 }
 
 func (t *Tally) add(other Tally) {

@@ -35,6 +35,7 @@ func main() {
 	followers := flag.Bool("followers", false, "run the seeds in which the cluster has followers")
 	members := flag.Bool("members", false, "run the seeds in which the voters are changed, by operators and by spares")
 	splits := flag.Bool("splits", false, "run the seeds in which the cluster is split")
+	plans := flag.Bool("plans", false, "run the seeds in which admins change plans and forget ids during splits")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
 	// after a change to what is hashed. The entry journal/491 has what it found.
@@ -60,6 +61,8 @@ func main() {
 		run = sim.RunMembers
 	} else if *splits {
 		run = sim.RunSplits
+	} else if *plans {
+		run = sim.RunPlans
 	} else if *losses {
 		run = sim.RunLosses
 		debug.SetGCPercent(100)

@@ -15,8 +15,8 @@ import (
 // finish takes a split on from where the slots have been ceded.
 func (s *run) finish(ctx context.Context) error {
 	if s.ChildLost {
-		if child, _ := s.child(); child.look(ctx) == nil && s.isChild(child) {
-			return fmt.Errorf("the new group is not lost, since it serves at %s: run this without --child-lost, which would lose what it has answered", child.speaker)
+		if err := s.whyNotLost(ctx); err != nil {
+			return err
 		}
 		if err := s.replace(ctx, s.To); err != nil {
 			return err
@@ -46,10 +46,10 @@ Backups fail until you add this to their --http. Add it to that of status too:
   /%s
 Before a machine is replaced, also give
   the new group's replicas  --id N --peers %s in place of --follow, with N from 0
-  the edges                 --replicas ../%s`,
+  the edges                 --replicas ../%s --cluster %s`,
 		child.list(func(c roster.Contact) string { return c.HTTP }),
 		child.list(func(c roster.Contact) string { return c.Address }),
-		child.list(func(c roster.Contact) string { return c.Clients }))
+		child.list(func(c roster.Contact) string { return c.Clients }), s.parent.ownership.Name)
 	return nil
 }
 

@@ -139,18 +139,18 @@ func (g *group) step(ctx context.Context, step replica.SplitStep) error {
 }
 
 // survey needs every voter that is at work. It begins again if one fails, unless that is to go unnoticed for too long.
-func (g *group) survey(ctx context.Context, d time.Duration) (seen *slot.Survey, err error) {
+func (g *group) survey(ctx context.Context, d, linger time.Duration) (seen *slot.Survey, err error) {
 	err = g.await(ctx, d+timeouts.SplitStep, func() error {
-		seen, err = g.surveyOnce(ctx, d)
+		seen, err = g.surveyOnce(ctx, d, linger)
 		return err
 	})
 	return seen, err
 }
 
 // surveyOnce ends as soon as any voter has had to refuse a command on trial.
-func (g *group) surveyOnce(ctx context.Context, d time.Duration) (*slot.Survey, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (g *group) surveyOnce(ctx context.Context, d, linger time.Duration) (*slot.Survey, error) {
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
 	type result struct {
 		replica.SurveyAnswer
 		err error
@@ -160,7 +160,8 @@ func (g *group) surveyOnce(ctx context.Context, d time.Duration) (*slot.Survey, 
 	for _, addr := range addrs {
 		go func() {
 			var r result
-			r.err = g.call(ctx, d+timeouts.Status, http.MethodPost, addr, "/survey?for="+url.QueryEscape(d.String()), &r.SurveyAnswer)
+			query := url.Values{"for": {d.String()}, "linger": {linger.String()}}
+			r.err = g.call(waiting, d+linger+timeouts.SplitStep, http.MethodPost, addr, "/survey?"+query.Encode(), &r.SurveyAnswer)
 			results <- r
 		}()
 	}
@@ -175,19 +176,30 @@ func (g *group) surveyOnce(ctx context.Context, d time.Duration) (*slot.Survey, 
 		if total.Crossed.Count > 0 && g.ownership.Stage() == slot.StageTried {
 			return total, nil
 		}
+		if g.whoWasNotHeard(heard) == nil { // one that is not at work may be frozen, and never answer
+			defer time.AfterFunc(timeouts.Status, stopWaiting).Stop()
+		}
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	switch missing := g.whoWasNotHeard(heard); {
+	case missing == nil:
+		return total, nil
+	case problems == nil:
+		return nil, lasting{missing}
+	default:
+		return nil, errors.Join(missing, problems)
+	}
+}
+
+func (g *group) whoWasNotHeard(heard map[int]bool) error {
 	for id, v := range g.state.Voters {
-		if missing := fmt.Errorf("the commands of the voter %s were not seen: give --http the addresses of all", v.Address); heard[id] || !v.AtWork {
-		} else if problems == nil {
-			return nil, lasting{missing}
-		} else {
-			return nil, errors.Join(missing, problems)
+		if v.AtWork && !heard[id] {
+			return fmt.Errorf("the commands of the voter %s were not seen: give --http the addresses of all", v.Address)
 		}
 	}
-	return total, nil
+	return nil
 }
 
 // save returns once the group has freed what it need not keep, and most of its voters have the same checkpoint of the rest.

@@ -24,7 +24,7 @@ type Request struct {
 	Together        []string
 	Watch, Wait     time.Duration
 
-	Check, Force, Undo, ChildLost bool
+	Check, Force, Undo, ChildLost, AbandonHolds bool
 }
 
 // run is one Request being carried out.
@@ -139,8 +139,14 @@ func (s *run) count(ctx context.Context, c choice) (slot.Set, error) {
 			return nil, err
 		}
 	}
-	s.say("watching the commands for %v", s.Watch)
-	seen, err := s.parent.survey(ctx, s.Watch)
+	var linger time.Duration
+	if s.parent.ownership.IsGroup() || s.Force {
+		s.say("watching the commands for %v", s.Watch)
+	} else {
+		s.say("watching the commands for %v, and until the holds that are open now have ended", s.Watch)
+		linger = s.Wait
+	}
+	seen, err := s.parent.survey(ctx, s.Watch, linger)
 	if err != nil {
 		return nil, err
 	}
@@ -158,9 +164,14 @@ func (s *run) judge(seen *slot.Survey, load uint64) error {
 		"Give each command's keys one tag, as in {acme}:a and {acme}:b. Or, at the first split, name their prefix or Envoy domain in --together.")
 	s.report(seen.Direct, "could get WRONGGROUP, since their clients would not find the new group",
 		"Send Redis and HTTP clients through edges, and upgrade edges and Go clients of release 0.1.")
+	s.report(seen.Unclosed, "are owed to holds that may have keys in several slots, and would then get CROSSSLOT",
+		"Close those holds. If nobody will, or if each has its keys in one slot, give --abandon-holds.")
 	switch broken := seen.Crossed.Count + seen.Direct.Count; {
 	case broken > 0 && !s.Force:
 		return errors.New("a split would refuse commands of the applications; mend those, or give --force")
+	case seen.Unclosed.Count > 0 && !s.Force && !s.AbandonHolds:
+		return errors.New("a split could keep holds from being closed, and their calls would be free")
+	case seen.Unclosed.Count > 0:
 	case broken == 0 && load == 0:
 		s.say("no command came, so nothing shows whether a split would refuse any")
 	case broken == 0:
@@ -184,7 +195,7 @@ func (s *run) try(ctx context.Context) error {
 		return err
 	}
 	s.say("refusing commands that cross slots, on trial for %v", s.Watch/2)
-	seen, err := s.parent.survey(ctx, s.Watch/2)
+	seen, err := s.parent.survey(ctx, s.Watch/2, 0)
 	if err != nil || seen.Crossed.Count+seen.Direct.Count == 0 {
 		return err
 	}

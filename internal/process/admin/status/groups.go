@@ -11,6 +11,7 @@ import (
 	"sync"
 	"text/tabwriter"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -60,7 +61,27 @@ func (c Client) GatherView(ctx context.Context, addrs []string, seconds func(gro
 	if asking.Wait(); len(lists) == 1 {
 		return combineAlone(answers[0]), answers[0], nil
 	}
+	asListed := slices.Clone(answers)
+	for number, i := range orderOf(asListed) {
+		if answers[number] = asListed[i]; seconds(number) > seconds(i) {
+			answers[number] = c.gatherVoters(ctx, lists[i], seconds(number))
+		}
+	}
 	return combineGroups(answers), slices.Concat(answers...), nil
+}
+
+// orderOf is slot.Map's Order. It is nil unless every group has told its rank.
+func orderOf(answers [][]Answer) (order []int) {
+	ranks := make([]uint64, len(answers))
+	for i, own := range answers {
+		g, _ := combineGroup(own)
+		if g.Group == nil || g.Rank == 0 {
+			return nil
+		}
+		order, ranks[i] = append(order, i), g.Rank
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return order
 }
 
 // combineAlone says so if a cluster is only a part of its store, as after a split that the list has yet to follow.
@@ -72,14 +93,19 @@ func combineAlone(answers []Answer) View {
 	return g.View
 }
 
-// combineGroups numbers the groups in the order given. A store is as well as its worst group.
+// combineGroups makes a store as well as its worst group.
 func combineGroups(answers [][]Answer) View {
 	store := View{Health: Healthy, Replicas: []Member{}}
 	var claims []slot.Claim
-	var troubles []string
-	for i, own := range answers {
+	for _, own := range answers {
 		g, claim := combineGroup(own)
 		store.Groups, claims = append(store.Groups, g), append(claims, claim)
+	}
+	var troubles []string
+	if one, other, differ := findOtherPlans(store.Groups); differ {
+		store.Health, troubles = Degraded, []string{fmt.Sprintf("groups %d and %d have different plans: if that lasts, set or delete again each for which TH.PLAN GET fails", one, other)}
+	}
+	for i, g := range store.Groups {
 		if g.Health != Healthy {
 			troubles = append(troubles, fmt.Sprintf("group %d is %s", i, g.Health))
 		}
@@ -89,10 +115,32 @@ func combineGroups(answers [][]Answer) View {
 	}
 	store.Tenants = takeTenants(store.Groups)
 	store.Summary = cmp.Or(strings.Join(troubles, "; "), fmt.Sprintf("all %d groups are healthy", len(answers)))
+	if orderOf(answers) == nil {
+		store.Summary += "; the groups are numbered as they were listed, since not all have told their place"
+	}
 	if _, err := slot.NewMap(claims); err != nil {
 		store.Health, store.Summary = Unavailable, err.Error()
 	}
 	return store
+}
+
+// findOtherPlans returns two groups of which no two ready replicas have the same plans.
+func findOtherPlans(groups []Group) (one, other int, differ bool) {
+	var first []uint64
+	for i, g := range groups {
+		var sums []uint64
+		for _, m := range g.Replicas {
+			if r := m.Report; r != nil && r.Ready && r.NewestFormat >= format.Nine {
+				sums = append(sums, r.Plans)
+			}
+		}
+		if first == nil {
+			one, first = i, sums
+		} else if sums != nil && !slices.ContainsFunc(sums, func(sum uint64) bool { return slices.Contains(first, sum) }) {
+			return one, i, true
+		}
+	}
+	return 0, 0, false
 }
 
 func combineGroup(answers []Answer) (Group, slot.Claim) {

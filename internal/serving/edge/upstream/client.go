@@ -144,11 +144,35 @@ func readPong(payload []byte) (Pong, error) {
 	tail, err := frame.ReadNumbers(payload, &ready, &micros, &cluster, &room)
 	pong := Pong{Pong: session.Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}}
 	r := wire.NewReader(tail) // which is empty in version 3
-	if pong.Format = format.Number(r.Uint()); r.Byte() == frame.OwnershipMark {
+	pong.Format = format.Number(r.Uint())
+	mark := r.Byte()
+	if mark == frame.OwnershipMark {
 		pong.Ownership, err = slot.ParseOwnership(string(r.Bytes()))
 		err = cmp.Or(r.Err(), err)
+		mark = r.Byte()
+	}
+	if mark == frame.PlansMark {
+		pong.Plans = r.Fixed()
+	} else if mark == frame.MembersMark {
+		for range r.Count(9) {
+			pong.Members = append(pong.Members, session.Member{Rank: r.Uint(), Cluster: r.Fixed()})
+		}
 	}
 	return pong, err
+}
+
+// EncodeMembers returns what follows frame.MembersMark, or nothing if there are none.
+func EncodeMembers(members []session.Member) string {
+	if len(members) == 0 {
+		return ""
+	}
+	var w wire.Writer
+	w.Int(len(members))
+	for _, m := range members {
+		w.Uint(m.Rank)
+		w.Fixed(m.Cluster)
+	}
+	return string(w)
 }
 
 // User is the name that the client logged in under.

@@ -48,7 +48,11 @@ func (c *serverConn) browse(k frame.Kind) error {
 	l := command.Listing{Of: command.Listed(max(slices.Index(frame.Listings, k), 0)), Prefix: bytes.Clone(prefix), Cursor: cursor}
 	c.answerLater(id, int(min(max(count, 1), maxScanCount)), cursor == 0, func(ctx context.Context, count int) browsed {
 		l.Count = count
-		return c.look(ctx, k, l)
+		answer := c.look(ctx, k, l)
+		if c.mistakesTheGroup() {
+			return browsed{err: errKnowsNoGroups}
+		}
+		return answer
 	})
 	return nil
 }

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -17,9 +18,10 @@ var nameless = &submit.Presence{Serves: true}
 // told is what a client has been sent of the backend's Presence. The lock is held to send more.
 type told struct {
 	sync.Mutex
-	// Only the connection's own goroutine changes these two. served means that it has said "ready".
-	cluster uint64
-	served  bool
+	// Only the connection's own goroutine changes these. served means that it has said "ready".
+	successions int
+	cluster     uint64
+	served      bool
 
 	ownership atomic.Pointer[slot.Ownership]
 }
@@ -27,7 +29,7 @@ type told struct {
 // hasLeft reports that the backend is no longer of the cluster whose slots or service the client knows of.
 // A follower has offered neither, so its connections last while it becomes another cluster's voter.
 func (t *told) hasLeft(p *submit.Presence) bool {
-	return t.cluster != 0 && t.cluster != p.Cluster && (t.served || t.ownership.Load() != nil)
+	return t.cluster != 0 && t.cluster != p.Cluster && (t.served || t.ownership.Load() != nil) || t.served && t.successions != p.Successions
 }
 
 func (c *serverConn) presence() *submit.Presence {
@@ -45,8 +47,8 @@ func (c *serverConn) sendHello() {
 		tail.Byte(frame.OwnershipMark)
 		tail.Bytes([]byte(p.Ownership.Encode()))
 	}
-	c.told.cluster, c.told.served = p.Cluster, ready
-	c.out.Send(frame.Hello, tail, c.version, oneIf(ready), c.micros(), p.Cluster, uint64(c.allowance.most()))
+	c.told.cluster, c.told.successions, c.told.served = p.Cluster, p.Successions, ready
+	c.out.Send(frame.Hello, withGroups(tail, p), c.version, oneIf(ready), c.micros(), p.Cluster, uint64(c.allowance.most()))
 }
 
 func (c *serverConn) sendPong() (ready bool) {
@@ -57,12 +59,12 @@ func (c *serverConn) sendPong() (ready bool) {
 	defer c.told.Unlock()
 	p := c.presence()
 	if !c.told.hasLeft(p) {
-		c.told.cluster = p.Cluster
+		c.told.cluster, c.told.successions = p.Cluster, p.Successions
 	}
 	ready = ready && p.Serves && p.Cluster == c.told.cluster
 	c.told.served = c.told.served || ready
 	c.sendSlots(p)
-	c.out.Send(frame.Pong, c.pongTail(), oneIf(ready), micros, c.told.cluster, uint64(c.allowance.most()))
+	c.out.Send(frame.Pong, withGroups(c.pongTail(), p), oneIf(ready), micros, c.told.cluster, uint64(c.allowance.most()))
 	return ready
 }
 
@@ -85,6 +87,29 @@ func (c *serverConn) pongTail() (tail wire.Writer) {
 		tail.Uint(uint64(newest))
 	}
 	return tail
+}
+
+func withGroups(tail wire.Writer, p *submit.Presence) wire.Writer {
+	switch {
+	case len(tail) == 0: // as in version 3
+	case p.Plans != 0:
+		tail.Byte(frame.PlansMark)
+		tail.Fixed(p.Plans)
+	case p.Members != "":
+		tail = append(append(tail, frame.MembersMark), p.Members...)
+	}
+	return tail
+}
+
+var errKnowsNoGroups = errors.New("this is one group of several, and a client of release 0.1 would take it for the whole store; upgrade the edge or the Go client")
+
+// mistakesTheGroup reports that the client cannot be told of slots, though the backend has only some.
+func (c *serverConn) mistakesTheGroup() bool {
+	if c.version >= frame.FormatVersion {
+		return false
+	}
+	o := c.presence().Ownership
+	return o != nil && o.Ranges[0] != slot.Part(0, 1)
 }
 
 // tellSlots must come between the making of any answer and its sending.

@@ -2,6 +2,7 @@ package native
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -15,6 +16,7 @@ const maxUserPrograms = 500
 type Caller struct {
 	User string `json:"user"`
 	frame.Program
+	// Connections counts each edge or client once, though it may reach one machine as a member of two groups.
 	Connections int `json:"connections"`
 }
 
@@ -26,27 +28,37 @@ func (c Caller) Compare(other Caller) int {
 // Roster counts each user's connections by their Program. The zero Roster is empty.
 type Roster struct {
 	mu     sync.Mutex
-	byUser map[string]map[frame.Program]int
+	byUser map[string]map[frame.Program]instances
 }
+
+// instances counts the connections of each.
+type instances map[uint64]int
 
 func (r *Roster) add(user string, p frame.Program) (remove func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byUser == nil {
-		r.byUser = map[string]map[frame.Program]int{}
+		r.byUser = map[string]map[frame.Program]instances{}
 	}
 	if r.byUser[user] == nil {
-		r.byUser[user] = map[frame.Program]int{}
+		r.byUser[user] = map[frame.Program]instances{}
 	}
-	programs := r.byUser[user]
-	if programs[p] == 0 && len(programs) >= maxUserPrograms {
+	programs, instance := r.byUser[user], cmp.Or(p.Instance, rand.Uint64())
+	p.Instance = 0
+	if programs[p] == nil && len(programs) >= maxUserPrograms {
 		p = frame.Program{Version: frame.UnknownVersion}
 	}
-	programs[p]++
+	if programs[p] == nil {
+		programs[p] = instances{}
+	}
+	programs[p][instance]++
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if programs[p]--; programs[p] == 0 {
+		if programs[p][instance]--; programs[p][instance] == 0 {
+			delete(programs[p], instance)
+		}
+		if len(programs[p]) == 0 {
 			delete(programs, p)
 		}
 		if len(programs) == 0 {
@@ -59,8 +71,8 @@ func (r *Roster) add(user string, p frame.Program) (remove func()) {
 func (r *Roster) Callers() (callers []Caller) {
 	r.mu.Lock()
 	for user, programs := range r.byUser {
-		for p, connections := range programs {
-			callers = append(callers, Caller{user, p, connections})
+		for p, all := range programs {
+			callers = append(callers, Caller{user, p, len(all)})
 		}
 	}
 	r.mu.Unlock()

@@ -153,6 +153,9 @@ func (c *serverConn) vet(cmd command.Command) error {
 	if err := cmd.Validate(); err != nil {
 		return err
 	}
+	if c.mistakesTheGroup() && cmd.IsForEveryGroup() {
+		return errKnowsNoGroups
+	}
 	return c.user.Allow(cmd)
 }
 

@@ -8,12 +8,14 @@ import (
 )
 
 // Program is what a client says of itself in its hello, as two strings that each
-// follow their length. It is shown to operators, and decides nothing.
+// follow their length, and a number. It is shown to operators, and decides nothing.
 type Program struct {
 	// Version names its release.
 	Version string `json:"version"`
 	// Edge is an edge's host and port. A Go client has none, since there may be thousands.
 	Edge string `json:"edge,omitempty"`
+	// Instance is the same in all the connections of one edge or client. It is zero up to release 0.2.
+	Instance uint64 `json:"-"`
 }
 
 // MaxNameBytes is the length at which a Program's strings are cut.
@@ -27,13 +29,14 @@ func (p Program) Encode() []byte {
 	var w wire.Writer
 	w.Bytes([]byte(printable([]byte(p.Version))))
 	w.Bytes([]byte(printable([]byte(p.Edge))))
+	w.Uint(p.Instance)
 	return w
 }
 
 // ReadProgram takes what it cannot read as unknown.
 func ReadProgram(payload []byte) Program {
 	r := wire.NewReader(payload)
-	return Program{Version: cmp.Or(printable(r.Bytes()), UnknownVersion), Edge: printable(r.Bytes())}
+	return Program{Version: cmp.Or(printable(r.Bytes()), UnknownVersion), Edge: printable(r.Bytes()), Instance: r.Uint()}
 }
 
 // printable makes a client's text short, and safe to show in a terminal.

@@ -1,0 +1,37 @@
+package split
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+)
+
+// whyNotLost looks for any sign of life of the child. A process that is paused answers nothing, but its port still takes connections.
+func (s *run) whyNotLost(ctx context.Context) error {
+	child, _ := s.child()
+	if child.look(ctx) == nil && s.isChild(child) {
+		return fmt.Errorf("the new group is not lost, since it serves at %s: run this without --child-lost, which would lose what it has answered", child.speaker)
+	}
+	const remedy = "bring the group back and run this without --child-lost, or else stop that process for good"
+	name := lineage.Name{Cluster: s.parent.state.Cluster}.OfChild(s.parent.ownership.Leaving().Born)
+	for _, a := range child.client.Gather(ctx, child.addrs, 0) {
+		switch {
+		case a.Err == nil && a.Report.Cluster == name.String():
+			return fmt.Errorf("a replica of the new group still runs at %s: %s", a.HTTP, remedy)
+		case a.Err != nil && takesConnections(ctx, a.HTTP):
+			return fmt.Errorf("the new group may only be paused, since %s takes connections: %s", a.HTTP, remedy)
+		}
+	}
+	return ctx.Err()
+}
+
+func takesConnections(ctx context.Context, addr string) bool {
+	conn, err := (&net.Dialer{Timeout: timeouts.Status}).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}

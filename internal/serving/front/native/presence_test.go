@@ -1,0 +1,63 @@
+package native
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+func halfOfAStore(half int) *slot.Ownership {
+	o, _ := slot.NewOwnership(slot.Store{Name: "eu"}, slot.Part(half, 2))
+	return o
+}
+
+// The backend goes from one cluster to the next between any two looks at it.
+func TestNoPongHasOneClustersNameAndAnothersSlots(t *testing.T) {
+	parent := &submit.Presence{Cluster: 1, Ownership: halfOfAStore(0), Serves: true}
+	child := &submit.Presence{Cluster: 2, Ownership: halfOfAStore(1), Serves: true}
+	for looksBefore := range int32(4) {
+		var looks atomic.Int32
+		l := connect(t, &Server{Backend: mirror{}, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers, Presence: func() *submit.Presence {
+			if looks.Add(1) <= 1+looksBefore {
+				return parent
+			}
+			return child
+		}}, everyone)
+		l.Ping()
+		select {
+		case pong := <-l.pongs:
+			if pong.Cluster != 1 || pong.Ownership.Encode() != parent.Ownership.Encode() {
+				t.Errorf("cluster %d has slots %s", pong.Cluster, pong.Ownership.Slots())
+			}
+		case <-l.ended:
+		}
+	}
+}
+
+func TestAnEdgeHangsUpOnceAGroupHasBeenRestored(t *testing.T) {
+	var now atomic.Pointer[submit.Presence]
+	now.Store(&submit.Presence{Cluster: 1, Serves: true})
+	l := connect(t, &Server{Backend: mirror{}, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers, Presence: now.Load}, everyone)
+	now.Store(&submit.Presence{Cluster: 1, Serves: true, Successions: 1})
+	l.Send(submit.Pack(nil).Append(0, []byte(command.DoNothing)), 0)
+	select {
+	case <-l.replies:
+		t.Error("a retry would follow it into the restored group")
+	case <-l.ended:
+	}
+}
+
+func TestAGroupForgetsNoIDForAClientThatKnowsOfNoOthers(t *testing.T) {
+	group := &Server{Presence: func() *submit.Presence { return &submit.Presence{Ownership: halfOfAStore(0)} }}
+	forget := command.Op{Kind: command.KindForget, Key: []byte("id")}.Append(nil)
+	for version, want := range map[uint64]error{frame.OldestVersion: errKnowsNoGroups, frame.Version: nil} {
+		if err := (&serverConn{Server: group, version: version, user: everyone}).vet(forget); !errors.Is(err, want) {
+			t.Errorf("version %d gets %v", version, err)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// Every group has a copy of each plan, with a version. To level a plan is to read all the copies, and to give the highest to
+// the groups that lack it. That does no harm at any time, whoever else does it. A change takes three steps:
+//
+//  1. Level the plan, so that group 0 has the highest version, even if it has been restored.
+//  2. Run the command in group 0 alone. That orders it among all changes, gives it a version, and notices a retry.
+//  3. Level the plan again, and only then answer.
+
+// ordersPlans reports that the groups keep versions. In an older format a change simply goes to each.
+func (r *Router) ordersPlans() bool {
+	return len(r.inUse) > 1 && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.claim.Heard && g.client.Format() < format.Nine })
+}
+
+// planChange is a TH.PLAN SET or DEL on its way.
+type planChange struct {
+	router *Router
+	source *Source
+	tag    uint64
+	cmd    command.Command
+	op     command.Op
+}
+
+// asPlanChange returns nil for any other command, and in an older format.
+func (r *Router) asPlanChange(s *Source, tag uint64, cmd command.Command) *planChange {
+	if op, _ := cmd.Op(); !op.ChangesPlan() || !r.ordersPlans() {
+		return nil
+	}
+	c := &planChange{router: r, source: s, tag: tag, cmd: slices.Clone(cmd)}
+	c.op, _ = c.cmd.Op()
+	return c
+}
+
+func (c *planChange) begin(now time.Duration, first *Group, user string) {
+	c.router.level(now, c.op.Key, nil, func(now time.Duration, lacking []*Group) {
+		if len(lacking) > 0 || c.source.closed {
+			c.source.answer(c.tag, command.GroupDown)
+		} else {
+			c.router.ask(now, first, user, c.cmd, c.finish)
+		}
+	})
+}
+
+// finish takes the reply of group 0.
+func (c *planChange) finish(now time.Duration, reply command.Reply) {
+	if reply.Code() != 0 {
+		c.source.answer(c.tag, reply)
+		return
+	}
+	var least command.PlanCopy
+	if !c.op.Flags.Any(command.FlagPlan) { // an older format may have left the plan only in other groups
+		least = command.NewPlanCopy(1, nil)
+	}
+	c.router.level(now, c.op.Key, least, func(_ time.Duration, lacking []*Group) {
+		if len(lacking) > 0 {
+			reply = replyPartly
+		}
+		c.source.answer(c.tag, reply)
+	})
+}
+
+// level has then called with the groups that may still lack the highest copy. Copies without
+// a version have no order. If those differ, they are left as they are, or else replaced by least.
+func (r *Router) level(now time.Duration, name []byte, least command.PlanCopy, then func(now time.Duration, lacking []*Group)) {
+	asked := r.inUse
+	var lacking []*Group
+	end := func(now time.Duration) {
+		if slices.Equal(asked, r.inUse) {
+			then(now, lacking)
+		} else { // a child may have been founded with an old copy
+			r.level(now, name, least, then)
+		}
+	}
+	r.askEach(now, asked, command.GetPlanCopy(name), func(now time.Duration, replies []command.Reply) {
+		highest := highestCopy(replies, least)
+		var behind []*Group
+		for i, reply := range replies {
+			if own := reply.PlanCopy(); own == nil {
+				lacking = append(lacking, asked[i])
+			} else if own.Compare(highest) < 0 {
+				behind = append(behind, asked[i])
+			}
+		}
+		if len(behind) == 0 {
+			end(now)
+			return
+		}
+		r.askEach(now, behind, command.PutPlanCopy(name, highest), func(now time.Duration, replies []command.Reply) {
+			for i, reply := range replies {
+				if reply.Code() != 0 {
+					lacking = append(lacking, behind[i])
+				}
+			}
+			end(now)
+		})
+	})
+}
+
+// highestCopy returns nil if there is nothing to pass on.
+func highestCopy(replies []command.Reply, least command.PlanCopy) (highest command.PlanCopy) {
+	for _, reply := range replies {
+		if own := reply.PlanCopy(); own.Compare(highest) > 0 {
+			highest = own
+		}
+	}
+	switch {
+	case highest == nil || highest.Version() != 0:
+		return highest
+	case len(highest.Plan()) > 0:
+		return least
+	}
+	return nil
+}

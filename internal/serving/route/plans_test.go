@@ -1,0 +1,145 @@
+package route
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+var pro = []byte("pro")
+
+func newPlanned(t *testing.T) *world {
+	w := newWorld(t, "")
+	for _, g := range w.groups {
+		g.format = format.Nine
+	}
+	return w.connect(0, 1, 2)
+}
+
+func allow(allowance int64) command.Command {
+	return command.SetPlan(pro, &command.Plan{Allowance: allowance, Calendar: command.Calendar{Unit: command.Fixed, LengthMs: command.MaxPeriodMs}}).Append(nil)
+}
+
+func (w *world) say(line string) (tag int) {
+	var words [][]byte
+	for word := range strings.FieldsSeq(line) {
+		words = append(words, []byte(word))
+	}
+	cmd, err := new(syntax.Translator).Translate(syntax.Lookup(words[0]), words[1:], nil)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return w.submit(cmd)
+}
+
+// await leaves time for the steps of a change.
+func (w *world) await(tag int, start string) {
+	w.t.Helper()
+	w.run(20 * time.Millisecond)
+	w.expect(tag, start)
+}
+
+func (w *world) expectAllowance(want int) {
+	w.t.Helper()
+	for _, key := range keys {
+		w.await(w.say("TH.SPEND "+key+" 0 PLAN pro"), fmt.Sprintf("[1 %d ", want))
+	}
+}
+
+func TestAChangePrevailsOverTheVersionOfAGroupWhoseClockIsAhead(t *testing.T) {
+	w := newPlanned(t)
+	w.groups[2].skew = time.Hour
+	w.groups[2].store.Do(allow(100))
+	w.groups[2].skew = 0
+	w.await(w.submit(allow(5)), "OK")
+	w.expectAllowance(5)
+}
+
+func TestARetryOfAnEarlierChangeUndoesNoLaterOne(t *testing.T) {
+	w := newPlanned(t)
+	first := command.AppendNumbered(nil, allow(100), command.NewSessionID(command.Time(zero.UnixNano()), 1), 1, 0)
+	w.groups[1].ignores = func(cmd command.Command) bool { return !cmd.IsRead() }
+	interrupted := w.submit(first)
+	w.run(6 * time.Second)
+	w.expect(interrupted, "UNKNOWN")
+	w.groups[1].ignores = nil
+	w.await(w.submit(allow(5)), "OK")
+	w.await(w.submit(first), "OK")
+	w.expectAllowance(5)
+}
+
+// A Go client's session ends in the groups that it does not write to, and it must be told so in order to begin another.
+func TestOnlyOneGroupJudgesTheSessionOfAChange(t *testing.T) {
+	w := newPlanned(t)
+	id := command.NewSessionID(command.Time(zero.UnixNano()), 1)
+	for _, g := range w.groups[1:] {
+		g.ignores = func(cmd command.Command) bool {
+			n, _, _ := cmd.Numbering()
+			return n.Session == id
+		}
+	}
+	w.await(w.submit(command.AppendNumbered(nil, allow(5), id, 1, 0)), "OK")
+	w.expectAllowance(5)
+}
+
+func restoreWithAnOldPlan(w *world, group int) {
+	g := w.groups[group]
+	backup := submittest.New(submittest.Options{Now: g.store.Now})
+	backup.Do(allow(100))
+	w.await(w.submit(allow(5)), "OK")
+	g.store, g.name, g.plansHash = backup, 99, 100
+	w.connect(group)
+}
+
+func TestARestoredGroupSpendsByNoOldPlan(t *testing.T) {
+	for group := range keys {
+		w := newPlanned(t)
+		restoreWithAnOldPlan(w, group)
+		spend, behind := w.say("TH.SPEND "+keys[group]+" 50 PLAN pro"), w.incr(group)
+		w.await(spend, "[0 5 ")
+		w.expect(behind, "1")
+		if w.router.PlanDifferences() == nil {
+			t.Error("an edge would leave the other plans as they are")
+		}
+	}
+}
+
+func TestAnOldPlanThatCannotBeReplacedIsNotUsed(t *testing.T) {
+	w := newPlanned(t)
+	restoreWithAnOldPlan(w, 1)
+	w.groups[1].ignores = func(cmd command.Command) bool { return cmd.CopiesPlan() && !cmd.IsRead() }
+	stale, sound := w.say("TH.SPEND c 50 PLAN pro"), w.say("TH.SPEND a 1 PLAN pro")
+	w.run(12 * time.Second)
+	w.expect(stale, replyPlansDiffer.String())
+	if w.replies[sound] == "" {
+		t.Error("the command behind it has no reply")
+	}
+}
+
+func TestAChangeThatAWholeClusterRanReachesItsChild(t *testing.T) {
+	s := newSplitting(t)
+	s.parent.format, s.child.format = format.Nine, format.Nine
+	s.connect(0)
+	release := s.hold()
+	change := s.submit(allow(5))
+	s.run(time.Millisecond)
+	s.pass("count", "try", "plan", "cede")
+	release()
+	s.parent.answer(s.now)
+	s.expect(change, "")
+	s.connect(1).await(change, "OK")
+	s.expectAllowance(5)
+}
+
+func TestTheNameOfAHoldThatIsOpenInOneGroupIsRefusedForGood(t *testing.T) {
+	w := newPlanned(t)
+	w.expect(w.incr(1), "1")
+	w.expect(w.say("TH.HOLD call 60000 DEBIT c 1"), "[1")
+	w.expect(w.send(command.KindForget, "call"), "ERR the id is an open hold")
+}

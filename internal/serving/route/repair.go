@@ -1,0 +1,140 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// A group may have missed a change of a plan, because that was interrupted, or because the group has been restored.
+// Pongs have a hash of each group's plans, and an edge levels every plan if those stay apart (edge/plans.go).
+//
+// That takes a while. So from the moment at which a Router meets a cluster, or finds one again, until it has seen the hashes agree, it
+// levels each plan before it lets the first command use it.
+
+// mostLevelled bounds the names that are remembered, since a client may make them up.
+const mostLevelled = 1 << 14
+
+// heldBack is a source's commands that wait for plans to be levelled, and those behind them.
+type heldBack struct {
+	queue []submission
+	// lacking has the outcome for each plan of those that are being let go.
+	lacking map[string][]*Group
+}
+
+// PlanDifferences is nil if the groups that serve have the same plans, or keep no versions by which to mend that.
+// Otherwise it stays the same for as long as they differ in the same way.
+func (r *Router) PlanDifferences() (differences []uint64) {
+	var first *Group
+	for _, g := range r.inUse {
+		switch {
+		case !g.toldPlans || g.Down():
+		case first == nil:
+			first = g
+		case g.plans != first.plans:
+			differences = append(differences, g.claim.Cluster, g.plans-first.plans)
+		}
+	}
+	if differences == nil || !r.ordersPlans() {
+		return nil
+	}
+	return differences
+}
+
+// LevelPlan has done called in a later Flush, with whether every group has got as far as it can.
+func (r *Router) LevelPlan(now time.Duration, name []byte, done func(ok bool)) {
+	r.level(now, name, nil, func(_ time.Duration, lacking []*Group) { done(len(lacking) == 0) })
+}
+
+// reviewPlans begins a doubt or ends it.
+func (r *Router) reviewPlans() {
+	for _, g := range r.inUse {
+		if g.unvouched {
+			g.unvouched, r.levelled = false, map[string]bool{}
+		}
+	}
+	if r.levelled != nil && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.toldPlans || g.plans != r.inUse[0].plans }) {
+		r.levelled = nil
+	}
+}
+
+// doubtedPlans returns the names of those that some commands must wait for.
+func (r *Router) doubtedPlans(commands submit.Pack) (names []string) {
+	if r.reviewPlans(); r.levelled == nil || !r.ordersPlans() {
+		return nil
+	}
+	for _, cmd, rest, ok := commands.Next(); ok; _, cmd, rest, ok = rest.Next() {
+		for op := range command.Command(cmd).Ops() {
+			for name := range op.Plans {
+				if !r.levelled[string(name)] {
+					names = append(names, string(name))
+				}
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// holdBack reports whether it has taken the commands.
+func (r *Router) holdBack(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) bool {
+	if len(s.held.queue) == 0 && r.doubtedPlans(commands) == nil {
+		return false
+	}
+	s.held.queue = append(s.held.queue, submission{s, slices.Clone(commands), terms, now})
+	if len(s.held.queue) == 1 {
+		r.levelFor(now, s)
+	}
+	return true
+}
+
+// levelFor levels the plans of all that a source has queued so far, and then lets that go.
+func (r *Router) levelFor(now time.Duration, s *Source) {
+	var commands submit.Pack
+	for _, held := range s.held.queue {
+		commands = append(commands, held.commands...)
+	}
+	count, names, lacking := len(s.held.queue), r.doubtedPlans(commands), map[string][]*Group{}
+	for _, name := range names {
+		levelled := r.levelled
+		r.level(now, []byte(name), nil, func(now time.Duration, groups []*Group) {
+			if len(levelled) >= mostLevelled {
+				clear(levelled)
+			}
+			levelled[name], lacking[name] = !slices.ContainsFunc(groups, (*Group).serves), groups
+			if len(lacking) == len(names) {
+				r.release(now, s, count, lacking)
+			}
+		})
+	}
+	if len(names) == 0 {
+		r.release(now, s, count, nil)
+	}
+}
+
+func (r *Router) release(now time.Duration, s *Source, count int, lacking map[string][]*Group) {
+	s.held.lacking = lacking
+	for _, held := range s.held.queue[:count] {
+		if !s.closed {
+			r.divide(now, s, held.commands, held.terms.After(now-held.at))
+		}
+	}
+	s.held = heldBack{queue: slices.Delete(s.held.queue, 0, count)}
+	if len(s.held.queue) > 0 {
+		r.levelFor(now, s)
+	}
+}
+
+// usesOldPlan reports that a command names a plan which could not be brought up to date in its group.
+func (h *heldBack) usesOldPlan(cmd command.Command, g *Group) bool {
+	for op := range cmd.Ops() {
+		for name := range op.Plans {
+			if slices.Contains(h.lacking[string(name)], g) {
+				return true
+			}
+		}
+	}
+	return false
+}

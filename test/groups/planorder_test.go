@@ -1,0 +1,73 @@
+package groups
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
+
+func TestChangesOfAPlanAtOnceLeaveTheGroupsAlike(t *testing.T) {
+	config := threeGroups(1)
+	config.Edges = 2
+	c := localtest.Start(t, config)
+	one, other := connect(t, c.Edges[0]), connect(t, c.Edges[1])
+	for round := range 60 {
+		rival, answer := fmt.Sprint("TH.PLAN SET pro ALLOWANCE ", 1000+round), "OK"
+		if round%3 == 2 {
+			rival, answer = "TH.PLAN DEL pro", "1"
+		}
+		var first, second string
+		var changes sync.WaitGroup
+		changes.Go(func() { first = one.ask(fmt.Sprint("TH.PLAN SET pro ALLOWANCE ", round)) })
+		second = other.ask(rival)
+		changes.Wait()
+		if got := one.ask("TH.PLAN GET pro"); first == "OK" && second == answer && strings.Contains(got, "different versions") {
+			t.Fatalf("round %d: %s", round, got)
+		}
+	}
+}
+
+func TestARestoredGroupGetsTheChangesOfPlansThatItHasMissed(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, threeGroups(1))
+	edge, folder, lost := connect(t, c.Edges[0]), filepath.Join(t.TempDir(), "backup"), c.Replicas[0]
+	edge.expect("TH.PLAN SET cut ALLOWANCE 100", "OK", "TH.PLAN SET ended ALLOWANCE 1", "OK")
+	tool(t, true, "", "backup", folder, "--http", c.List(local.HTTP))
+	edge.expect("TH.PLAN SET cut ALLOWANCE 5", "OK", "TH.PLAN DEL ended", "1", "TH.PLAN SET new ALLOWANCE 7", "OK")
+
+	c.Edges[0].Kill()
+	lost.Kill()
+	must(t, os.RemoveAll(lost.Dir))
+	tool(t, true, "", "restore", folder, "--group", "0", "--data", lost.Dir, "--id", "0", "--peers", lost.Peer)
+	must(t, errors.Join(lost.Start(), lost.WaitReady(localtest.Context(t))))
+	backwards := c.Replicas[2].HTTP + "/" + c.Replicas[1].HTTP + "/" + lost.HTTP
+	tool(t, true, "groups 0 and 1 have different plans", "status", "--http", backwards)
+
+	must(t, c.Start(localtest.Context(t)))
+	restored := connect(t, lost)
+	restored.await("TH.SPEND {b} 0 PLAN cut", "[1 5 ")
+	restored.await("TH.SPEND {b} 0 PLAN new", "[1 7 ")
+	restored.await("TH.SPEND {b} 0 PLAN ended", "ERR no plan")
+	connect(t, c.Replicas[1]).expect("TH.SPEND {c} 0 PLAN ended", "ERR", "TH.LIST PLANS ended 0", "[0 []]")
+}
+
+func TestAHoldThatWasOpenAtASplitIsForgottenOnceItIsClosed(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	edge := connect(t, c.Edges[0])
+	edge.expect("SET {a} 70", "OK", "TH.HOLD call 600000 DEBIT {a} 5", "[1")
+	follow(t, c, c.Replicas)
+	tool(t, true, "The split is done", splitOf(c.Replicas)...)
+	edge.expect("TH.FORGET call", "ERR", "TH.CLOSE call DEBIT {a} 5", "[1", "TH.FORGET call", "1")
+	connect(t, c.Replicas[0]).expect("TH.LIST IDS call 0", "[0 []]")
+}

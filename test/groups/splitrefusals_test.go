@@ -1,0 +1,60 @@
+package groups
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
+
+func TestASplitStrandsNoHoldThatSpansSlots(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	edge := connect(t, c.Edges[0])
+	follow(t, c, c.Replicas)
+	edge.expect("SET b 1000", "OK", "TH.HOLD call 600000 DEBIT b 400 WINDOW c 400 1000 86400000", "[1")
+	tool(t, false, `TH.CLOSE "call"`, splitOf(c.Replicas, "--check", "--wait", "100ms")...)
+	edge.expect("TH.CLOSE call DEBIT b 300 WINDOW c 300 1000 86400000", "[1", "GET b", "700")
+
+	edge.expect("TH.HOLD tagged 600000 DEBIT b 400 WINDOW {b}c 400 1000 86400000", "[1")
+	var closing sync.WaitGroup
+	closing.Go(func() {
+		time.Sleep(3 * time.Second)
+		edge.expect("TH.CLOSE tagged DEBIT b 300 WINDOW {b}c 300 1000 86400000", "[1")
+	})
+	defer closing.Wait()
+	tool(t, true, "The split is done", splitOf(c.Replicas)...)
+}
+
+func TestAChildThatIsPausedIsNotLost(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	edge, child := connect(t, c.Edges[0]), follow(t, c, c.Replicas)
+	for ctx, out := localtest.Context(t), ""; !strings.Contains(out, "the old one keeps them"); must(t, ctx.Err()) {
+		out = tool(t, false, "", splitOf(c.Replicas, "--slots", "8192-16383", "--wait", "1ns")...)
+	}
+	edge.await("SET {a} 70", "OK")
+	follow(t, c, c.Replicas)
+	child[0].Freeze()
+	tool(t, false, "may only be paused", splitOf(c.Replicas, "--child-lost")...)
+	child[0].Thaw()
+	edge.await("GET {a}", "70")
+}
+
+func TestAChildOnARetiredVoterIsSplitAgain(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	dial(t, c.List(local.RESP))
+	parent := follow(t, c, c.Replicas)
+	tool(t, true, "", "members", "set", parent[0].Peer, "--http", c.Replicas[0].HTTP)
+	tool(t, true, "now belong to "+c.Replicas[0].Peer, splitOf(parent)...)
+	follow(t, c, c.Replicas)
+	tool(t, true, "The split is done", splitOf(c.Replicas)...)
+}
