@@ -45,7 +45,7 @@ func TestAGroupThatIsDownFailsOnlyItsOwnKeysAndQuickly(t *testing.T) {
 					}
 				}
 			}
-			edge.expect("DBSIZE", "TRYAGAIN", "TH.FORGET id", "TRYAGAIN", "EVAL return(7) 0", "7")
+			edge.expect("DBSIZE", "TRYAGAIN:", "TH.FORGET id", "TRYAGAIN:", "EVAL return(7) 0", "7")
 			tool(t, false, "group 0 is unavailable", "status", "--http", c.Edges[0].HTTP)
 
 			must(t, c.Edges[0].Stop())

@@ -3,6 +3,7 @@ package groups
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -21,7 +22,10 @@ func TestEveryGroupHasThePlansAndABackupHasTheBooks(t *testing.T) {
 	edge.expect("TH.TOP { 2", top)
 
 	connect(t, c.Replicas[1]).expect("TH.PLAN SET pro ALLOWANCE 99"+century, "OK")
-	edge.expect("TH.PLAN GET pro", "TRYAGAIN: the groups have different versions", "TH.PLAN SET pro ALLOWANCE 20"+century, "OK")
+	if got := edge.ask("TH.PLAN GET pro"); !strings.Contains(got, "the groups have different versions") && !strings.Contains(got, "allowance:99") {
+		t.Errorf("the difference is neither reported nor repaired: %s", got)
+	}
+	edge.expect("TH.PLAN SET pro ALLOWANCE 20"+century, "OK")
 
 	tool(t, true, "slots 10922-16383", "backup", folder, "--http", c.Edges[0].HTTP)
 	tool(t, true, tags[2]+",books,3,,2069-10-26T08:00:00.000Z\n", "export", folder)

@@ -14,7 +14,7 @@ import (
 func TestAScanDoesNotEndAtAnEdgeThatKnowsOfFewerGroups(t *testing.T) {
 	t.Parallel()
 	const inFourthGroup = 3 << 45
-	connect(t, localtest.Start(t, threeGroups(1)).Edges[0]).expect(fmt.Sprint("SCAN ", inFourthGroup), "TRYAGAIN")
+	connect(t, localtest.Start(t, threeGroups(1)).Edges[0]).expect(fmt.Sprint("SCAN ", inFourthGroup), "TRYAGAIN:")
 }
 
 func TestAnUnfinishedSplitIsExportedOnceAndKeepsALivingChild(t *testing.T) {
