@@ -644,6 +644,28 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
 - 3081: [TLS hid a deep pipeline](3081-tls-hid-a-deep-pipeline.md)
+- 3101: [An edge took a parent for its child](3101-an-edge-took-a-parent-for-its-child.md)
+- 3102: [A new edge took one group for the store](3102-a-new-edge-took-one-group-for-the-store.md)
+- 3103: [An edge went back to a replaced child](3103-an-edge-went-back-to-a-replaced-child.md)
+- 3104: [A stalled edge lost a plan in a first split](3104-a-stalled-edge-lost-a-plan-in-a-first-split.md)
+- 3105: [Two changes of a plan left the groups apart](3105-two-changes-of-a-plan-left-the-groups-apart.md)
+- 3106: [A restored group spent by an old plan](3106-a-restored-group-spent-by-an-old-plan.md)
+- 3108: [A split stranded a hold over several slots](3108-a-split-stranded-a-hold-over-several-slots.md)
+- 3109: [A paused child was taken for a lost one](3109-a-paused-child-was-taken-for-a-lost-one.md)
+- 3110: [A starting edge charged another store](3110-a-starting-edge-charged-another-store.md)
+- 3111: [Counts and events left out a new group](3111-counts-and-events-left-out-a-new-group.md)
+- 3112: [A split renumbered the groups](3112-a-split-renumbered-the-groups.md)
+- 3113: [A Go client could no longer set a plan](3113-a-go-client-could-no-longer-set-a-plan.md)
+- 3114: [A hold that was open at a split stopped purges](3114-a-hold-that-was-open-at-a-split-stopped-purges.md)
+- 3115: [A child on a retired voter could not be split](3115-a-child-on-a-retired-voter-could-not-be-split.md)
+- 3116: [A Go client stayed with a cut-off edge](3116-a-go-client-stayed-with-a-cut-off-edge.md)
+- 3117: [A Go client got UNKNOWN where OOM was due](3117-a-go-client-got-unknown-where-oom-was-due.md)
+- 3118: [A cursor of groups died after 90 seconds](3118-a-cursor-of-groups-died-after-90-seconds.md)
+- 3119: [The catalog took a folder past its bound](3119-the-catalog-took-a-folder-past-its-bound.md)
+- 3130: [One order for changes of plans](3130-one-order-for-changes-of-plans.md)
+- 3131: [A Go client mixed a store with its restored copy](3131-a-go-client-mixed-a-store-with-its-restored-copy.md)
+- 3132: [An edge of 0.1 took a group for the store](3132-an-edge-of-0-1-took-a-group-for-the-store.md)
+- 3133: [A Go client took an edge for a parent's replica](3133-a-go-client-took-an-edge-for-a-parents-replica.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
