@@ -46,6 +46,8 @@ type Op struct {
 	Call, Return int64
 	// Format7 says that format 7 may still have been in force when it ran. Record files do not keep it.
 	Format7 bool
+	// Format8 says the same of format 8 or an earlier one.
+	Format8 bool
 }
 
 func (o Op) String() string {

@@ -74,6 +74,8 @@ const (
 	flagFormat7
 	// flagJoint marks a check of a TH.HOLD or a TH.CLOSE.
 	flagJoint
+	// flagFormat8 marks every action of an op with Format8.
+	flagFormat8
 )
 
 func (a *action) has(f flag) bool { return a.flags&f != 0 }

@@ -81,7 +81,7 @@ func (a *action) set(e entry, now span) (entry, bool) {
 		return e, ok
 	}
 	next := entry{}.credit(a.n)
-	if !e.borrowed || e.value.hi >= 0 {
+	if !e.losesHoldsToASet() {
 		next.holds, next.borrowed = e.holds, e.borrowed
 	}
 	if a.has(flagExpires) {

@@ -10,7 +10,7 @@ type draw struct {
 	key    string
 	kind   kind
 	amount int64
-	// inWindow is how much of that was counted in one window, which is known by the first joint hold to draw on it.
+	// inWindow is how much of that was counted in one window or bucket, which is known by the first joint hold to draw on it.
 	inWindow int64
 	window   *joint
 	// regained is when a bucket's rate has brought it all in again: at the earliest if
@@ -27,21 +27,26 @@ func (e entry) drawOn(key string) draw {
 
 // add notes an action that has just been charged to the entry.
 func (d *draw) add(a *action, e entry, j *joint, now span) entry {
-	switch d.amount += a.n; {
-	case a.n == 0:
-	case d.kind == bucket:
+	d.amount += a.n
+	if a.n == 0 || d.kind == counter {
+		return e
+	}
+	if e.joint == nil {
+		e.joint = j
+	}
+	d.inWindow, d.window = d.countedIn(e)+a.n, e.joint
+	switch d.kind {
+	case bucket:
 		d.regained = d.regained.later(now).plus(a.cost())
 		d.regained.hi = max(d.regained.hi, e.deadline.hi)
-	case d.kind == sliding:
+	case sliding:
 		d.addSliding(a, now)
-	case d.kind == window:
-		if e.joint == nil {
-			e.joint = j
-		}
-		d.inWindow, d.window = d.inWindow*bit(d.window == e.joint)+a.n, e.joint
 	}
 	return e
 }
+
+// countedIn is the part of the draw that a limit has seen.
+func (d *draw) countedIn(e entry) int64 { return d.inWindow * bit(d.window == e.joint) }
 
 // settleCounter takes what was drawn, and is not held any more, to have been paid by an earlier counter.
 func (d *draw) settleCounter(actual int64, e entry, name string) entry {
@@ -53,7 +58,7 @@ func (d *draw) settleCounter(actual int64, e entry, name string) entry {
 }
 
 func (d *draw) settleWindow(a *action, e entry, now span) entry {
-	change := max(a.n-d.amount, -d.inWindow*bit(d.window == e.joint))
+	change := max(a.n-d.amount, -d.countedIn(e))
 	switch used, _ := e.value.int64(); {
 	case e.kind == window && e.shape != a.ms:
 		return e.atUnknownRate(a, now)
@@ -67,7 +72,7 @@ func (d *draw) settleWindow(a *action, e entry, now span) entry {
 	return e
 }
 
-func (d *draw) settleBucket(a *action, e entry, now span) entry {
+func (d *draw) settleBucket(a *action, e entry, format8 bool, now span) entry {
 	full := now
 	if e.kind == bucket {
 		if full = e.deadline.later(now); e.shape != a.tokenMs() {
@@ -78,6 +83,9 @@ func (d *draw) settleBucket(a *action, e entry, now span) entry {
 	}
 	unusedMs := float64(d.amount-a.n) * a.tokenMs()
 	back := span{min(unusedMs, max(d.regained.lo-now.hi, 0)), min(unusedMs, max(d.regained.hi-now.lo, 0))}
+	if ownMs := float64(d.countedIn(e)) * a.tokenMs(); d.countedIn(e) < d.amount && !format8 {
+		back = span{min(back.lo, 0), min(back.hi, ownMs)}
+	}
 	if a.has(flagMixedRates) {
 		back = span{min(unusedMs, 0), unusedMs}
 	}
@@ -89,6 +97,6 @@ func (d *draw) settleBucket(a *action, e entry, now span) entry {
 			full = narrowed
 		}
 	}
-	e.fields = fields{kind: bucket, mortal: true, deadline: full, shape: a.tokenMs()}
+	e.fields = fields{kind: bucket, mortal: true, deadline: full, shape: a.tokenMs(), joint: e.joint}
 	return e
 }

@@ -79,7 +79,10 @@ type fields struct {
 	// joint is the close that left a receipt, or the first hold that drew on a window.
 	joint *joint
 	terms *terms // of a plan
-	// borrowed means that a hold has taken the counter below zero, and that it has had holds ever since.
+	// lapses is the end of a jointHold, and format8 means that it was opened in that format.
+	lapses  span
+	format8 bool
+	// borrowed means that such a hold has taken the counter below zero, and that it has had holds ever since.
 	borrowed bool
 }
 

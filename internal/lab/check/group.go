@@ -117,6 +117,7 @@ func newGroup(name string, commands []*command, options Options, report *Report)
 	readReceipts(commands, options)
 	markMixedRates(commands)
 	markReusedHolds(commands)
+	markFormat8(commands)
 	g := &group{commands: commands, options: options}
 	g.link()
 	return g

@@ -116,6 +116,25 @@ func (c *clause) repeats(s state) (may, must bool) {
 	return true, must
 }
 
+func (r *reply) partialRepeat() bool {
+	return r.kind == replyError && strings.HasPrefix(r.text, "ERR only some reserves repeat")
+}
+
+// repeatsInPart reports a TH.ALL that has a repeat of an open hold, a reserve that is none, and another charge.
+func (c *clause) repeatsInPart(s state) bool {
+	var repeat, other, charge bool
+	for _, a := range c.actions {
+		if a.verb != verbReserve {
+			charge = charge || a.n != 0
+		} else if at, open := s[a.key].findHold(a.hold); open && a.n <= s[a.key].holds[at].amount {
+			repeat = true
+		} else {
+			other = true
+		}
+	}
+	return repeat && other && charge
+}
+
 // answersAsRepeat checks that every check was granted, and shows its key as a look would.
 func (c *clause) answersAsRepeat(s state, now span) bool {
 	return !c.reply.refused() && !slices.ContainsFunc(c.actions, func(a action) bool { return !a.showsAsGranted(s[a.key], now) })

@@ -8,8 +8,11 @@ import (
 // The rules of TH.HOLD and TH.CLOSE. The name is an id, whose entry lists what the hold has
 // drawn from each key, or else is the receipt of its close. On a counter it has a hold, under a name that TH.SETTLE does not find.
 
-// How long a receipt lasts without KEEP, and how long a lapsed hold is remembered.
-const receiptMs, lapsedMs = 30_000, 30_000
+// How long a receipt lasts without KEEP, and the least and the most for which a lapsed hold is remembered.
+const receiptMs, lapsedMs, longestLapsedMs = 30_000, 30_000, 86_400_000
+
+// standing is whether a hold is open, and whether it goes by the rules of format 8.
+type standing struct{ open, format8 bool }
 
 // joint is what such a clause has besides its checks.
 type joint struct {
@@ -23,6 +26,8 @@ type joint struct {
 	// keys has the key of each check, and words all that follows the name and the life.
 	keys, words []string
 	reply       reply
+	// advances has the entry of each check, or zero. A SPEND may be raised or closed as a DEBIT.
+	advances []int32
 }
 
 // joint parses what follows TH.HOLD or TH.CLOSE.
@@ -38,7 +43,10 @@ func (p *parser) joint(r reply, closes bool) clause {
 	for i := range c.actions {
 		a := &c.actions[i]
 		a.flags |= flagJoint
-		j.keys = append(j.keys, p.keys[a.key])
+		j.keys, j.advances = append(j.keys, p.keys[a.key]), append(j.advances, 0)
+		if a.needs() == counter && p.plans != nil && len(p.plans.calendars) > 0 {
+			j.advances[i] = p.keyNamed(advancesKey(p.keys[a.key]))
+		}
 		p.failed = p.failed || !r.rejected() && (a.has(flagVerdictOnly) || a.verb != verbDebit && a.verb != verbSpend && a.verb != verbTake && a.verb != verbWindow && a.verb != verbSlide)
 	}
 	c.joint, j.id = j, p.keyNamed(onceKey(j.name))
@@ -61,15 +69,15 @@ func (c *clause) runJoint(before state, now span) (after []state) {
 	case id.kind == onceID, id.kind == jointHold && !c.hasKeysOf(id):
 		return after
 	}
-	for _, open := range [...]bool{true, false} {
-		if !c.mayFind(open, before, now) {
+	for _, at := range [...]standing{{true, false}, {false, false}, {true, true}, {false, true}} {
+		if !c.mayGoBy(at.format8, id) || !c.mayFind(at.open, before, now) {
 			continue
 		}
 		step := c.raise
 		if j.closes {
 			step = c.close
 		}
-		if s, ok := step(before, open, now); ok {
+		if s, ok := step(before, at, now); ok {
 			after = append(after, s)
 		}
 	}
@@ -96,14 +104,13 @@ func (c *clause) mayFind(open bool, s state, now span) bool {
 	if id.kind == missing {
 		return !open
 	}
-	for _, a := range c.actions {
-		_, held := s[a.key].findHold(c.joint.holdName)
-		if _, lapsed := s[a.key].findClosing(lapseMark(c.joint.holdName)); open && lapsed || !open && held {
+	for _, e := range s {
+		_, held := e.findHold(c.joint.holdName)
+		if _, lapsed := e.findClosing(lapseMark(c.joint.holdName)); open && lapsed || !open && held {
 			return false
 		}
 	}
-	end := id.deadline.plus(-lapsedMs)
-	return open && now.lo <= end.hi || !open && now.hi >= end.lo
+	return open && now.lo <= id.lapses.hi || !open && now.hi >= id.lapses.lo
 }
 
 // A counter notes a joint hold's lapse among its closings, to tell it from a hold that went with a deleted counter.
@@ -151,16 +158,16 @@ func (c *clause) drawOf(check int, s state, open bool) draw {
 }
 
 // raise runs a TH.HOLD, taking a lost verdict to be a grant.
-func (c *clause) raise(before state, open bool, now span) (state, bool) {
-	j, s := c.joint, slices.Clone(before)
+func (c *clause) raise(before state, at standing, now span) (state, bool) {
+	j, s, open := c.joint, slices.Clone(before), at.open
 	end := now.plus(j.lifeMs)
 	if open {
-		end = end.later(before[j.id].deadline.plus(-lapsedMs))
+		end = end.later(before[j.id].lapses)
 	}
-	id := entry{fields: fields{kind: jointHold, mortal: true, deadline: end.plus(lapsedMs)}}
+	id := entry{fields: fields{kind: jointHold, mortal: true, deadline: end.plus(lapsedMs), lapses: end, format8: at.format8}}
 	for i, a := range c.actions {
 		if a.spend != nil {
-			draws, ok := c.raiseSpend(i, s, open, end, now)
+			draws, ok := c.raiseSpend(i, s, at, end, now)
 			if id.draws = append(id.draws, draws...); !ok {
 				return nil, false
 			}
@@ -178,10 +185,18 @@ func (c *clause) raise(before state, open bool, now span) (state, bool) {
 			return nil, false
 		}
 		if d.kind == counter {
-			e = e.holdingMore(hold{j.holdName, a.n, end, true})
+			e = e.holdingMore(hold{j.holdName, a.n, end, true}, at.format8)
+		} else if !at.format8 {
+			const roundingMs = 1000
+			id.deadline = id.deadline.later(span{min(e.deadline.lo, end.lo+longestLapsedMs), e.deadline.hi + roundingMs})
 		}
 		s[a.key] = d.add(&a, e, j, now)
 		id.draws = append(id.draws, d)
+	}
+	for _, advances := range j.advances {
+		if advances != 0 {
+			s[advances] = s[advances].holdingMore(hold{j.holdName, 0, end, true}, false)
+		}
 	}
 	if c.reply.refused() {
 		return c.afterRefusal(before, now), true
@@ -192,8 +207,8 @@ func (c *clause) raise(before state, open bool, now span) (state, bool) {
 }
 
 // holdingMore adds an amount that has just been debited to the counter's hold of that name.
-func (e entry) holdingMore(more hold) entry {
-	borrowed := e.borrowed || more.amount > 0 && e.value.hi < 0
+func (e entry) holdingMore(more hold, format8 bool) entry {
+	borrowed := e.borrowed || format8 && more.amount > 0 && e.value.hi < 0
 	e, held := e.withoutJoint(more.name)
 	e.borrowed = borrowed
 	if more.amount += held; more.amount > 0 {
@@ -204,10 +219,16 @@ func (e entry) holdingMore(more hold) entry {
 }
 
 // close runs a TH.CLOSE that is no repeat.
-func (c *clause) close(before state, open bool, now span) (state, bool) {
-	j, s := c.joint, slices.Clone(before)
+func (c *clause) close(before state, at standing, now span) (state, bool) {
+	j, s, open := c.joint, slices.Clone(before), at.open
+	advanced := make([]int64, len(c.actions))
+	for i, advances := range j.advances {
+		if advances != 0 {
+			s[advances], advanced[i] = s[advances].withoutJoint(j.holdName)
+		}
+	}
 	for i, a := range c.actions {
-		if !a.suits(s[a.key].kind) || a.spend != nil && !c.closeSpend(i, s, open, now) {
+		if !a.suits(s[a.key].kind) || a.spend != nil && !c.closeSpend(i, s, at, advanced[i:], now) {
 			return nil, false
 		}
 		if a.verb == verbSpend {
@@ -215,13 +236,14 @@ func (c *clause) close(before state, open bool, now span) (state, bool) {
 		}
 		switch d := c.drawOf(i, before, open); d.kind {
 		case counter:
+			d.amount -= advanced[i]
 			s[a.key] = d.settleCounter(a.n, s[a.key], j.holdName)
 		case window:
 			s[a.key] = d.settleWindow(&a, s[a.key], now)
 		case sliding:
-			s[a.key] = d.settleSliding(&a, s[a.key], now)
+			s[a.key] = d.settleSliding(&a, s[a.key], at.format8, now)
 		default:
-			s[a.key] = d.settleBucket(&a, s[a.key], now)
+			s[a.key] = d.settleBucket(&a, s[a.key], at.format8, now)
 		}
 		if !a.showsAsGranted(s[a.key], now) {
 			return nil, false

@@ -133,7 +133,8 @@ func (c *command) ageAll(states []state, now span) (out []state) {
 
 func (c *clause) run(before state, now span) []state {
 	if c.reply.failed() {
-		if c.reply.wrongType() && c.meetsWrongType(before) || c.reply.closedHold() && c.mayMeetClosedHold(before, now) {
+		if c.reply.wrongType() && c.meetsWrongType(before) || c.reply.closedHold() && c.mayMeetClosedHold(before, now) ||
+			c.reply.partialRepeat() && c.repeatsInPart(before) {
 			return []state{before}
 		}
 		return nil
@@ -149,9 +150,16 @@ func (c *clause) run(before state, now span) []state {
 	if mustRepeat {
 		return out
 	}
-	after, ok := c.apply(before, now)
-	if ok {
-		out = append(out, after)
+	ok := true
+	for _, format8 := range [...]bool{false, true} {
+		if format8 && (len(c.actions) == 0 || !c.actions[0].has(flagFormat8)) {
+			break
+		}
+		after, fits := c.apply(before, format8, now)
+		if fits && !slices.ContainsFunc(out, after.equal) {
+			out = append(out, after)
+		}
+		ok = ok && fits
 	}
 	// With its reply lost, a clause that could not have been granted was
 	// refused, and one that hangs on the exact time may have been.
@@ -181,13 +189,16 @@ func (c *clause) meetsWrongType(s state) bool {
 }
 
 // apply runs the actions, taking a lost verdict to be a grant.
-func (c *clause) apply(before state, now span) (state, bool) {
+func (c *clause) apply(before state, format8 bool, now span) (state, bool) {
+	if !format8 && c.repeatsInPart(before) {
+		return nil, false
+	}
 	s, existed := before, int64(0)
 	for i := range c.actions {
 		a := &c.actions[i]
 		if a.spend != nil {
 			var ok bool
-			if s, ok = a.spendNow(s, now); !ok {
+			if s, ok = a.spendNow(s, format8, now); !ok {
 				return nil, false
 			}
 		}

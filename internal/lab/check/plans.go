@@ -26,8 +26,9 @@ type calendar struct {
 	zone  string
 }
 
-func planKey(name string) string { return planKeyPrefix + name }
-func booksKey(key string) string { return "\x00books " + key }
+func planKey(name string) string    { return planKeyPrefix + name }
+func booksKey(key string) string    { return "\x00books " + key }
+func advancesKey(key string) string { return "\x00advances " + key }
 
 const planKeyPrefix = "\x00TH.PLAN "
 

@@ -52,7 +52,7 @@ func (e entry) using(more use, a *action, now span) entry {
 		}
 		end.hi = max(end.hi, u.until.hi)
 	}
-	if e.fields = (fields{kind: sliding, mortal: true, deadline: end, shape: a.ms}); a.has(flagMixedRates) {
+	if e.fields = (fields{kind: sliding, mortal: true, deadline: end, shape: a.ms, joint: e.joint}); a.has(flagMixedRates) {
 		e.uses = nil
 		return e.atUnknownRate(a, now)
 	}
@@ -112,8 +112,11 @@ func (d *draw) addSliding(a *action, now span) {
 }
 
 // settleSliding allows for a refund that is taken off any step from the draw's first on.
-func (d *draw) settleSliding(a *action, e entry, now span) entry {
+func (d *draw) settleSliding(a *action, e entry, format8 bool, now span) entry {
 	change := use{a.n - d.amount, a.countsUntil(now)}
+	if !format8 {
+		change.amount = max(change.amount, -d.countedIn(e))
+	}
 	switch {
 	case change.amount > 0:
 	case change.amount == 0 || e.kind == missing || now.lo > d.regained.hi:

@@ -9,7 +9,8 @@ import (
 )
 
 // The rules of SPEND. Each of its keys is an action, and the first has the whole. A key's books
-// are an entry of their own, which counts the allowance that is gone, and vanishes when the period ends.
+// are an entry of their own, which counts the allowance that is gone, and vanishes when the period ends. What is held of its
+// allowance and overdraft is another, which has only holds. So no rule for a balance knows of either.
 
 type spend struct {
 	n       int64
@@ -21,6 +22,8 @@ type spend struct {
 type source struct {
 	key, books, plan int32
 	planned          bool
+	// advances is zero if the key can have neither allowance nor overdraft.
+	advances int32
 	// constant takes the place of plan, unless it is nil.
 	constant *terms
 	calendar calendar
@@ -42,7 +45,12 @@ func (p *parser) spend(r reply) (actions []action) {
 			more = false
 		}
 	}
-	for _, src := range sp.sources {
+	hasPlan := false
+	for i, src := range sp.sources {
+		hasPlan = hasPlan || src.planned
+		if src.planned || hasPlan && i == len(sp.sources)-1 {
+			sp.sources[i].advances = p.keyNamed(advancesKey(p.keys[src.key]))
+		}
 		actions = append(actions, action{verb: verbSpend, key: src.key, n: sp.n, reply: r})
 	}
 	actions[0].spend = sp
@@ -85,26 +93,35 @@ func (src *source) periodEnd(s state, now span) span {
 	return span{src.calendar.periodEnd(now.lo, src.zone), src.calendar.periodEnd(now.hi, src.zone)}
 }
 
-// rooms is what each source can give, and funds what it could if nothing were held. They are nil if the SPEND is an error.
-func (sp *spend) rooms(s state) (rooms, funds []int64) {
-	var overdraft int64
+func (src *source) advanced(s state) int64 { return s[src.advances].held() * bit(src.advances != 0) }
+
+func (e entry) held() (amount int64) {
+	for _, h := range e.holds {
+		amount += h.amount
+	}
+	return amount
+}
+
+// rooms is what each source can give, and funds what it could without advances. They are nil if the SPEND is an error.
+func (sp *spend) rooms(s state, format8 bool) (rooms, funds []int64) {
+	var lastOverdraft int64
 	for i, src := range sp.sources {
 		e := s[src.key]
 		if e.kind > counter || src.planned && src.terms(s) == nil {
 			return nil, nil
 		} else if src.planned {
-			overdraft = src.terms(s).overdraft
+			lastOverdraft = src.terms(s).overdraft
 		}
-		var held int64
-		for _, h := range e.holds {
-			held += h.amount
+		own, overdraft := e.value.amount(), lastOverdraft*bit(i == len(sp.sources)-1)
+		credit := sum{}.plus(src.allowanceLeft(s)).plus(min(e.value.plus(overdraft).amount(), overdraft))
+		most := credit.plus(own).amount()
+		if format8 {
+			credit, most = creditInFormat8(e, src.allowanceLeft(s), overdraft)
+		} else if e.borrowed {
+			credit, _ = creditInFormat8(e, src.allowanceLeft(s), overdraft)
+			most = credit.plus(own).amount()
 		}
-		credit := e.value.plus(held).plus(overdraft * bit(i == len(sp.sources)-1))
-		if credit.hi < 0 {
-			credit = sum{}
-		}
-		credit = credit.plus(src.allowanceLeft(s))
-		rooms, funds = append(rooms, credit.plus(-held).amount()), append(funds, credit.amount())
+		rooms, funds = append(rooms, sum{}.plus(credit.plus(-src.advanced(s)).amount()).plus(own).amount()), append(funds, most)
 	}
 	return rooms, funds
 }
@@ -117,25 +134,29 @@ func (s sum) amount() int64 {
 	return math.MaxInt64
 }
 
-// divide returns what each source must give beyond what it holds, and what is then still short.
-func (sp *spend) divide(s state, held []int64) (more []int64, short int64, ok bool) {
-	more, _ = sp.rooms(s)
+// divide cuts each room to what its source must give beyond what it holds, and returns what is then still short.
+func (sp *spend) divide(rooms, held []int64) (short int64) {
 	short = sp.n
 	for _, amount := range held {
 		short = max(short-amount, 0)
 	}
-	for i, room := range more {
-		more[i] = min(room, short)
-		short -= more[i]
+	for i, room := range rooms {
+		rooms[i] = min(room, short)
+		short -= rooms[i]
 	}
-	return more, short, more != nil
+	return short
 }
 
 func (sp *spend) grants(short int64) bool { return short == 0 || sp.upTo && short < sp.n }
 
+func (src *source) unheldAllowance(s state) int64 {
+	return max(src.allowanceLeft(s)-src.advanced(s), 0)
+}
+
 // useAllowance changes the state in place, and returns what the balance must pay of a cost.
-func (src *source) useAllowance(s state, cost int64, now span) (due int64) {
-	covered := min(cost, src.allowanceLeft(s))
+// The allowance that others hold pays only what is beyond payable.
+func (src *source) useAllowance(s state, cost, payable int64, now span) (due int64) {
+	covered := min(cost, src.allowanceLeft(s), max(src.unheldAllowance(s), cost-payable))
 	if covered > 0 {
 		s[src.books].fields = fields{kind: books, value: s[src.books].value.plus(covered), mortal: true, deadline: src.periodEnd(s, now)}
 	}
@@ -143,10 +164,11 @@ func (src *source) useAllowance(s state, cost int64, now span) (due int64) {
 }
 
 // spendNow runs the first action of a SPEND that holds nothing, taking a lost verdict to be a grant.
-func (a *action) spendNow(before state, now span) (state, bool) {
+func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	sp := a.spend
-	shares, short, ok := sp.divide(before, nil)
-	if !ok {
+	shares, _ := sp.rooms(before, format8)
+	short := sp.divide(shares, nil)
+	if shares == nil {
 		return nil, false
 	}
 	if !sp.grants(short) || a.has(flagUncharged) {
@@ -154,21 +176,21 @@ func (a *action) spendNow(before state, now span) (state, bool) {
 	}
 	s := slices.Clone(before)
 	for i, src := range sp.sources {
-		if due := src.useAllowance(s, shares[i], now); due > 0 {
+		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), now); due > 0 {
 			s[src.key] = s[src.key].credit(-due)
 		}
 	}
-	return s, a.showsSpent(s, sp.grants(short), shares, now)
+	return s, a.showsSpent(s, sp.grants(short), shares, format8, now)
 }
 
 // showsSpent checks a reply against the state that its SPEND has left.
-func (a *action) showsSpent(s state, granted bool, shares []int64, now span) bool {
+func (a *action) showsSpent(s state, granted bool, shares []int64, format8 bool, now span) bool {
 	if a.reply.lost() || !a.reply.isVerdict(4+len(shares)) {
 		return a.reply.lost() && granted
 	}
 	var available, amount sum
 	end, got := span{math.Inf(1), math.Inf(1)}, a.reply.items
-	rooms, _ := a.spend.rooms(s)
+	rooms, _ := a.spend.rooms(s, format8)
 	for i, room := range rooms {
 		if src := &a.spend.sources[i]; src.planned {
 			own := src.periodEnd(s, now)
@@ -186,9 +208,9 @@ func (a *action) showsSpent(s state, granted bool, shares []int64, now span) boo
 }
 
 // heldBy is what the joint hold has drawn from each source of the SPEND that begins at a check.
-func (c *clause) heldBy(first int, s state, open bool) (held []int64) {
+func (c *clause) heldBy(first int, s state, at standing) (held []int64) {
 	for i, src := range c.actions[first].spend.sources {
-		if held = append(held, c.drawOf(first+i, s, open).amount); src.planned {
+		if held = append(held, c.drawOf(first+i, s, at.open).amount); src.planned && at.format8 {
 			held[i] = s[src.key].heldUnder(c.joint.holdName)
 		}
 	}
@@ -203,40 +225,53 @@ func (e entry) heldUnder(name string) int64 {
 }
 
 // raiseSpend is that SPEND's part in a TH.HOLD. It changes the state in place.
-func (c *clause) raiseSpend(first int, s state, open bool, end, now span) (draws []draw, ok bool) {
-	a, shares := &c.actions[first], c.heldBy(first, s, open)
-	more, short, ok := a.spend.divide(s, shares)
-	for i := 0; i < len(more) && a.spend.grants(short) && !a.has(flagUncharged); i++ {
-		key := a.spend.sources[i].key
-		if shares[i] += more[i]; more[i] > 0 {
-			s[key] = s[key].credit(-more[i])
+func (c *clause) raiseSpend(first int, s state, at standing, end, now span) (draws []draw, ok bool) {
+	a, shares := &c.actions[first], c.heldBy(first, s, at)
+	more, _ := a.spend.rooms(s, at.format8)
+	short := a.spend.divide(more, shares)
+	take := func(key int32, n int64) {
+		if n > 0 {
+			s[key] = s[key].credit(-n)
 		}
-		s[key] = s[key].holdingMore(hold{c.joint.holdName, more[i], end, true})
+		s[key] = s[key].holdingMore(hold{c.joint.holdName, n, end, true}, at.format8)
+	}
+	for i := 0; i < len(more) && a.spend.grants(short) && !a.has(flagUncharged); i++ {
+		src, own := &a.spend.sources[i], more[i]
+		if src.advances != 0 && !at.format8 {
+			own = min(max(own-src.unheldAllowance(s), 0), s[src.key].value.amount())
+			take(src.advances, more[i]-own)
+		}
+		take(src.key, own)
+		shares[i] += more[i]
 		draws = append(draws, draw{key: c.joint.keys[first+i], kind: counter, amount: shares[i]})
 	}
-	return draws, ok && a.showsSpent(s, a.spend.grants(short), shares, now)
+	return draws, more != nil && a.showsSpent(s, a.spend.grants(short), shares, at.format8, now)
 }
 
 // closeSpend is the same in a TH.CLOSE.
-func (c *clause) closeSpend(first int, s state, open bool, now span) bool {
-	a, shares := &c.actions[first], c.heldBy(first, s, open)
-	_, funds := a.spend.rooms(s)
-	for i, most := range funds {
-		if a.spend.sources[i].planned {
-			shares[i] = min(shares[i], most)
-		}
-	}
-	more, short, ok := a.spend.divide(s, shares)
-	if !ok {
+func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, now span) bool {
+	a, drawn := &c.actions[first], c.heldBy(first, s, at)
+	shares := slices.Clone(drawn)
+	more, funds := a.spend.rooms(s, at.format8)
+	if more == nil {
 		return false
 	}
+	for i, most := range funds {
+		if at.format8 && a.spend.sources[i].planned {
+			shares[i] = min(shares[i], most)
+		}
+		backed := min(advanced[i], most) // the plan may have been cut
+		shares[i], more[i] = shares[i]-advanced[i]+backed, max(more[i]-backed, 0)
+	}
+	short := a.spend.divide(more, shares)
 	more[len(more)-1] += short
 	unpaid := a.n
 	for i, src := range a.spend.sources {
-		d := draw{amount: shares[i]}
+		ofBalances, held := draw{amount: drawn[i] - advanced[i]}, s[src.key].heldUnder(c.joint.holdName)
 		shares[i] = min(shares[i]+more[i], unpaid)
-		s[src.key] = d.settleCounter(src.useAllowance(s, shares[i], now), s[src.key], c.joint.holdName)
+		payable := min(ofBalances.amount-held+s[src.key].value.plus(held).amount(), max(shares[i]-advanced[i], 0))
+		s[src.key] = ofBalances.settleCounter(src.useAllowance(s, shares[i], payable*bit(!at.format8), now), s[src.key], c.joint.holdName)
 		unpaid -= shares[i]
 	}
-	return a.showsSpent(s, true, shares, now)
+	return a.showsSpent(s, true, shares, at.format8, now)
 }

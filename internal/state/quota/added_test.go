@@ -43,3 +43,22 @@ func TestTheLargestCommandsAddNoMoreThanTheyClaim(t *testing.T) {
 		}
 	}
 }
+
+func TestPurgesChangeNoMoreThanTheyClaim(t *testing.T) {
+	key, checks := fmt.Sprintf("%0400d", 0), ""
+	for i := range command.MaxChecks - 1 {
+		checks += fmt.Sprintf(", slide s%d 1 9 1000", i)
+	}
+	m := NewMachine(Config{Chunks: 1})
+	for _, line := range []string{"plan set p 9 0 1000", "set " + key + " 9", "hold h 1000 spend 12 " + key + "=p" + checks} {
+		apply(m, parse(line), epoch)
+	}
+	m = twinOf(t, m)
+	for _, purge := range []command.Command{command.Release([]byte("h"), []byte(key)), parse("del " + key + " books")} {
+		before := m.ChangedBytes()
+		reply := apply(m, purge, epoch).String()
+		if added, most := m.ChangedBytes()-before, MaxChangeBytes(purge.Decoded()); added > int64(most) || reply != "1" && reply != "[1]" {
+			t.Errorf("a purge got %s, and made %d bytes of changes where it claims %d", reply, added, most)
+		}
+	}
+}

@@ -34,10 +34,12 @@ func (e *evaluator) all(p command.Parts) {
 		e.out = appendWrongType(e.out)
 	} else if all.mixesRates() {
 		e.out = command.AppendError(e.out, command.CodeErr, textMixedRates)
-	} else if err := e.openSpends(all, nil); err != nil {
+	} else if err := e.openSpends(all, nil, e.holdsInBalance()); err != nil {
 		e.out = command.AppendError(e.out, command.CodeErr, err.Error())
 	} else if granted := e.judgeAll(all); all.namesClosedHold() {
 		e.out = appendClosedHold(e.out)
+	} else if !e.chargesPartialRepeats() && all.repeatsInPart() {
+		e.out = command.AppendError(e.out, command.CodeErr, textPartialRepeat)
 	} else if all.overflows(granted) {
 		e.out = appendOverflow(e.out)
 	} else {
@@ -111,10 +113,17 @@ func (e *evaluator) judgeAll(all *checks) (granted bool) {
 		} else if earlier := all.opensSameHold(i); earlier != nil {
 			v = e.judgeRepeat(op, earlier.N)
 		}
-		if v.charges(op, v.room()) {
+		switch {
+		case !v.charges(op, v.room()):
+		case op.IsSource():
+			all.spending.try(i, c)
+		default:
 			chargeValue(op, c)
 		}
 		all.verdicts[i], granted = v, granted && v.room()
+	}
+	if all.hasSpend {
+		all.spending.forgetTries()
 	}
 	if all.repeat = !e.grantsAnyRepeat() && all.repeatsEveryHold(); all.repeat {
 		for i := range all.ops {
@@ -134,6 +143,20 @@ func (all *checks) repeatsEveryHold() (repeats bool) {
 		}
 	}
 	return repeats
+}
+
+const textPartialRepeat = "only some reserves repeat open holds, so the other checks may have been charged already"
+
+const _ = uint(groupReplyBytes + partReplyBytes - 3 - len(textPartialRepeat))
+
+// repeatsInPart reports a command that may be new, or a repeat of which one hold has lapsed. Reserves are safe either way, but no other charge is.
+func (all *checks) repeatsInPart() bool {
+	var repeats, charges bool
+	for i := range all.ops {
+		op := &all.ops[i]
+		repeats, charges = repeats || all.verdicts[i].repeat, charges || op.Kind != command.KindReserve && op.N != 0
+	}
+	return repeats && charges && !all.repeat
 }
 
 func (all *checks) namesClosedHold() bool {

@@ -19,6 +19,10 @@ import (
 // keptPeriods is how many later periods must end before one is forgotten.
 const keptPeriods = 3
 
+// Books of hours, days or weeks outlast the month of their last use. Otherwise a
+// move to a monthly plan would open a period with the start of one that has been invoiced.
+const hourMs, hoursInAnyMonth = 3600_000, 32 * 24
+
 // period is what a key has used in one, by who paid. Its times are Unix milliseconds.
 type period struct {
 	start, end int64
@@ -126,6 +130,8 @@ type account struct {
 	// allowance and alerts are the plan's, and drawnBefore is what the command found gone of that.
 	allowance, drawnBefore int64
 	alerts                 []byte
+	// tried is what the checks that have been judged so far would take of the allowance.
+	tried int64
 	// turned means that the command found no open period. changed means that it has entered an amount, and only
 	// then are the books written. So a look, which anybody may make under any plan, chooses no calendar.
 	turned, changed bool
@@ -140,7 +146,7 @@ func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
 		record = remembered{}
 	}
 	a.decode(record.contents(command.TypeBooks))
-	a.found, a.hadPeriod = record.deadline, a.open.end != 0
+	a.found, a.hadPeriod, a.tried = record.deadline, a.open.end != 0, 0
 	// Only a restore that puts the time back can make it earlier than the open period.
 	now := c.nowMs()
 	a.turned = now >= a.open.end || now < a.open.start
@@ -161,13 +167,26 @@ func (a *account) enter(figure *int64, n int64) {
 
 // save writes the books, if they have changed.
 func (a *account) save(rec *recorder, c *cell) {
-	if a.turned && (a.changed || a.hadPeriod) {
+	if a.turned && (a.changed || a.hadPeriod) || a.changed && !rec.booksLeaveKeyAlone() {
 		c.change() // even a missing key then remembers the time, so no later command falls in the period before
 	}
 	if !a.changed {
 		return
 	}
-	a.write(rec, a.append(a.encoded[:0]), max(a.found, command.Time(0).PlusMs(a.open.end+keptPeriods*a.longestMs)))
+	idleMs := keptPeriods * a.longestMs
+	if !rec.booksLeaveKeyAlone() {
+		idleMs = max(idleMs, min(a.longestMs, hourMs)*hoursInAnyMonth)
+	}
+	a.write(rec, a.append(a.encoded[:0]), max(a.found, command.Time(0).PlusMs(a.open.end+idleMs)))
+}
+
+// deleteBooks runs a KindDel with FlagBooks.
+func (e *evaluator) deleteBooks(op *command.Op, c *cell) {
+	record := decodeRemembered(e.table.Get(e.booksKeyOf(op)))
+	if !e.booksLeaveKeyAlone() && record.deadline > c.now && len(record.contents(command.TypeBooks)) > 0 {
+		c.change()
+	}
+	e.forget(e.booksKeyOf(op))
 }
 
 // keepUntil sees that the record is there until a time, if only as empty books, which choose no calendar.
@@ -210,6 +229,9 @@ func booksChangeBytes(op *command.Op) int {
 func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most need) found {
 	if !op.Flags.Any(command.FlagHeld) {
 		f.need = min(f.need, needSmallGrowth)
+	}
+	if most == needSmallGrowth && op.Flags.Any(command.FlagActual) && ks.advancesOn(op.Key) != 0 {
+		f.need = min(f.need, needRenewal) // the hold made no counter, and its close frees the room for one
 	}
 	if f.need = ks.needAmongCrowds(op, key, min(most, f.need)); !op.UsesBooks() {
 		return f

@@ -134,7 +134,7 @@ func (ks *keyspace) recordsFootprint() Footprint {
 	contents := keys.NameBytes + holds.NameBytes + ids.NameBytes + ids.ValueBytes - ids.Records*rememberedBytes
 	sparseIndex := ks.table.IndexBytes() - (keys.Records+holds.Records+ids.Records)*table.IndexBytesPerRecord
 	f := ks.fixed.plus(ks.opaque).plus(turnoverFootprint.times(ks.turnovers)).plus(slidingFootprint.times(ks.slidings)).plus(ks.claims.Footprint).plus(ks.grownFeed())
-	f = f.plus(budgetDrawFootprint.times(ks.budgetDraws))
+	f = f.plus(budgetDrawFootprint.times(ks.budgetDraws)).plus(sinceFootprint.times(ks.datedBuckets))
 	f.MemoryBytes += contents + keys.Records*keyMemoryBytes + holds.Records*holdMemoryBytes + ids.Records*onceMemoryBytes +
 		max(sparseIndex, 0) + ks.unpaidNodeBytes() + ks.openHolds.bytes()
 	f.SnapshotBytes += contents + keys.Records*keyEntryBytes + holds.Records*holdEntryBytes + ids.Records*onceEntryBytes

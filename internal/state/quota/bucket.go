@@ -98,6 +98,9 @@ func (b *bucket) setDebt(c *cell, debt Int128) {
 		c.value = value{last: c.last}
 		return
 	}
+	if c.since != 0 && b.worth > c.worth {
+		c.since = c.now
+	}
 	c.become(EntryBucket)
 	wait, rounding := b.duration(debt)
 	c.ends, c.amount, c.worth = c.now.Plus(wait), rounding, b.worth

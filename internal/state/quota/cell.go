@@ -16,9 +16,12 @@ type cell struct {
 	wasRemoved  bool // the table holds EntryNothing for it
 	wasOpaque   bool // or an opaque value
 	hadTurnover bool // or a bucket that has one
+	wasDated    bool // or a since
 	wasSliding  bool // or a sliding window
 	// hadFunds means that a write has found a budget that had not run out.
 	hadFunds bool
+	// advanced is what open holds have of the key's allowance and overdraft. Only a SPEND with a plan loads it.
+	advanced Int128
 	// knownEnd is the firstEnd of what the table holds.
 	knownEnd command.Time
 }
@@ -40,7 +43,7 @@ func (ks *keyspace) load(c *cell, key *table.Key) {
 	if c.wasSliding = c.kind == EntrySliding; c.wasSliding {
 		c.data = slices.Clone(c.data) // the table may move it when another cell is stored
 	}
-	c.hadFunds = false
+	c.hadFunds, c.wasDated, c.advanced = false, c.isDatedBucket(), Int128{}
 	c.now = max(ks.clock, c.last)
 }
 
@@ -152,6 +155,9 @@ func (ks *keyspace) put(c *cell) {
 	}
 	if has := c.turnover != 0; has != c.hadTurnover {
 		ks.countTurnover(c.key, oneIf(has)-oneIf(c.hadTurnover))
+	}
+	if is := c.isDatedBucket(); is != c.wasDated {
+		ks.countDatedBucket(c.key, oneIf(is)-oneIf(c.wasDated))
 	}
 	if !c.exists() {
 		if c.deadline() <= ks.clock {

@@ -107,7 +107,7 @@ func (reads Reads) With(c command.Command) (all Reads, grew bool) {
 
 // NewDraft returns a draft that can be used again and again.
 func NewDraft() *Draft {
-	d := &Draft{m: NewMachine(Config{Chunks: 1}), standIns: standIns{map[string]command.Time{}, map[[2]string]bool{}}}
+	d := &Draft{m: NewMachine(Config{Chunks: 1}), standIns: standIns{map[string]command.Time{}, map[[2]string]bool{}, map[advanceKey]advancesSeen{}}}
 	d.m.draft, d.pages.byKey = d, map[string][]*collection.Page{}
 	return d
 }
@@ -125,6 +125,8 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	d.pages.begin(from.config)
 	clear(d.standIns.endingAt)
 	clear(d.standIns.left)
+	clear(d.standIns.advances)
+	clear(m.advances.roots)
 	d.contents, d.loadedBytes, d.maxValueBytes = d.contents[:0], 0, from.config.maxValueBytes()
 }
 
@@ -136,6 +138,7 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 func (d *Draft) Load(from *Machine, reads Reads, ticks int) (tooMany Reads) {
 	d.loadedAt = max(d.loadedAt, from.timeOfReads(reads, d.stamp)+command.Time(ticks)*draftStep)
 	d.m.stamp = d.loadedAt
+	defer d.summarizeAdvances(from, reads)
 	for i := range reads {
 		switch op := &reads[i]; op.Kind {
 		case command.KindExpectKey:

@@ -9,7 +9,8 @@ type standIns struct {
 	// endingAt has, by key, the deadline of the earlier of the two.
 	endingAt map[string]command.Time
 	// left has the keys and names of the joint holds that have been given nodes of their own.
-	left map[[2]string]bool
+	left     map[[2]string]bool
+	advances map[advanceKey]advancesSeen
 }
 
 // summarizeHolds gives a value that was copied a tree of the draft's own. One node stands

@@ -1,6 +1,10 @@
 package quota
 
-import "github.com/tallyhouse/tallyhouse/internal/state/command"
+import (
+	"cmp"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
 
 // draw is what a joint hold has taken from one key.
 //
@@ -9,21 +13,28 @@ import "github.com/tallyhouse/tallyhouse/internal/state/command"
 type draw struct {
 	amount int64
 
-	// Of a budget's amount, so much is held in its counter's set of that generation.
-	held       int64
-	generation uint64
+	// Of a budget's amount, so much is held in its counter's set of that generation, and so much is
+	// an advance. The rest was paid by a counter that has gone.
+	held, advanced int64
+	generation     uint64
 
 	// The rest is for a bucket or a window. At most refundable can go back.
 	refundable int64
-	// at is the end of the window in which that was counted, or the time from which a bucket has been regaining it.
+	// at is when the first of that was counted, or the time from which a bucket has been regaining it.
+	// In format 8 a window has its end here.
 	at command.Time
+	// raises are those of a sliding window.
+	raises raises
 	// fastest is the highest rate at which a bucket was drawn from since then.
 	fastest Worth
 	// turnover is what the bucket's would be if nobody else had drawn on it after this hold.
 	turnover Turnover
 }
 
-const bucketDrawBytes = 3*8 + 8 + turnoverBytes
+const bucketDrawBytes, slidingDrawBytes = 3*8 + 8 + turnoverBytes, 3*8 + len(raises{})
+
+// forfeited is what a budget's earlier counters have paid. That is neither refunded nor charged again.
+func (d *draw) forfeited() int64 { return d.amount - d.held - d.advanced }
 
 // The most that the reply of a TH.CLOSE takes: found, and the head of its array.
 const receiptHeadBytes = 2 + 2
@@ -48,18 +59,30 @@ func (d *draw) decode(r *command.Reader, kind EntryKind, end command.Time) {
 }
 
 // review gives up the refund of a limit that has recovered from the draw.
-func (d *draw) review(op *command.Op, c *cell) {
-	if d.refundable == 0 || !c.exists() || !meters[op.Kind].(limitMeter).review(d, op, c) {
+func (d *draw) review(op *command.Op, c *cell, ofFormat8 bool) {
+	refundable := d.refundable != 0 && c.exists()
+	if refundable && ofFormat8 {
+		refundable = d.reviewOfFormat8(op, c)
+	} else if refundable {
+		refundable = meters[op.Kind].(limitMeter).review(d, op, c)
+	}
+	if !refundable {
 		*d = draw{amount: d.amount}
 	}
 }
 
 // add notes a check that has just been charged.
-func (d *draw) add(op *command.Op, c *cell) {
-	if op.N != 0 && op.Kind.IsLimit() {
+func (d *draw) add(op *command.Op, c *cell, ofFormat8 bool) {
+	refundable := d.refundable + op.N
+	switch {
+	case op.N == 0 || !op.Kind.IsLimit():
+	case ofFormat8:
+		d.noteOfFormat8(op, c)
+	default:
+		c.since = cmp.Or(c.since, c.now)
 		meters[op.Kind].(limitMeter).note(d, op, c)
 	}
-	d.amount, d.refundable = d.amount+op.N, d.refundable+op.N
+	d.amount, d.refundable = d.amount+op.N, refundable
 }
 
 // settle brings what a limit was charged to the op's amount, as far as that can be undone.
@@ -73,9 +96,9 @@ func (d *draw) settle(op *command.Op, c *cell) {
 	}
 }
 
-func (windowMeter) note(d *draw, _ *command.Op, c *cell) { d.at = c.ends }
+func (windowMeter) note(d *draw, _ *command.Op, c *cell) { d.at = cmp.Or(d.at, c.now) }
 
-func (windowMeter) review(d *draw, _ *command.Op, c *cell) bool { return c.ends == d.at }
+func (windowMeter) review(d *draw, _ *command.Op, c *cell) bool { return c.hasGrantsOf(d.at) }
 
 func (windowMeter) refund(d *draw, op *command.Op, c *cell, unused int64) {
 	useWindow(op, c, -min(unused, d.refundable))
@@ -90,6 +113,14 @@ func (bucketMeter) note(d *draw, op *command.Op, c *cell) {
 }
 
 func (bucketMeter) review(d *draw, op *command.Op, c *cell) bool {
+	if b := bucketOf(op); !c.hasGrantsOf(d.at) { // so the time that has passed says nothing
+		d.refundable, d.at, d.fastest = d.queued(&b, c), c.now, c.worth
+	}
+	d.fastest = min(d.fastest, c.worth)
+	return d.reviewBucket(op, c)
+}
+
+func (d *draw) reviewBucket(op *command.Op, c *cell) (refundable bool) {
 	b := bucketOf(op)
 	if queued := d.queued(&b, c); d.unregained(&b, c.now).less(b.cost(queued)) {
 		d.refundable, d.at = queued, c.now

@@ -36,8 +36,8 @@ type EntryKind uint8
 const (
 	EntryNothing EntryKind = iota // a key removed moments ago: Key, Time; or one that is watched: also Marked, Deadline
 	EntryCounter                  // Key, Time, Balance, ExpiresMs; if it has holds, Generation and Deadline (the last one's)
-	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond), Worth, Turnover
-	EntryWindow                   // Key, Time, Deadline, Amount (used)
+	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond), Worth, Turnover, Since
+	EntryWindow                   // Key, Time, Deadline, Amount (used), Since
 	EntryHold                     // Key, Hold, Deadline, Amount, Generation
 	EntryOnce                     // Key (the id), Deadline, Fingerprint, Reply
 	EntrySession                  // Session, Deadline, Number (acknowledged), Floor, Era (if they differ)
@@ -57,7 +57,7 @@ const (
 	// EntryClaims is a claim.List: Number (its proposer), Deadline, Data. It is among the first half of the chunks.
 	EntryClaims = EntryTombstone + 1
 
-	// EntrySliding is a sliding window: Key, Time, Deadline, Amount (used, as of its last charge), Data. In a tag it is a window with one more bit.
+	// EntrySliding is a sliding window: Key, Time, Deadline, Amount (used, as of its last charge), Data, Since. In a tag it is a window with one more bit.
 	EntrySliding = EntryWindow | 0x10
 	// EntryEvents is a record of an events.Feed: Key (its name), Data, and Era if it ends with that. It is among the first half of the chunks.
 	EntryEvents = EntrySliding + 1
@@ -98,6 +98,7 @@ type Entry struct {
 	Amount      int64
 	Worth       Worth
 	Turnover    Turnover
+	Since       command.Time
 	Session     command.SessionID
 	Number      uint64
 	Floor, Era  uint64
@@ -197,6 +198,9 @@ func (v *value) appendEntry(dst, key []byte, balance Int128) []byte {
 	} else if v.last != 0 {
 		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(v.last))
 	}
+	if v.since != 0 {
+		tag, dst = tag|tagSince, le.AppendUint64(dst, uint64(v.since))
+	}
 	switch v.kind {
 	case EntryNothing:
 		if v.marked {
@@ -206,7 +210,12 @@ func (v *value) appendEntry(dst, key []byte, balance Int128) []byte {
 		dst[start] = tag
 		return endLongValue(append(binary.AppendUvarint(le.AppendUint64(dst, uint64(v.ends)), uint64(v.amount)), v.data...), start)
 	case EntryBucket, EntryWindow:
-		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(v.ends)), uint64(v.amount))
+		dst = le.AppendUint64(dst, uint64(v.ends))
+		if v.kind == EntryWindow && v.since != 0 { // the longest varint would pass keyEntryBytes
+			dst = le.AppendUint64(dst, uint64(v.amount))
+		} else {
+			dst = binary.AppendUvarint(dst, uint64(v.amount))
+		}
 		if v.worth != 0 {
 			dst = appendUint56(dst, uint64(v.worth))
 		}
@@ -258,7 +267,7 @@ func (ks *keyspace) balanceWithHolds(v *value) Int128 {
 
 // keyValue is the reverse of appendKeyEntry, but for the holds' amounts.
 func (e *Entry) keyValue() value {
-	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, turnover: e.Turnover, data: e.Data, holds: holdSet{generation: e.Generation, borrowed: e.Borrowed}}
+	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, turnover: e.Turnover, since: e.Since, data: e.Data, holds: holdSet{generation: e.Generation, borrowed: e.Borrowed}}
 	if e.Kind == EntryNothing {
 		v.markEnds = e.Deadline
 	} else if e.Kind != EntryCounter {
@@ -315,7 +324,7 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 	case spaceOnce:
 		e.Kind, e.Key = EntryOnce, n.Rest()
 		e.Deadline, e.Fingerprint, e.Reply = command.Time(v.Uint64()), v.Uint64(), v.Take(uint64(len(v.Rest())))
-		ok = command.ValidName(e.Key) && len(e.Reply) <= maxOnceReplyBytes && e.Reply.Valid()
+		ok = command.ValidName(e.Key) && len(e.Reply) <= e.remembered().maxReplyBytes() && e.Reply.Valid()
 	case spaceSessions:
 		e.Kind, e.Deadline, e.Number = EntrySession, command.Time(v.Uint64()), v.Uint64()
 		if e.Floor = e.Number; !v.Done() {
@@ -347,6 +356,12 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 		word := v.Uint64()
 		e.Time, e.Marked = command.Time(word&^timeMarked), word&timeMarked != 0
 	}
+	if tag&tagSince != 0 && (e.Kind == EntryBucket || e.Kind == EntryWindow) {
+		e.Since, tag = command.Time(v.Uint64()), tag&^tagSince
+		if e.Since <= 0 {
+			return false
+		}
+	}
 	if tag&^tagTime == byte(EntrySliding) {
 		e.Kind, e.Deadline, e.Amount = EntrySliding, command.Time(v.Uint64()), int64(v.Uvarint())
 		e.Data = v.Take(uint64(len(v.Rest())))
@@ -360,7 +375,12 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 		}
 		return tag == tagTime
 	case EntryBucket, EntryWindow:
-		e.Deadline, e.Amount = command.Time(v.Uint64()), int64(v.Uvarint())
+		e.Deadline = command.Time(v.Uint64())
+		if e.Kind == EntryWindow && e.Since != 0 {
+			e.Amount = int64(v.Uint64())
+		} else {
+			e.Amount = int64(v.Uvarint())
+		}
 		if e.Kind == EntryBucket && !v.Done() {
 			if e.Worth = Worth(uint56(v.Take(worthBytes))); e.Worth == 0 {
 				return false

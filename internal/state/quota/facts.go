@@ -70,6 +70,9 @@ func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
 		}
 		return dst
 	}
+	if advanced := cm.deadlines.sumAfter(cm.advancesOn(key.Name), c.now); advanced.positive() || c.since != 0 {
+		dst = spellNumbers(dst, advanced.hi, int64(advanced.lo), int64(c.since), int64(c.turnover)) // it has no eighth, unlike the next
+	}
 	low := int64(c.balance.lo)
 	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth), cm.holdsFact(&c))
 	if held := cm.deadlines.sum(c.holds.root).minus(cm.deadlines.sumUpTo(c.holds.root, c.now)); held.positive() && !cm.ignoresOpenHolds() {

@@ -92,6 +92,9 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 	case mayCreate(op):
 		key := ks.keyOf(op)
 		f := ks.needOf(op, key)
+		if most == needSmallGrowth && ks.mayDateBucket(op, key) {
+			f.need = max(f.need, needSmallGrowth)
+		}
 		if f.need == needNothing {
 			f.paidBytes = int32(opGrowth(op).MemoryBytes)
 		}

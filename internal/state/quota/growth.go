@@ -32,7 +32,7 @@ func mayCreate(op *command.Op) bool {
 	case command.KindWatch:
 		return op.N > 0
 	case command.KindDebit:
-		return op.N > 0 && op.Flags != 0 || op.UsesBooks()
+		return op.N > 0 && op.Flags != 0 || op.Flags.Any(command.FlagPlan|command.FlagThen)
 	case command.KindPlan:
 		return op.Flags.Any(command.FlagPlan)
 	}

@@ -14,13 +14,16 @@ import (
 
 // budgetDraw is one budget's part of an open hold's record:
 //
-//	all that was drawn, what the counter holds of that, the generation of its set, the length of the key, the key
+//	all that was drawn, what the counter holds of that, the generation of its set, the length of the key, the key, the advance
 //
 // A record has no room for very many long keys. Those have the length zero, and then most of their hash and a KeyDigest.
+// Format 8 stores no advance, and leaves hasAdvance out of the first number.
 type budgetDraw []byte
 
 const (
 	budgetHeadBytes = 3*8 + 1
+	advanceBytes    = 8
+	hasAdvance      = 1 << 63
 	keyHashBytes    = 6
 	longKeyBytes    = keyHashBytes + len(KeyDigest{})
 	// mostDrawsBytes leaves room for a type, a length and the count of the budgets.
@@ -28,6 +31,25 @@ const (
 
 	_ = uint(mostDrawsBytes/command.MaxChecks - budgetHeadBytes - longKeyBytes)
 )
+
+// The draws begin with the count of the budgets. From format 9 that has the bit drawsOfFormat9, and is followed by the
+// seconds for which the record outlasts lapsedLife. A check may then take drawExcessBytes more than it can in a reply.
+const (
+	drawsOfFormat9   = 0x80
+	drawsHeadBytes   = 1 + 3
+	drawExcessBytes  = 8
+	maxOpenHoldBytes = maxOnceReplyBytes + drawsHeadBytes + command.MaxChecks*drawExcessBytes
+
+	_ = uint(table.CheckedValueBytes - rememberedBytes - maxOpenHoldBytes)
+	_ = uint(partReplyBytes + drawExcessBytes - max(slidingDrawBytes, bucketDrawBytes+turnoverBytes+sinceBytes))
+)
+
+func (first remembered) maxReplyBytes() int {
+	if first.isOpenHold() {
+		return maxOpenHoldBytes
+	}
+	return maxOnceReplyBytes
+}
 
 // budgetDrawFootprint is what one may take outside its record. It is paid for when the hold opens.
 var budgetDrawFootprint = Footprint{holdSetBytes + filterBytesPerHoldSet + nodeBytes + endingBytes, holdSetEntryBytes}
@@ -41,14 +63,28 @@ func DigestOfKey(key []byte) KeyDigest {
 	return KeyDigest(sum[:])
 }
 
+// spellsKey reports whether a hold with so many checks has room for the key.
+func spellsKey(key []byte, checks int) bool {
+	return len(key) <= min(mostDrawsBytes/checks-budgetHeadBytes, math.MaxUint8)
+}
+
 // appendBudgetDraw is for a hold with so many checks.
-func (ks *keyspace) appendBudgetDraw(dst []byte, d *draw, key []byte, checks int) []byte {
-	dst = le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, uint64(d.amount)), uint64(d.held)), d.generation)
-	if len(key) <= min(mostDrawsBytes/checks-budgetHeadBytes, math.MaxUint8) {
-		return append(append(dst, byte(len(key))), key...)
+func (ks *keyspace) appendBudgetDraw(dst []byte, d *draw, op *command.Op, checks int, ofFormat8 bool) []byte {
+	dst = le.AppendUint64(dst, uint64(d.amount)|uint64(oneIf(!ofFormat8))*hasAdvance)
+	dst = le.AppendUint64(le.AppendUint64(dst, uint64(d.held)), d.generation)
+	if spellsKey(op.Key, checks) {
+		dst = append(append(dst, byte(len(op.Key))), op.Key...)
+	} else {
+		hash, digest := ks.hashKeys.positions[spaceKeys].Sum(op.Key), DigestOfKey(op.Key)
+		if d.held == 0 && d.advanced > 0 && op.UsesBooks() { // it may have no counter
+			hash = ks.hashKeys.positions[spaceOnce].Sum(ks.booksKeyOf(op).Name)
+		}
+		dst = append(append(append(dst, 0), le.AppendUint64(nil, hash)[8-keyHashBytes:]...), digest[:]...)
 	}
-	hash, digest := le.AppendUint64(nil, ks.hashKeys.positions[spaceKeys].Sum(key)), DigestOfKey(key)
-	return append(append(append(dst, 0), hash[8-keyHashBytes:]...), digest[:]...)
+	if ofFormat8 {
+		return dst
+	}
+	return le.AppendUint64(dst, uint64(d.advanced))
 }
 
 // cutBudgetDraw is safe on any bytes, and returns nil if they are too few.
@@ -57,6 +93,9 @@ func cutBudgetDraw(b []byte) (first budgetDraw, rest []byte) {
 	if len(b) >= budgetHeadBytes && b[budgetHeadBytes-1] != 0 {
 		size = budgetHeadBytes + int(b[budgetHeadBytes-1])
 	}
+	if len(b) >= size && budgetDraw(b).hasAdvance() {
+		size += advanceBytes
+	}
 	if len(b) < size {
 		return nil, nil
 	}
@@ -64,13 +103,25 @@ func cutBudgetDraw(b []byte) (first budgetDraw, rest []byte) {
 }
 
 func (b budgetDraw) draw() draw {
-	return draw{amount: int64(le.Uint64(b)), held: b.held(), generation: le.Uint64(b[16:])}
+	return draw{amount: int64(le.Uint64(b) &^ hasAdvance), held: b.held(), advanced: b.advanced(), generation: le.Uint64(b[16:])}
 }
 
 func (b budgetDraw) held() int64 { return int64(le.Uint64(b[8:])) }
 
+func (b budgetDraw) hasAdvance() bool { return le.Uint64(b)&hasAdvance != 0 }
+
+func (b budgetDraw) advanced() int64 {
+	if !b.hasAdvance() {
+		return 0
+	}
+	return int64(le.Uint64(b[len(b)-advanceBytes:]))
+}
+
 func (b budgetDraw) set(d draw) {
-	le.PutUint64(b, uint64(d.amount))
+	if b.hasAdvance() {
+		le.PutUint64(b[len(b)-advanceBytes:], uint64(d.advanced))
+	}
+	le.PutUint64(b, uint64(d.amount)|le.Uint64(b)&hasAdvance)
 	le.PutUint64(b[8:], uint64(d.held))
 	le.PutUint64(b[16:], d.generation)
 }
@@ -83,7 +134,7 @@ func (b budgetDraw) spelledKey() []byte {
 	if b[budgetHeadBytes-1] == 0 {
 		return nil
 	}
-	return b[budgetHeadBytes:]
+	return b[budgetHeadBytes:][:b[budgetHeadBytes-1]]
 }
 
 func (b budgetDraw) digest() KeyDigest { return KeyDigest(b[budgetHeadBytes+keyHashBytes:]) }
@@ -102,7 +153,13 @@ func (ks *keyspace) keyOfDraw(b budgetDraw) (key []byte) {
 	}
 	var hash [8]byte
 	copy(hash[8-keyHashBytes:], b[budgetHeadBytes:])
-	ks.table.VisitAt(ks.table.PositionOfHash(le.Uint64(hash[:])), spaceKeys, func(name, stored []byte) {
+	at := ks.table.PositionOfHash(le.Uint64(hash[:]))
+	ks.table.VisitAt(at, spaceOnce, func(id, stored []byte) {
+		if name, isBooks := command.BooksOf(id); isBooks && decodeRemembered(stored).deadline > ks.clock && b.isOf(name) {
+			key = name
+		}
+	})
+	ks.table.VisitAt(at, spaceKeys, func(name, stored []byte) {
 		var v value
 		if v.decode(stored); v.deadline() > ks.clock && b.isOf(name) {
 			key = name
@@ -113,14 +170,14 @@ func (ks *keyspace) keyOfDraw(b budgetDraw) (key []byte) {
 
 // draws returns what an open hold's record has: its budgets, and behind them its limits. Any other record has none.
 func (first remembered) draws() (budgets int, b []byte) {
-	if !first.isOpenHold() {
+	b = first.contents(command.TypeDraws)
+	switch {
+	case len(b) == 0:
 		return 0, nil
+	case first.isOfFormat8():
+		return int(b[0]), b[1:]
 	}
-	r := command.NewReader(first.reply[1:])
-	if b = r.Bytes(); len(b) == 0 {
-		return 0, nil
-	}
-	return int(b[0]), b[1:]
+	return int(b[0] &^ drawsOfFormat9), b[drawsHeadBytes:]
 }
 
 func (first remembered) countBudgets() int64 {
@@ -128,23 +185,33 @@ func (first remembered) countBudgets() int64 {
 	return int64(budgets)
 }
 
-// heldBudgets yields the draws that held something when the record was written. They point into it.
+// heldBudgets yields those of openBudgets that had something of a counter.
 func (first remembered) heldBudgets(yield func(budgetDraw) bool) {
+	first.openBudgets(func(b budgetDraw) bool { return b.held() <= 0 || yield(b) })
+}
+
+// openBudgets yields the draws that held something, or had an advance, when the record was written. They point into it.
+func (first remembered) openBudgets(yield func(budgetDraw) bool) {
 	var b budgetDraw
 	for left, rest := first.draws(); left > 0; left-- {
-		if b, rest = cutBudgetDraw(rest); b == nil || b.held() > 0 && !yield(b) {
+		if b, rest = cutBudgetDraw(rest); b == nil || (b.held() > 0 || b.advanced() > 0) && !yield(b) {
 			return
 		}
 	}
 }
 
 // end is when an open hold lapses.
-func (first remembered) end() command.Time { return first.deadline - lapsedLife }
+func (first remembered) end() command.Time {
+	if first.isOfFormat8() {
+		return first.deadline - lapsedLife
+	}
+	return first.deadline - lapsedLife - command.Time(le.Uint32(first.contents(command.TypeDraws))>>8)*command.Second
+}
 
 // pins reports whether some counter may still count on the record, at that agreed clock. A
 // command that does not write those counters may then neither remove nor replace it.
 func (first remembered) pins(clock command.Time) bool {
-	for range first.heldBudgets {
+	for range first.openBudgets {
 		return first.end() > clock
 	}
 	return false
@@ -153,7 +220,7 @@ func (first remembered) pins(clock command.Time) bool {
 // copyOfDraw returns a copy of a name's record, and in that its draw on a counter, or nil if it holds nothing there.
 func (ks *keyspace) copyOfDraw(name *table.Key, key []byte) (remembered, budgetDraw) {
 	record := decodeRemembered(bytes.Clone(ks.table.Get(name)))
-	for b := range record.heldBudgets {
+	for b := range record.openBudgets {
 		if b.isOf(key) {
 			return record, b
 		}
@@ -172,6 +239,8 @@ func (ks *keyspace) replaceID(name *table.Key, next remembered) {
 		ks.countForTenant(spaceOnce, name.Position(), name.Name, budgetDrawFootprint.times(more))
 	}
 	ks.relistJointHold(name, old, next)
+	ks.removeAdvances(old)
+	ks.enterAdvances(next)
 }
 
 // unpaidNodeBytes is what the trees take beyond the nodes that joint holds have paid for.
@@ -179,7 +248,7 @@ func (ks *keyspace) unpaidNodeBytes() int64 {
 	return max(ks.deadlines.bytes()-ks.budgetDraws*nodeBytes, 0)
 }
 
-// drawsGrowth bounds what a command behind an id needs for its budgets, beyond the room for its reply.
+// drawsGrowth bounds what a command behind an id needs for its draws, beyond the room for its reply.
 func drawsGrowth(body command.Parts) (growth Footprint) {
 	if body[0].Kind != command.KindHold {
 		return growth
@@ -187,6 +256,8 @@ func drawsGrowth(body command.Parts) (growth Footprint) {
 	for op := range body.Ops {
 		if op.Kind == command.KindDebit {
 			growth = growth.plus(named(budgetDrawFootprint.MemoryBytes, budgetDrawFootprint.SnapshotBytes, len(op.Key)))
+		} else {
+			growth = growth.plus(Footprint{drawExcessBytes, drawExcessBytes})
 		}
 	}
 	return growth

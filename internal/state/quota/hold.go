@@ -17,7 +17,7 @@ type holdSet struct {
 	// from the time at which the set's first hold was opened, so it is the same on every replica.
 	generation uint64
 	root       nodeID // the amounts by deadline; zero if there are no holds
-	// borrowed means that a SPEND's hold has taken the counter below zero, against an allowance or an overdraft.
+	// borrowed means that a hold of format 8 has taken the counter below zero, against an allowance or an overdraft.
 	borrowed bool
 	// latest is the last deadline in the tree, and none comes before soonest. So most commands need not look at it.
 	soonest, latest command.Time

@@ -16,9 +16,9 @@ import (
 // It is among the holds of each budget (see held.go), so the amount comes back at its end with no command. Buckets and
 // windows get nothing back at a lapse: they recover by themselves.
 
-// lapsedLife is how long the draws of a lapsed hold are remembered, so that a late close does not
-// charge its buckets and windows twice. It must be the same on every replica.
-const lapsedLife = 30 * command.Second
+// A lapsed hold is remembered for as long as its buckets and windows count it, so that a late close
+// does not charge them twice, but within these bounds. They must be the same on every replica.
+const lapsedLife, longestLapsedLife = 30 * command.Second, 24 * 3600 * command.Second
 
 const (
 	textNameTaken = "the name is that of a closed hold or a TH.ONCE id; give each hold a new name"
@@ -39,6 +39,8 @@ type jointHold struct {
 
 	end   command.Time // zero if there was no record
 	draws [command.MaxChecks]draw
+	// ofFormat8 means that the hold was opened in that format, or is being.
+	ofFormat8 bool
 
 	order   drawOrder
 	scratch []byte
@@ -90,7 +92,7 @@ func (j *jointHold) run(group command.Parts, held remembered, arrival command.Ti
 		held = remembered{}
 	}
 	j.loadDraws(held)
-	switch badPlan := e.openSpends(&j.checks, j.draws[:]); {
+	switch badPlan := e.openSpends(&j.checks, j.draws[:], j.ofFormat8); {
 	case !sameKeys:
 		e.out = command.AppendError(e.out, command.CodeErr, textOtherKeys)
 	case !j.wellTyped():
@@ -154,10 +156,10 @@ func (o *drawOrder) fits(held remembered, ops []command.Op) bool {
 func (j *jointHold) loadDraws(held remembered) {
 	if held.reply == nil {
 		clear(j.draws[:len(j.ops)])
-		j.end = 0
+		j.end, j.ofFormat8 = 0, j.e.holdsInBalance()
 		return
 	}
-	j.end = held.end()
+	j.end, j.ofFormat8 = held.end(), held.isOfFormat8()
 	_, rest := held.draws()
 	var b budgetDraw
 	for _, i := range j.order.budgets {
@@ -167,22 +169,44 @@ func (j *jointHold) loadDraws(held remembered) {
 	r := command.NewReader(rest)
 	for _, i := range j.order.limits {
 		j.draws[i].decode(&r, needs[j.ops[i].Kind], j.end)
+		if j.hasRaises(i) {
+			copy(j.draws[i].raises[:], r.Take(uint64(len(raises{}))))
+		}
 	}
+}
+
+func (j *jointHold) hasRaises(i int) bool { return j.ops[i].Kind == command.KindSlide && !j.ofFormat8 }
+
+// secondsBeyondLapsedLife is for how much longer a limit may count the hold.
+func (j *jointHold) secondsBeyondLapsedLife() command.Time {
+	life := lapsedLife
+	for _, i := range j.order.limits {
+		life = max(life, min(j.cells[i].ends-j.end, longestLapsedLife))
+	}
+	return (life - lapsedLife + command.Second - 1) / command.Second
 }
 
 // saveDraws writes the record, whose size depends only on the keys and their kinds. So a raise needs no room for it.
 func (j *jointHold) saveDraws() {
 	b, size := append(j.scratch[:0], byte(len(j.order.budgets))), receiptHeadBytes
+	deadline := j.end + lapsedLife
+	if !j.ofFormat8 {
+		seconds := j.secondsBeyondLapsedLife()
+		b, deadline = le.AppendUint32(b[:0], uint32(seconds)<<8|drawsOfFormat9|uint32(b[0])), deadline+seconds*command.Second
+	}
 	for _, i := range j.order.budgets {
-		b = j.e.appendBudgetDraw(b, &j.draws[i], j.ops[i].Key, len(j.ops))
+		b = j.e.appendBudgetDraw(b, &j.draws[i], &j.ops[i], len(j.ops), j.ofFormat8)
 	}
 	for _, i := range j.order.limits {
 		b = j.draws[i].append(b, needs[j.ops[i].Kind], j.end)
+		if j.hasRaises(i) {
+			b = append(b, j.draws[i].raises[:]...)
+		}
 	}
 	size += len(j.order.budgets)*spendReplyBytes + len(j.order.limits)*limitReceiptBytes
 	b = append(b, make([]byte, max(size-len(b), 0))...) // the room for its receipt
 	j.scratch = command.AppendBytes(append(b, byte(command.TypeDraws)), b)
-	j.save(remembered{j.end + lapsedLife, j.order.hash, j.scratch[len(b):]})
+	j.save(remembered{deadline, j.order.hash, j.scratch[len(b):]})
 }
 
 func (j *jointHold) save(record remembered) {
@@ -199,20 +223,20 @@ func (first remembered) isOpenHold() bool {
 // review finds out how much of each draw is still held.
 func (j *jointHold) review() {
 	for _, i := range j.order.limits {
-		if j.e.format >= format.Nine && j.draws[i].countsInRewoundWindow(&j.ops[i], &j.cells[i]) {
+		if j.e.format >= format.Nine && j.ofFormat8 && j.draws[i].countsInRewoundWindow(&j.ops[i], &j.cells[i]) {
 			continue
 		}
-		j.draws[i].review(&j.ops[i], &j.cells[i])
+		j.draws[i].review(&j.ops[i], &j.cells[i], j.ofFormat8)
 	}
 	for _, i := range j.order.budgets {
 		if c := &j.cells[i]; !c.owns(j.holdOn(i), c.now) {
-			j.draws[i] = draw{amount: j.draws[i].amount}
+			j.draws[i] = draw{amount: j.draws[i].amount, advanced: j.draws[i].advanced}
 		}
-		if j.ops[i].UsesBooks() {
+		if j.ofFormat8 && j.ops[i].UsesBooks() {
 			j.draws[i].amount = j.draws[i].held // a counter that has gone cannot have paid for an allowance
 		}
 		if j.end <= j.now {
-			j.draws[i].amount = 0 // it came back at the lapse
+			j.draws[i].amount, j.draws[i].advanced = 0, 0 // it came back at the lapse
 		}
 	}
 }
@@ -248,7 +272,8 @@ func (j *jointHold) raise(end command.Time) {
 	}
 	for i := range j.ops {
 		op := &j.ops[i]
-		if j.draws[i].add(op, &j.cells[i]); op.Kind == command.KindDebit {
+		j.draws[i].add(op, &j.cells[i], j.ofFormat8)
+		if op.Kind == command.KindDebit {
 			j.raiseBudget(i, end)
 		}
 	}
@@ -286,15 +311,26 @@ func (j *jointHold) judgeRaise() (granted bool) {
 // raiseBudget adds what has just been debited to what the counter holds, and moves its end.
 func (j *jointHold) raiseBudget(i int, end command.Time) {
 	e, op, c, d, old := j.e, &j.ops[i], &j.cells[i], &j.draws[i], j.holdOn(i)
-	if d.held += op.N; d.held == 0 || op.N == 0 && end == j.end {
+	var advanced int64
+	if op.IsSource() {
+		advanced = j.spending.sources[i].advanced
+	}
+	d.held, d.advanced = d.held+op.N-advanced, d.advanced+advanced
+	if op.N == 0 && (d.held == 0 || end == j.end) {
 		return
 	}
 	c.change()
+	if !op.UsesBooks() && !spellsKey(op.Key, len(j.ops)) {
+		c.become(EntryCounter) // or no record would have the key's name
+	}
+	if d.held == 0 {
+		return
+	}
 	d.generation = e.addHold(c, openedHold{op.Key, j.record.Name, true}, end, d.held).generation
 	if old.amount > 0 {
 		e.deadlines.leave(&c.holds, old)
 	}
-	c.holds.borrowed = c.holds.borrowed || op.N > 0 && c.balance.less(Int128{})
+	c.holds.borrowed = c.holds.borrowed || j.ofFormat8 && op.N > 0 && c.balance.less(Int128{})
 }
 
 // close runs TH.CLOSE.
@@ -330,11 +366,10 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	j.save(remembered{j.now.PlusMs(lifeMs), fingerprint, e.out[start:]})
 }
 
-// settledBalance gives back only what the counter's own hold has. The rest of the draw was
-// paid by a counter that has been deleted or has expired, and is neither refunded nor charged again.
+// settledBalance gives back only what the counter's own hold has.
 func (j *jointHold) settledBalance(i int) Int128 {
 	held := j.draws[i].held
-	due := max(j.ops[i].N-(j.draws[i].amount-held), 0)
+	due := max(j.ops[i].N-j.draws[i].forfeited(), 0)
 	return j.cells[i].balance.plus(wide(held - due))
 }
 

@@ -25,6 +25,7 @@ type keyspace struct {
 
 	// Derived, and different from replica to replica.
 	deadlines             deadlineTrees
+	advances              advances
 	removedKeys           int64 // records of EntryNothing
 	expiries              expiries
 	dropped               []droppedPages // oldest first
@@ -49,6 +50,7 @@ func newKeyspace(config Config) keyspace {
 		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
 		expiries: expiries{byTick: map[int64]*[]table.Position{}}, outlook: newOutlook(config, records), planSum: new(atomic.Uint64),
+		advances: advances{roots: map[advanceKey]nodeID{}},
 	}
 }
 

@@ -132,9 +132,9 @@ func (ks *keyspace) noteJointLapse(name []byte, record remembered, now command.T
 	if end := record.end(); end > now || end <= ks.clock || !ks.hasFeed() {
 		return 0
 	}
-	for b := range record.heldBudgets {
+	for b := range record.openBudgets {
 		if key := ks.keyOfDraw(b); key != nil && ks.serves(key) {
-			ks.feed.Note(&events.Event{Kind: events.Lapsed, Time: record.end(), Key: key, Hold: name, Amount: b.held()})
+			ks.feed.Note(&events.Event{Kind: events.Lapsed, Time: record.end(), Key: key, Hold: name, Amount: b.held() + b.advanced()})
 			noted++
 		}
 	}

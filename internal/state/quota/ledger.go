@@ -84,6 +84,9 @@ func (l *ledger) countStored(space table.Space, name, b []byte) {
 	if space == spaceKeys && hasTurnover(b) {
 		room = room.plus(turnoverFootprint)
 	}
+	if space == spaceKeys && isDatedBucket(b) {
+		room = room.plus(sinceFootprint)
+	}
 	if space == spaceKeys && isSliding(b) {
 		room = room.plus(slidingFootprint)
 	}
@@ -137,9 +140,10 @@ type census struct {
 	recount *recount // nil unless the tenants have changed
 	crowds  crowds
 
-	turnovers   int64 // buckets that have one
-	slidings    int64 // sliding windows
-	budgetDraws int64 // in the records of joint holds
+	turnovers    int64 // buckets that have one
+	datedBuckets int64 // those that have a since
+	slidings     int64 // sliding windows
+	budgetDraws  int64 // in the records of joint holds
 }
 
 // recount makes the ledger of other tenants, by a walk through the table in short steps.

@@ -69,7 +69,7 @@ func holdItem(key, name []byte, h hold, now command.Time) command.Reply {
 
 // listDraws appends a joint hold's budgets. One whose counter is gone still pins the name: see command.IsRemnant.
 func (ks *keyspace) listDraws(items [][]byte, name []byte, record remembered, prefix []byte, now command.Time) [][]byte {
-	for b := range record.heldBudgets {
+	for b := range record.openBudgets {
 		key, h := ks.keyOfDraw(b), b.hold(record.end())
 		if key == nil || h.deadline <= now || !ks.serves(key) {
 			continue
@@ -77,6 +77,9 @@ func (ks *keyspace) listDraws(items [][]byte, name []byte, record remembered, pr
 		if _, inDatabase := command.SplitKey(key); bytes.HasPrefix(inDatabase, prefix) {
 			if owner := ks.valueOf(key); !owner.owns(h, now) {
 				h = hold{}
+			}
+			if b.advanced() > 0 {
+				h = hold{deadline: record.end(), amount: h.amount + b.advanced()}
 			}
 			items = append(items, holdItem(key, name, h, now))
 		}

@@ -81,7 +81,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	var key table.Key
 	var sessions []Entry
 	var opaque Footprint
-	var turnovers, slidings, budgetDraws int64
+	var turnovers, datedBuckets, slidings, budgetDraws int64
 	var jointHolds []byte
 	var lastID command.Time
 	removed, sets, pages, ledger := 0, 0, 0, emptyLedger(m.ledger.tenants)
@@ -106,7 +106,8 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 			m.table.Hash(&key, spaceOnce, e.Key)
 			b := batch.Add(&key, rememberedBytes+len(e.Reply))
 			e.remembered().encode(b)
-			if budgetDraws += e.remembered().countBudgets(); e.remembered().pins(m.clock) {
+			if budgets := e.remembered().countBudgets(); budgets > 0 {
+				budgetDraws += budgets
 				jointHolds = command.AppendBytes(jointHolds, e.Key)
 			}
 			ledger.countStored(spaceOnce, e.Key, b)
@@ -123,6 +124,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 			ledger.countStored(spaceKeys, e.Key, b)
 			removed, sets = removed+int(oneIf(e.Kind == EntryNothing)), sets+int(oneIf(e.Generation != 0))
 			turnovers, slidings = turnovers+oneIf(e.Turnover != 0), slidings+oneIf(e.Kind == EntrySliding)
+			datedBuckets += oneIf(v.isDatedBucket())
 			if e.Kind.IsOpaque() {
 				opaque = opaque.plus(opaqueFootprint(len(e.Key), len(e.Data)))
 				for range e.slots {
@@ -144,6 +146,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	defer l.Unlock()
 	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
 	l.missingPages += pages
+	m.datedBuckets += datedBuckets
 	m.expiries.leaveOut(0, lastID.Plus(idGrace), m.clock)
 	m.opaque, m.turnovers, m.slidings = m.opaque.plus(opaque), m.turnovers+turnovers, m.slidings+slidings
 	l.jointHolds, m.budgetDraws = append(l.jointHolds, jointHolds...), m.budgetDraws+budgetDraws
@@ -195,6 +198,7 @@ func (m *Machine) loadJointHold(id []byte) {
 	m.table.Hash(&name, spaceOnce, id)
 	record := decodeRemembered(bytes.Clone(m.table.Get(&name)))
 	m.relistJointHold(&name, remembered{}, record)
+	m.enterAdvances(record)
 	for b := range record.heldBudgets {
 		var c cell
 		m.table.Hash(&m.partKey, spaceKeys, bytes.Clone(m.keyOfDraw(b)))

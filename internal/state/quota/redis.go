@@ -19,7 +19,7 @@ func (e *evaluator) executeRedis(op *command.Op, c *cell) {
 		e.clear(c)
 	case command.KindDel:
 		if op.UsesBooks() {
-			e.forget(e.booksKeyOf(op))
+			e.deleteBooks(op, c)
 			return
 		}
 		e.out = command.AppendInt(e.out, oneIf(c.exists()))
@@ -81,10 +81,7 @@ func (e *evaluator) set(op *command.Op, c *cell) {
 	if skip {
 		return
 	}
-	if expiresMs := c.expiresMs; c.holds.borrowed && c.balance.less(Int128{}) {
-		e.clear(c) // or its holds would give back what it never had
-		c.expiresMs = expiresMs
-	}
+	e.dropBorrowedHolds(c)
 	e.assign(c, op.N)
 	if op.TTLMs != 0 {
 		e.expireAt(c, c.expiryOf(op))

@@ -18,7 +18,8 @@ func (e *evaluator) release(name *table.Key, op *command.Op) {
 		return
 	}
 	c, h := &e.alone, b.hold(record.end())
-	if e.openForWrite(c, e.keyOf(op)); c.owns(h, c.now) {
+	e.openForWrite(c, e.keyOf(op))
+	if h.amount > 0 && c.owns(h, c.now) {
 		c.change()
 		e.adoptStray(c, h)
 		c.balance = c.balance.Plus(h.amount)
@@ -39,7 +40,7 @@ func (e *evaluator) disown(h openedHold) {
 	if b == nil {
 		return
 	}
-	b.set(draw{amount: b.draw().amount})
+	b.set(draw{amount: b.draw().amount, advanced: b.advanced()})
 	e.putRemembered(&name, record)
 	if !slices.ContainsFunc(e.disowned, func(other []byte) bool { return bytes.Equal(other, h.name) }) {
 		e.disowned = append(e.disowned, h.name)
@@ -57,14 +58,14 @@ func (e *evaluator) endHolds() {
 	e.opened, e.disowned = e.opened[:0], e.disowned[:0]
 }
 
-// disownedChangeBytes bounds what endHolds lists.
-func disownedChangeBytes(p command.Parts) (bytes int) {
-	if kind := p[0].Kind; kind != command.KindMulti && kind != command.KindCommit {
-		return 0
-	}
+// rewrittenHoldsBytes bounds what release and endHolds list. A release names one key, but writes a record that may have many.
+func rewrittenHoldsBytes(p command.Parts) (bytes int) {
+	mayDisown := p[0].Kind == command.KindMulti || p[0].Kind == command.KindCommit
 	for i := range p {
-		if p[i].Kind == command.KindHold {
+		if p[i].Kind == command.KindHold && mayDisown {
 			bytes += chunkBytes + int(onceGrowth(p.At(i-1)).SnapshotBytes)
+		} else if p[i].Releases() {
+			bytes += maxOpenHoldBytes
 		}
 	}
 	return bytes

@@ -46,6 +46,11 @@ func (s *script) run(line string) {
 		s.SetFormat(format.Number(number(rest)))
 	case "reload":
 		s.Machine = restore(s.t, s.config, snapshot(s.Machine))
+	case "books":
+		_, items := s.List(command.Listing{Of: command.Books, Prefix: []byte(rest), Count: 100}, s.stamp)
+		for _, item := range items {
+			fmt.Fprintf(&s.out, "books: %v\n", command.Reply(item))
+		}
 	case "keys":
 		fmt.Fprintf(&s.out, "keys: %d\n", s.Keys())
 	default:

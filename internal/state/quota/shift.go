@@ -26,7 +26,7 @@ type Shift struct {
 
 // Apply moves an entry, and reports whether it is still part of the state. It leaves alone the bytes that the entry pointed to.
 func (s Shift) Apply(e *Entry) (kept bool, err error) {
-	e.Time = s.moved(e.Time)
+	e.Time, e.Since = s.moved(e.Time), s.moved(e.Since)
 	switch e.Kind {
 	case EntrySession, EntryOutcome, EntryClaims:
 		return false, nil // a session's name has its date of birth, and claims are made again
@@ -81,8 +81,11 @@ func (s Shift) moveDraws(record remembered) {
 		d.generation = s.movedGeneration(d.generation)
 		b.set(d)
 	}
+	if !record.isOfFormat8() {
+		return
+	}
 	// A limit's time is stored as a distance from the hold's end, and so moves with that. That is wrong
-	// only for the end of a window that is still open, and no other draw has a time that is still to come.
+	// only where format 8 has the end of an open window, and no other draw has a time that is still to come.
 	for l := range record.limitDraws {
 		if at := l.at(record.end()); at > s.LastWrite {
 			l.setAt(s.movedWindowEnd(at, s.LastWrite+s.By), s.moved(record.end()))

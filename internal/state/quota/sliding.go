@@ -106,6 +106,9 @@ func (s *steps) store(c *cell) {
 	for _, n := range s.counts[newest+1 : oldest+1] {
 		data = binary.AppendUvarint(data, uint64(n))
 	}
+	if old := stepLength(c.slidingPeriodMs()); c.since != 0 && old != s.length {
+		c.since = max(c.since, c.now-c.now%old-slidingSteps*old) // what has stopped counting does not start again
+	}
 	c.become(EntrySliding)
 	c.amount, c.ends, c.data = s.used, s.endOf(newest), append([]byte(nil), data...)
 }
@@ -200,32 +203,8 @@ func (slidingMeter) report(dst command.Reply, op *command.Op, c *cell, v verdict
 	return appendLimitVerdict(dst, v, max(op.Limit-used, 0), ends-c.now)
 }
 
-func (slidingMeter) note(d *draw, _ *command.Op, c *cell) {
-	if d.refundable == 0 {
-		d.at = c.now
-	}
-}
-
-func (slidingMeter) review(d *draw, op *command.Op, c *cell) bool {
-	length := stepLength(op.PeriodMs)
-	return c.now/length-d.at/length <= slidingSteps
-}
-
-// refund begins with the step of the draw's first part, since it does not know those of its raises. That may leave
-// a newer count in place of an older one, which never makes room sooner than it is due.
-func (slidingMeter) refund(d *draw, op *command.Op, c *cell, unused int64) {
-	var s steps
-	s.load(c, op.PeriodMs)
-	for age, back := s.age(d.at), min(unused, d.refundable); age <= slidingSteps && back > 0; age-- {
-		if back = s.giveBack(age, back); age == 0 {
-			break
-		}
-	}
-	s.store(c)
-}
-
 // isSliding reports whether an encoded value is a sliding window.
-func isSliding(b []byte) bool { return b[0]&^tagMarked == byte(EntrySliding) }
+func isSliding(b []byte) bool { return b[0]&^(tagMarked|tagSince) == byte(EntrySliding) }
 
 // countSliding counts the room of a sliding window's data that comes or goes.
 func (cs *census) countSliding(key *table.Key, sign int64) {

@@ -59,7 +59,7 @@ func (m *Machine) UnclosedHolds(names [][]byte) (open, lapsed [][]byte) {
 
 // holdsElsewhere reports the record of a joint hold that was open at a split, on the side which has not got its keys. No close comes there.
 func (ks *keyspace) holdsElsewhere(record remembered) bool {
-	for b := range record.heldBudgets {
+	for b := range record.openBudgets {
 		if key := b.spelledKey(); key != nil {
 			return !ks.serves(key)
 		}

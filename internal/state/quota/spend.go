@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -13,7 +12,7 @@ import (
 // A SPEND divides one amount among its sources, in their order. Each gives what is left of its plan's allowance, and then
 // its balance. The last may go below zero by the overdraft. Each source is then an ordinary budget for its share.
 //
-// A hold takes its share from the counter alone, which may go below zero meanwhile. The allowance pays only at the close.
+// A hold takes from the counter only what that has. The rest is an advance (see advances.go), which is paid at the close.
 // So a lapse gives everything back with no command, and a period's books never wait for a hold.
 
 // spendReplyBytes bounds the reply of a SPEND with one source: [granted, available, amount, renews_after_ms, share].
@@ -30,6 +29,8 @@ type spending struct {
 	accounts []account
 	// draws are nil unless the command is a TH.HOLD or a TH.CLOSE.
 	draws []draw
+	// ofFormat8 means that the command goes by the rules of that format.
+	ofFormat8 bool
 }
 
 // source is one key of a SPEND.
@@ -37,8 +38,14 @@ type source struct {
 	// asked is the whole SPEND's amount, and end the index that follows its last source.
 	asked int64
 	end   int
-	// share is what this key has given.
-	share int64
+	// share is what this key has given, and advanced what this command has added to its advance.
+	share, advanced int64
+	// claimed is how much of its room a close has counted in its share already.
+	claimed int64
+	// hasCredit means that a plan may give it an allowance or an overdraft, so that its advances matter.
+	hasCredit bool
+	// inBalance means that its counter's holds may have some of the allowance, as in format 8.
+	inBalance bool
 	// owned is its balance with all that is held of it.
 	owned                Int128
 	allowance, overdraft int64
@@ -51,7 +58,7 @@ type source struct {
 }
 
 // openSpends reads the plans and books that the checks name. draws is nil unless they are a joint command's.
-func (e *evaluator) openSpends(all *checks, draws []draw) error {
+func (e *evaluator) openSpends(all *checks, draws []draw, ofFormat8 bool) error {
 	if !all.hasSpend {
 		return nil
 	}
@@ -59,7 +66,7 @@ func (e *evaluator) openSpends(all *checks, draws []draw) error {
 	if s.e == nil {
 		*s = spending{e: e, all: all, sources: make([]source, command.MaxChecks), accounts: make([]account, command.MaxChecks)}
 	}
-	s.draws = draws
+	s.draws, s.ofFormat8 = draws, ofFormat8
 	for i := range all.cells {
 		s.accounts[i].record, s.accounts[i].changed = nil, false
 	}
@@ -102,6 +109,10 @@ func (s *spending) open(first int) error {
 	s.sources[end-1].overdraft = plan.Overdraft
 	for i := first; i < end; i++ {
 		s.sources[i].account = cmp.Or(s.sources[i].account, firstAccount)
+		s.sources[i].hasCredit = ops[i].UsesBooks() || firstAccount != nil && i == end-1
+		if s.sources[i].hasCredit {
+			s.e.loadAdvances(s.cell(i))
+		}
 	}
 	return nil
 }
@@ -155,6 +166,7 @@ func (s *spending) reckon() {
 	for i := range s.all.ops {
 		if s.all.ops[i].IsSource() {
 			s.sources[i].owned = s.e.balanceWithHolds(&s.cell(i).value)
+			s.sources[i].inBalance = s.ofFormat8 || s.cell(i).holds.borrowed
 		}
 	}
 }
@@ -164,23 +176,29 @@ func (src *source) allowanceLeft() int64 {
 	if src.allowance == 0 {
 		return 0
 	}
-	return max(src.allowance-src.account.drawn(), 0)
+	return max(src.allowance-src.account.drawn(), 0) - src.account.tried
 }
 
 // room is what the source can still give.
-func (src *source) room(c *cell) int64 { return src.roomBeside(src.owned.minus(c.balance)) }
+func (src *source) room(c *cell) int64 { return src.roomWith(c.balance, c.advanced) }
 
-// roomBeside is room while so much is held. A debt beyond the overdraft leaves the allowance whole, but what is held does not.
-func (src *source) roomBeside(held Int128) int64 {
-	room := wide(src.allowanceLeft()).minus(held)
-	if credit := src.owned.Plus(src.overdraft); credit.positive() {
-		room = room.plus(credit)
+// roomWith takes advances off the allowance and the overdraft, and never off the balance. A debt leaves the allowance whole.
+func (src *source) roomWith(balance, advanced Int128) int64 {
+	own := balance.amount()
+	credit := wide(src.allowanceLeft()).Plus(min(balance.Plus(src.overdraft).amount(), src.overdraft))
+	if src.inBalance {
+		credit = wide(src.roomBeside(src.owned.minus(balance)) - own)
 	}
-	if n, fits := room.Int64(); fits || !room.positive() {
-		return n * oneIf(room.positive())
-	}
-	return math.MaxInt64
+	return sumOrMost(own, credit.minus(advanced).amount())
 }
+
+// unheldAllowance is what is neither used nor advanced.
+func (src *source) unheldAllowance(c *cell) int64 {
+	return wide(src.allowanceLeft()).minus(c.advanced).amount()
+}
+
+// amount is the nearest number that is not negative, and fits in 64 bits.
+func (n Int128) amount() int64 { return max(n.clamped(), 0) }
 
 // divide sets each source's N to what it must add to what it holds, so that the shares come to the amount. It returns what is still short.
 func (s *spending) divide(first int, cells []cell) (short int64) {
@@ -191,13 +209,13 @@ func (s *spending) divide(first int, cells []cell) (short int64) {
 	}
 	for i := range sources {
 		op := &s.all.ops[first+i]
-		op.N = min(short, sources[i].room(&cells[s.all.cellOf[first+i]]))
+		op.N = min(short, max(sources[i].room(&cells[s.all.cellOf[first+i]])-sources[i].claimed, 0))
 		short -= op.N
 	}
 	return short
 }
 
-// judge is called for each source in turn, as checks are tried on the tentative cells. There a charge counts as if it were held.
+// judge is called for each source in turn, as checks are tried on the tentative cells.
 func (s *spending) judge(i int) verdict {
 	if src := &s.sources[i]; s.all.ops[i].Flags.Any(command.FlagSpend) {
 		src.verdict = s.judgeWhole(i)
@@ -226,22 +244,56 @@ func (s *spending) judgeWhole(first int) verdict {
 	return verdict{wait: command.Never}
 }
 
+// try is charge for a tentative cell.
+func (s *spending) try(i int, c *cell) {
+	n := s.all.ops[i].N
+	if covered := s.covered(i, n, c); covered > 0 && !s.ofFormat8 {
+		s.sources[i].account.tried += covered
+		n -= covered
+	}
+	c.balance = c.balance.minus(wide(n))
+}
+
+func (s *spending) forgetTries() {
+	for i := range s.all.cells {
+		s.accounts[i].tried = 0
+	}
+}
+
 // charge takes the N of a source.
 func (s *spending) charge(i int) {
-	n := s.all.ops[i].N
-	if s.sources[i].share += n; s.draws == nil {
+	src, c, n := &s.sources[i], s.cell(i), s.all.ops[i].N
+	src.share += n
+	if s.draws == nil {
 		n = s.enter(i, n)
+	} else if !s.ofFormat8 {
+		own := min(max(n-src.unheldAllowance(c), 0), c.balance.amount())
+		src.advanced, c.advanced, n = n-own, c.advanced.Plus(n-own), own
 	}
-	if c := s.cell(i); n > 0 {
+	if n > 0 {
 		c.become(EntryCounter)
 		c.balance = c.balance.minus(wide(n))
 	}
 }
 
+// covered is the part of a source's cost that its allowance pays. What other holds have of that is
+// left to them if the balance can pay, since a debit could take the balance before they close.
+func (s *spending) covered(i int, cost int64, c *cell) int64 {
+	src, d := &s.sources[i], new(draw)
+	if s.draws != nil {
+		d = &s.draws[i]
+	}
+	most := min(cost, src.allowanceLeft())
+	if s.ofFormat8 {
+		return most
+	}
+	payable := sumOrMost(d.forfeited(), c.balance.Plus(d.held).amount())
+	return min(most, max(d.advanced, src.unheldAllowance(c), cost-payable))
+}
+
 // enter puts a source's cost in the books, and returns the part of it that the counter must pay.
 func (s *spending) enter(i int, cost int64) (due int64) {
-	src := &s.sources[i]
-	covered := min(cost, src.allowanceLeft())
+	src, covered := &s.sources[i], s.covered(i, cost, s.cell(i))
 	switch a := src.account; {
 	case s.all.ops[i].UsesBooks():
 		a.enter(&a.open.allowance, covered)
@@ -262,10 +314,7 @@ func (s *spending) settle() {
 		}
 		unpaid, end := s.sources[first].asked, s.sources[first].end
 		for i := first; i < end; i++ {
-			src := &s.sources[i]
-			if src.share = s.draws[i].amount; s.all.ops[i].UsesBooks() {
-				src.share = min(src.share, src.roomBeside(Int128{})) // its allowance may have been cut since
-			}
+			s.claim(i)
 		}
 		short := s.divide(first, s.all.cells)
 		s.all.ops[end-1].N += short
@@ -274,6 +323,19 @@ func (s *spending) settle() {
 			src.share = min(src.share+op.N, unpaid)
 			op.N, unpaid = s.enter(i, src.share), unpaid-src.share
 		}
+	}
+}
+
+// claim begins a source's share with what its hold has. The allowance may have been cut since.
+func (s *spending) claim(i int) {
+	src, c, d := &s.sources[i], s.cell(i), &s.draws[i]
+	if src.hasCredit {
+		c.advanced = c.advanced.minus(wide(d.advanced))
+	}
+	src.claimed = min(d.advanced, src.roomWith(c.balance, Int128{}))
+	src.share = d.amount - d.advanced + src.claimed
+	if s.ofFormat8 && s.all.ops[i].UsesBooks() {
+		src.share = min(src.share, src.roomBeside(Int128{}))
 	}
 }
 

@@ -191,7 +191,7 @@ func TestAPeriodIsKeptUntilThreeMoreHaveEnded(t *testing.T) {
 	if m.Barrier(at(129)); len(listedPeriods(m)) != 1+keptPeriods {
 		t.Errorf("the books have %v", listedPeriods(m))
 	}
-	m.Barrier(at(130) + idGrace)
+	m.Barrier(at(100+10*hoursInAnyMonth) + idGrace)
 	if sweepAll(m); m.Footprint() != empty {
 		t.Errorf("books that are not used still take room: %v", entries(stateOf(m)))
 	}

@@ -27,6 +27,9 @@ func (ks *keyspace) stepOf(op *command.Op) command.Time {
 	if op.Kind == command.KindSet && !ks.setsWithoutStep() {
 		return removalStep
 	}
+	if op.UsesBooks() && !ks.booksLeaveKeyAlone() { // a change may leave its key missing, as a removal does
+		return removalStep
+	}
 	switch op.Kind {
 	case command.KindDel, command.KindGetDel, command.KindExpire, command.KindWatch:
 		return removalStep

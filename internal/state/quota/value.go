@@ -39,6 +39,7 @@ type value struct {
 	// A bucket or window.
 	ends   command.Time // when it is full again, or over
 	amount int64        // a window's use; for a bucket see bucket.go
+	since  command.Time // zero until a joint hold draws on it: see since.go
 
 	// A bucket.
 	worth    Worth
@@ -77,6 +78,7 @@ const (
 	tagTurnover = 0x10 // of a bucket, and only in the table
 	tagExpires  = 0x20
 	tagHolds    = 0x40
+	tagSince    = 0x40 // of a bucket or window; in the table it comes last
 	tagTime     = 0x80 // only in entries, which leave out a time that no longer matters
 	tagMarked   = 0x80 // only in the table
 
@@ -123,7 +125,7 @@ func isPlainCounter(b []byte) bool { return isPlain(b, EntryCounter) }
 func isPlain(b []byte, kind EntryKind) bool { return len(b) > 0 && b[0] == byte(kind) }
 
 // hasTurnover reports whether an encoded value is a bucket that counts its [Turnover].
-func hasTurnover(b []byte) bool { return b[0]&^tagMarked == byte(EntryBucket)|tagTurnover }
+func hasTurnover(b []byte) bool { return b[0]&^(tagMarked|tagSince) == byte(EntryBucket)|tagTurnover }
 
 // timeOfValue is that of an encoded value, or zero for nil.
 func timeOfValue(b []byte) command.Time {
@@ -170,6 +172,9 @@ func (v *value) tableLayout() (tag byte, size int) {
 
 func (v *value) layout() (tag byte, size int) {
 	tag, size = byte(v.kind), plainValueBytes
+	if v.since != 0 {
+		tag, size = tag|tagSince, size+sinceBytes
+	}
 	if v.turnover != 0 {
 		return tag | tagTurnover, size + 8 + 8 + turnoverBytes
 	}
@@ -213,6 +218,9 @@ func (v *value) encode(b []byte, tag byte) {
 		}
 		if v.turnover != 0 {
 			appendUint56(b[:33], uint64(v.turnover))
+		}
+		if v.since != 0 {
+			le.PutUint64(b[len(b)-sinceBytes:], uint64(v.since))
 		}
 		return
 	}
@@ -258,6 +266,9 @@ func (v *value) decode(b []byte) {
 		return
 	}
 	if v.endsByItself() {
+		if rest := len(b) - sinceBytes; tag&tagSince != 0 {
+			v.since, tag, b = command.Time(le.Uint64(b[rest:])), tag&^tagSince, b[:rest]
+		}
 		if v.amount, v.ends = word, command.Time(le.Uint64(b)); v.kind == EntryBucket {
 			v.worth = Worth(le.Uint64(b[8:]))
 		}

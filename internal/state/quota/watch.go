@@ -64,6 +64,14 @@ func (c *cell) markMissing() {
 func (e *evaluator) version(key *table.Key) command.Version {
 	var c cell
 	e.fetch(&c, key)
+	version := e.versionOfValue(&c)
+	// A lapse changes what the key can give, with no command.
+	left := Int128{lo: uint64(version.Balance[0]), hi: version.Balance[1]}.minus(e.deadlines.sumAfter(e.advancesOn(key.Name), c.now))
+	version.Balance = [2]int64{int64(left.lo), left.hi}
+	return version
+}
+
+func (e *evaluator) versionOfValue(c *cell) command.Version {
 	switch deadline := c.deadline(); {
 	case deadline <= e.clock:
 		return command.Version{Time: e.clock}

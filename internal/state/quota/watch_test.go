@@ -85,9 +85,11 @@ func TestWhatChangesAVersion(t *testing.T) {
 		{"take k 1 5 1000", "watch k 0", []string{"take k 2000000000 1000000000 1"}, true},
 		{"get k", "watch k 1", []string{"del k", "debit k 1", "watch k 1"}, false},
 		{"get k", "watch k 0", []string{"multi get k", "watch k 0"}, false},
+		{"hold h 50 spend 5 k=p", "watch k 1", []string{"spend 0 k=p", "spend 99 k=p", "hold h 50 spend 5 k=p"}, false},
 	} {
 		m := NewMachine(worldConfig)
 		m.Barrier(epoch)
+		apply(m, parse("plan set p 9 0 1000"), epoch)
 		apply(m, parse(c.before), epoch)
 		watched := versionOf(t, m, c.watch, epoch)
 		for _, line := range c.between {
@@ -146,7 +148,9 @@ func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 		// A key, a hold or a sliding window's count that ends by then counts as a write.
 		m.fetch(&c, &m.partKey)
 		c.now = max(c.now, c.last+removalStep) // the WATCH below takes that step
-		if !read.IsRead() || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) || m.meetsEndOfCount(&c) {
+		advances := m.advancesOn([]byte("a"))
+		meetsEndOfAdvance := m.deadlines.sumAfter(advances, m.clock) != m.deadlines.sumAfter(advances, c.now)
+		if !read.IsRead() || meetsEndOfAdvance || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) || m.meetsEndOfCount(&c) {
 			continue
 		}
 		watchedKinds[c.kind]++

@@ -16,9 +16,9 @@ func MaxChangeBytes(d *command.Decoded) int {
 		bytes = 2*chunkBytes + sessionEntryBytes + outcomeEntryBytes + maxReplyBytes(p)
 	}
 	if kind := d.Kind(); kind.IsOp() && kind != command.KindReserve && kind != command.KindSettle {
-		return bytes + chunkBytes + len(d.Body()) + keyEntryBytes + holdSetEntryBytes + slidingChangeBytes(&p[0].Op)
+		return bytes + chunkBytes + len(d.Body()) + keyEntryBytes + holdSetEntryBytes + slidingChangeBytes(&p[0].Op) + booksChangeBytes(&p[0].Op)
 	}
-	bytes += disownedChangeBytes(p)
+	bytes += rewrittenHoldsBytes(p)
 	if d.Kind() == command.KindCommit { // its reply is counted, and a value is saved once
 		growth := recordsGrowth(p).SnapshotBytes
 		return bytes + int(growth) + touchedBytes(p)

@@ -59,6 +59,9 @@ func windowUse(op *command.Op, c *cell) int64 {
 // useWindow adds n, of either sign, to the use.
 func useWindow(op *command.Op, c *cell, n int64) {
 	used := windowUse(op, c)
+	if used == 0 {
+		c.since = 0 // a rewound window can outlast its use
+	}
 	if used += min(n, math.MaxInt64-used); used <= 0 {
 		c.value = value{last: c.last}
 		return

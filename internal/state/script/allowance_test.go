@@ -1,6 +1,7 @@
 package script
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -33,6 +34,41 @@ func TestChangingABalanceKeepsWhatIsHeldOfItsAllowance(t *testing.T) {
 			}
 			if !strings.HasPrefix(replies[3], "[1 ") || replies[4] != want {
 				t.Errorf("in format %d, %s should leave %s, but the replies are %v", f, change, want, replies)
+			}
+		}
+	}
+}
+
+// Every command on a balance gives the same reply with and without a hold that the allowance covers, and that is closed at 0.
+func TestAHoldOfAllowanceChangesNoReplyAboutTheBalance(t *testing.T) {
+	commands := []string{
+		"'GET', k", "'EXISTS', k", "'TYPE', k", "'STRLEN', k", "'DEL', k", "'GETDEL', k", "'PERSIST', k", "'PEXPIRE', k, 15", "'GETEX', k, 'PX', 35",
+		"'SET', k, 50", "'SET', k, 9, 'NX'", "'SET', k, 8, 'XX'", "'SET', k, -7, 'PX', 15", "'SET', k, 1, 'IFEQ', 50", "'MSET', k, 30", "'GETSET', k, 4",
+		"'INCRBY', k, 7", "'DECRBY', k, 20", "'INCREX', k, 'BYINT', 5", "'INCRBYFLOAT', k, 3", "'SET', k, (redis.call('GET', k) or 0) + 50",
+		"'TH.ADD', k, 11", "'TH.DEBIT', k, 10", "'TH.SPEND', k, 6", "'TH.RESERVE', k, 'r', 10, 25", "'TH.SETTLE', k, 'r', 30",
+		"'TH.ALL', 'DEBIT', k, 3, 'RESERVE', k, 's', 3, 995",
+	}
+	for seed := range uint64(100) {
+		random, local, now := rand.New(rand.NewPCG(seed, 0)), new(Local), epoch
+		run := func(m *quota.Machine, args string) string {
+			return local.Run(m, new(Builder).Eval([]byte("local k = KEYS[1] return redis.pcall("+args+")"), [][]byte{[]byte("k"), []byte("h")}, nil, false), now).String()
+		}
+		plain, held := quota.NewMachine(quota.Config{Chunks: 1}), quota.NewMachine(quota.Config{Chunks: 1})
+		local.Run(held, command.SetPlan([]byte("pro"), &command.Plan{Allowance: 1000}).Append(nil), now)
+		var history []string
+		for step := range 20 {
+			if extra, due := map[int]string{3: "'TH.HOLD', 'h', 55, 'SPEND', k, 100", 8: "'TH.HOLD', 'h', 25, 'SPEND', k, 900", 15: "'TH.CLOSE', 'h', 'SPEND', k, 0"}[step]; due {
+				if reply := run(held, extra+", 'PLAN', 'pro'"); !strings.Contains(reply, " [1 ") {
+					t.Fatalf("after %q, %s gets %s", history, extra, reply)
+				}
+				history = append(history, extra)
+			}
+			now = now.PlusMs(10 * random.Int64N(2))
+			for _, args := range []string{commands[random.IntN(len(commands))], "'GET', k"} {
+				history = append(history, args)
+				if want, got := run(plain, args), run(held, args); got != want {
+					t.Fatalf("the last of %q gets %s, and %s without the hold", history, got, want)
+				}
 			}
 		}
 	}
