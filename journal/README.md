@@ -641,7 +641,18 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 
 - 3001: [A SET between two holds stopped every replica](3001-a-set-between-two-holds-stopped-every-replica.md)
 - 3002: [A top-up made a debt of a held allowance](3002-a-top-up-made-a-debt-of-a-hold.md)
+- 3003: [A SET during a hold made money](3003-a-set-during-a-hold-made-money.md)
+- 3004: [A DEL freed a held allowance](3004-a-del-freed-a-held-allowance.md)
+- 3005: [An allowance hid the balance](3005-an-allowance-hid-the-balance.md)
+- 3006: [A close after an outage counted twice](3006-a-close-after-an-outage-counted-twice.md)
+- 3007: [A close gave back other callers' use](3007-a-close-gave-back-others-use.md)
+- 3008: [An invoiced row came back](3008-an-invoiced-row-came-back.md)
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
+- 3010: [WATCH missed a spend](3010-watch-missed-a-spend.md)
+- 3012: [A partial repeat charged its limits again](3012-a-partial-repeat-charged-again.md)
+- 3013: [Windows refused what fitted](3013-windows-refused-what-fitted.md)
+- 3021: [Two purges wrote more than they claimed](3021-two-purges-wrote-more-than-they-claimed.md)
+- 3030: [A held allowance is an advance](3030-a-held-allowance-is-an-advance.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
 - 3081: [TLS hid a deep pipeline](3081-tls-hid-a-deep-pipeline.md)
 - 3101: [An edge took a parent for its child](3101-an-edge-took-a-parent-for-its-child.md)
