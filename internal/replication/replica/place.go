@@ -54,7 +54,7 @@ func (in *intake) turnAway(c *admit.Command) (turnedAway bool) {
 	switch {
 	case refusal == nil:
 		return false
-	case cmd.Kind() != command.KindNumbered:
+	case cmd.Kind() != command.KindNumbered && cmd.Kind() != command.KindOnce:
 		in.queue.Reply(source, tag, refusal)
 	case !in.place.ownership.IsGroup():
 		return false // the rule may be lifted before another copy comes, so its session must remember the refusal

@@ -170,8 +170,8 @@ func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) 
 	case slot.Every:
 		return r.placeEverywhere(s, user, tag, cmd)
 	case slot.Crossed:
-		// A copy of a numbered one may have run before the store had slots. Any group would then have inherited its reply.
-		if m.Final && (m.Origin == 0 || cmd.Kind() != command.KindNumbered) {
+		// One with a number or an id may have run before the store had slots. Any group would then have inherited its reply.
+		if m.Final && (m.Origin == 0 || cmd.Kind() != command.KindNumbered && cmd.Kind() != command.KindOnce) {
 			return command.CrossSlot
 		}
 		fallthrough

@@ -29,6 +29,8 @@ type Listing struct {
 	// Cursor and Count are as for a scan.
 	Cursor uint64
 	Count  int
+	// NoJoint asks for the item NeedsUpgrade in place of a joint hold.
+	NoJoint bool
 }
 
 // Removal returns the command that removes one of the listing's items. Its reply

@@ -22,6 +22,8 @@ const MaxDraftBytes = 512 << 10
 // It is a small Machine itself, so ordinary commands do in it what they do anywhere.
 type Draft struct {
 	m *Machine
+	// inGroup means that an id may be kept in other groups too.
+	inGroup bool
 	// contents are the opaque values. The table has only their places here.
 	contents      [][]byte
 	pages         draftPages
@@ -120,6 +122,7 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	m.deadlines = deadlineTrees{nodePool: nodePool{table: m.table}}
 	m.setHashKeys(&from.hashKeys)
 	m.SetFormat(from.format)
+	d.inGroup = from.place.judges
 	m.clock, d.stamp, d.loadedAt = from.clock, min(stamp, command.LatestStamp), 0
 	clear(d.contents)
 	d.pages.begin(from.config)
@@ -295,6 +298,9 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	m := d.m
 	if needsUpgrade(c, m.format) {
 		return append(dst, command.NeedsUpgrade...)
+	}
+	if d.inGroup && c.Kind() == command.KindForget {
+		return append(dst, command.CrossSlot...)
 	}
 	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")

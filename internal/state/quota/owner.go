@@ -2,7 +2,9 @@ package quota
 
 import (
 	"bytes"
+	"cmp"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -84,6 +86,9 @@ func (m *Machine) misplacement(j *job) command.Reply {
 	}
 	if p.refusal = p.ownership.Refusal(j.Command); p.refusal != nil && !p.refusal.IsWrongGroup() {
 		p.refusal = command.CrossSlotOutcome
+		if m.format >= format.Nine {
+			p.refusal = m.firstReplyOr(j.Body(), p.refusal)
+		}
 	}
 	return p.refusal
 }
@@ -96,10 +101,14 @@ func (m *Machine) runMisplaced(j *job) {
 	}
 }
 
-// RememberedOr answers a numbered command that this group will never run again, and may spoil its bytes. It changes no state.
+// RememberedOr answers a command that this group will never run again, and may spoil its bytes. It changes no state.
 // Any replica that has passed the barrier which settled that can tell, since every copy that ran lies before it.
 func (m *Machine) RememberedOr(cmd command.Command, refusal command.Reply) command.Reply {
-	n, body, _ := cmd.Numbering()
+	n, body, numbered := cmd.Numbering()
+	refusal = m.firstReplyOr(body, refusal)
+	if !numbered {
+		return refusal
+	}
 	identity := m.identityUnder(&n, body)
 	if body.HasCall() {
 		identity = m.identityOfCall(body)
@@ -114,6 +123,23 @@ func (m *Machine) RememberedOr(cmd command.Command, refusal command.Reply) comma
 		return command.AppendError(nil, command.CodeSessionExpired, textAcknowledged)
 	}
 	return refusal
+}
+
+// firstReplyOr answers the repeat of a TH.ONCE or a close whose keys are in several slots, and which ran before that was refused.
+func (m *Machine) firstReplyOr(body command.Command, refusal command.Reply) command.Reply {
+	if body.Kind() != command.KindOnce || refusal.IsWrongGroup() {
+		return refusal
+	}
+	r := command.NewReader(body)
+	id, _ := r.Once()
+	var key table.Key
+	m.table.Hash(&key, spaceOnce, id)
+	first := decodeRemembered(m.table.Get(&key))
+	alive := first.deadline > cmp.Or(body.Arrival(), m.clock) && idKept(first.deadline, m.clock)
+	if !alive || first.isOpenHold() || !m.isFingerprintOf(first.fingerprint, r.Rest()) {
+		return refusal
+	}
+	return bytes.Clone(first.reply)
 }
 
 // keptSlots is Moment.Kept, ready for use.

@@ -20,6 +20,8 @@ const (
 	scanKeyBytes = 2 * command.MaxKeyBytes
 )
 
+var errKnowsNoJointHolds = errors.New("there are holds of TH.HOLD, which a client of release 0.1 cannot purge; upgrade the edge")
+
 // browsed is the answer to a scan or a count.
 type browsed struct {
 	number uint64 // the next cursor, or the count
@@ -127,9 +129,13 @@ func (c *serverConn) list(ctx context.Context, l command.Listing) browsed {
 	if err := allow(l.Prefix); err != nil {
 		return browsed{err: err}
 	}
+	l.NoJoint = c.version < frame.FormatVersion
 	next, items, err := c.Browser.List(ctx, l)
 	answer := browsed{number: next, err: err}
 	for _, item := range items {
+		if l.NoJoint && bytes.Equal(item, command.NeedsUpgrade) {
+			return browsed{err: errKnowsNoJointHolds}
+		}
 		answer.keys = answer.keys.Append(0, item)
 	}
 	return answer
