@@ -54,9 +54,7 @@ type Group struct {
 	// changed means that the Router must make its view again.
 	changed bool
 
-	// plans is their hash in its last ready pong, if its cluster has toldPlans. unvouched tells reviewPlans to doubt them.
-	plans                uint64
-	toldPlans, unvouched bool
+	plans plansSeen
 
 	kin
 
@@ -117,7 +115,7 @@ func (g *Group) owes() bool { return g.Down() || !g.client.Idle() || !g.client.R
 func (g *Group) watch(now time.Duration) {
 	g.silence, g.lookedAt = g.silence+min(now-g.lookedAt, 2*timeouts.OutageLook), now
 	if verdicts := g.client.Verdicts(); verdicts != g.verdicts || !g.owes() {
-		g.unvouched = g.unvouched || g.Down() // it has had no part in what was levelled meanwhile
+		g.plans.suspect = g.plans.suspect || g.Down() // it has had no part in what was levelled meanwhile
 		g.verdicts, g.silence, g.condition = verdicts, 0, answering
 	}
 	if g.silence < timeouts.GroupProbe {

@@ -110,6 +110,15 @@ func TestARestoredGroupSpendsByNoOldPlan(t *testing.T) {
 	}
 }
 
+func TestHashesFromBeforeARestoreEndNoDoubt(t *testing.T) {
+	w := newPlanned(t)
+	for _, g := range w.groups {
+		g.plansHash = 100
+	}
+	restoreWithAnOldPlan(w.connect(0, 1, 2), 1)
+	w.await(w.say("TH.SPEND c 50 PLAN pro"), "[0 5 ")
+}
+
 func TestAnOldPlanThatCannotBeReplacedIsNotUsed(t *testing.T) {
 	w := newPlanned(t)
 	restoreWithAnOldPlan(w, 1)

@@ -17,6 +17,15 @@ import (
 // mostLevelled bounds the names that are remembered, since a client may make them up.
 const mostLevelled = 1 << 14
 
+// plansSeen is what a Router knows of one group's plans.
+type plansSeen struct {
+	// hash is from the last ready pong, if its cluster has told any. fresh means that it came after the doubt began.
+	hash        uint64
+	told, fresh bool
+	// suspect tells reviewPlans to begin one.
+	suspect bool
+}
+
 // heldBack is a source's commands that wait for plans to be levelled, and those behind them.
 type heldBack struct {
 	queue []submission
@@ -30,11 +39,11 @@ func (r *Router) PlanDifferences() (differences []uint64) {
 	var first *Group
 	for _, g := range r.inUse {
 		switch {
-		case !g.toldPlans || g.Down():
+		case !g.plans.told || g.Down():
 		case first == nil:
 			first = g
-		case g.plans != first.plans:
-			differences = append(differences, g.claim.Cluster, g.plans-first.plans)
+		case g.plans.hash != first.plans.hash:
+			differences = append(differences, g.claim.Cluster, g.plans.hash-first.plans.hash)
 		}
 	}
 	if differences == nil || !r.ordersPlans() {
@@ -50,12 +59,13 @@ func (r *Router) LevelPlan(now time.Duration, name []byte, done func(ok bool)) {
 
 // reviewPlans begins a doubt or ends it.
 func (r *Router) reviewPlans() {
-	for _, g := range r.inUse {
-		if g.unvouched {
-			g.unvouched, r.levelled = false, map[string]bool{}
+	if slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.suspect }) {
+		r.levelled = map[string]bool{}
+		for _, g := range r.inUse {
+			g.plans.suspect, g.plans.fresh = false, false
 		}
 	}
-	if r.levelled != nil && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.toldPlans || g.plans != r.inUse[0].plans }) {
+	if r.levelled != nil && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.plans.fresh || g.plans.hash != r.inUse[0].plans.hash }) {
 		r.levelled = nil
 	}
 }

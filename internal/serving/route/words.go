@@ -60,7 +60,7 @@ func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 	}
 	g.weighWords() // any pong may have made a majority for a cluster
 	if pong.Ready && g.claim.Heard && pong.Cluster == g.claim.Cluster {
-		g.plans, g.toldPlans = pong.Plans, true
+		g.plans.hash, g.plans.told, g.plans.fresh = pong.Plans, true, true
 	}
 }
 
@@ -94,7 +94,7 @@ func (g *Group) weighWords() {
 		g.changed = true
 	}
 	if best.cluster != c.Cluster {
-		g.toldPlans, g.unvouched = false, true
+		g.plans = plansSeen{suspect: true}
 	}
 	c.Heard, c.Cluster, c.Ownership = best.heard, best.cluster, best.ownership
 	if best.heard {
