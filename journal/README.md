@@ -677,6 +677,9 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3131: [A Go client mixed a store with its restored copy](3131-a-go-client-mixed-a-store-with-its-restored-copy.md)
 - 3132: [An edge of 0.1 took a group for the store](3132-an-edge-of-0-1-took-a-group-for-the-store.md)
 - 3133: [A Go client took an edge for a parent's replica](3133-a-go-client-took-an-edge-for-a-parents-replica.md)
+- 3134: [A script forgot an id in the wrong group](3134-a-script-forgot-an-id-in-the-wrong-group.md)
+- 3135: [A repeat after a split was told that it had not run](3135-a-repeat-after-a-split-was-told-that-it-had-not-run.md)
+- 3136: [An edge of 0.1 purged no joint hold](3136-an-edge-of-0-1-purged-no-joint-hold.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
