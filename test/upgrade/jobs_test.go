@@ -103,11 +103,13 @@ func holds(w *worker) (func(int64), func()) {
 // So the debits must stop during the activation, and a replica that disagreed would have another digest.
 func meanings(w *worker) (func(int64), func()) {
 	balance, stopped := int64(100*plenty), w.founding >= format.Eight
-	w.run("TH.ADD %s %d", w.name, balance)
+	const repeated = "TH.ALL DEBIT %[1]s 1 RESERVE %[1]s:held hold 1 %d"
+	w.run("TH.ADD %s %d", w.name, balance+1)
 	w.run("TH.ADD %s:held 1", w.name)
+	w.expect(is(1, 1, balance, 1, 0), repeated, w.name, hourMs)
 	step := func(int64) {
 		mustStop := stopped || w.activated.Load()
-		reply := w.run("TH.ALL DEBIT %[1]s 1 RESERVE %[1]s:held hold 1 %d", w.name, hourMs)
+		reply := w.run(repeated, w.name, hourMs)
 		switch {
 		case slices.Equal(reply, is(1, 1, balance-1, 1, 0)) && !mustStop:
 			balance--
