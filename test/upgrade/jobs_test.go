@@ -113,7 +113,7 @@ func meanings(w *worker) (func(int64), func()) {
 		switch {
 		case slices.Equal(reply, is(1, 1, balance-1, 1, 0)) && !mustStop:
 			balance--
-		case slices.Equal(reply, is(1, 1, balance, 1, 0)) && w.activating.Load():
+		case slices.Equal(reply, is(1, 1, balance, 1, 0)) && (stopped || w.activating.Load()):
 			stopped = true
 		default:
 			w.t.Errorf("%s: at a balance of %d the repeat gave %v; the debits should have stopped: %v", w.name, balance, reply, mustStop)
