@@ -1,8 +1,10 @@
 package order
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -23,4 +25,32 @@ func TestTheGateJoinsCommandsOnlyWithinASlot(t *testing.T) {
 	if sent > 6 {
 		t.Errorf("it sent %d, and so hardly joined any", sent)
 	}
+}
+
+func TestCommandsThatRoamInDifferentSlotsShareARoundTrip(t *testing.T) {
+	const commands = 50
+	store := new(slot.Store)
+	g := Gate{Store: func() *slot.Store { return store }}
+	for tag := range uint64(commands) {
+		g.AdmitRoaming(tag, command.Op{Kind: command.KindIncrBy, Key: fmt.Append(nil, "customer", tag), N: 1}.Append(nil))
+	}
+	roundTrips := 0
+	for done := 0; done < commands; roundTrips++ {
+		var flying []*Ticket
+		for ticket := g.Release(); ticket != nil; ticket = g.Release() {
+			flying, done = append(flying, ticket), done+len(ticket.Tags())
+		}
+		if len(flying) == 0 {
+			t.Fatalf("it is stuck after %d", done)
+		}
+		for _, ticket := range flying {
+			g.Done(ticket)
+		}
+	}
+	knownbug.Expect(t, "With groups, a connection's scripts with undeclared keys go one at a time.", func() error {
+		if roundTrips > 2 {
+			return fmt.Errorf("%d commands took %d round trips", commands, roundTrips)
+		}
+		return nil
+	})
 }

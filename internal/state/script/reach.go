@@ -50,6 +50,9 @@ func findKeys(args [][]byte, more bool) (places []int, ok bool) {
 			places[i] += innerAt
 		}
 		return append(places, 1), ok
+	case plain.Name == "th.spend":
+		places, end := findSources(args, 1)
+		return places, end >= len(args) && !more
 	case plain.Name == "th.all":
 		places, ok = findKeysOfChecks(args)
 		return places, ok && !more
@@ -70,9 +73,31 @@ func findKeysOfChecks(args [][]byte) (places []int, ok bool) {
 			at += 2
 		case check == nil:
 			return nil, false
+		case check.Name == "th.spend":
+			var sources []int
+			sources, at = findSources(args, at+1)
+			places = append(places, sources...)
 		default:
 			places, at = append(places, at+1), at+max(check.Arity, -check.Arity)
 		}
 	}
 	return places, true
+}
+
+// findSources is for a SPEND whose first key is at an index. It ends at the first word that is not known to be one of its options.
+func findSources(args [][]byte, first int) (places []int, end int) {
+	places = []int{first}
+	for end = first + 2; end < len(args); {
+		switch {
+		case syntax.Is(args[end], "THEN"):
+			places, end = append(places, end+1), end+2
+		case syntax.Is(args[end], "PLAN"):
+			end += 2
+		case syntax.Is(args[end], "UPTO"):
+			end++
+		default:
+			return places, end
+		}
+	}
+	return places, end
 }

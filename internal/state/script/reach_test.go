@@ -23,6 +23,7 @@ func TestScriptsThatKeepToTheirKeysAreKnown(t *testing.T) {
 		local key, other = KEYS[1], KEYS[#KEYS] redis.call('RENAME', key, other) return redis.call('TIME')
 		local key if ARGV[1] then key = KEYS[1] else key = ARGV[2] and KEYS[2] or KEYS[1] end return redis.call('HSET', key, unpack(ARGV))
 		for i = 1, #KEYS do redis.call('DEL', KEYS[i]) end for _, key in ipairs(KEYS) do redis.call('GET', key) end
+		return redis.call('TH.SPEND', KEYS[1], 1, 'PLAN', ARGV[1], 'THEN', KEYS[2], 'UPTO')
 		local redis = redis return redis.call('MGET', unpack(KEYS))
 		local function add(n, key) return redis.call('INCRBY', key, n) end local key = KEYS[1] return add(1, key) + add(2, KEYS[2])
 		redis.call('MSET', KEYS[1], ARGV[1], KEYS[2], ARGV[2]) return redis.call('ZUNIONSTORE', KEYS[1], 2, KEYS[1], KEYS[2], 'WEIGHTS', 1, 2)
@@ -54,6 +55,10 @@ func TestNoScriptHidesThatItRoams(t *testing.T) {
 		redis.call('TH.FORGET', ARGV[1])
 		redis.call('TH.ALL', 'DEBIT', KEYS[1], 1, 'DEBIT', ARGV[1], 1)
 		redis.call('TH.ALL', 'DEBIT', KEYS[1], unpack({1, 'DEBIT', 'other', 1}))
+		redis.call('TH.SPEND', KEYS[1], 1, 'THEN', ARGV[1])
+		redis.call('TH.SPEND', KEYS[1], 1, ('then'):upper(), ARGV[1])
+		redis.call('TH.ONCE', KEYS[1], 100, 'TH.SPEND', KEYS[1], unpack({1, 'THEN', 'other'}))
+		redis.call('TH.ALL', 'SPEND', KEYS[1], 1, 'THEN', ARGV[1], 'DEBIT', KEYS[2], 1)
 		local name = 'DEL' redis.call(name, KEYS[1], ARGV[1])
 		local key = KEYS[1] key = ARGV[1] redis.call('GET', key)
 		local key = KEYS[3] or ARGV[1] redis.call('GET', key)

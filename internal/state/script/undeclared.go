@@ -113,6 +113,12 @@ func (l *Learner) Again() error {
 	return nil
 }
 
+// Room is how many more keys it can declare.
+func (l *Learner) Room() int { return maxLearnedKeys - l.keys }
+
+// WithoutKeys returns a learner that has had the same rounds, for the command as it first was.
+func (l *Learner) WithoutKeys() Learner { return Learner{Prefix: l.Prefix, rounds: l.rounds} }
+
 // Declare returns a valid command like cmd, whose scripts also have the wanted keys. It claims every right, as a
 // new call does, so its user has yet to be allowed it. An error is for the client, and leaves the learner as it was.
 func (l *Learner) Declare(cmd command.Command, wanted []Want) (command.Command, error) {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -36,6 +37,10 @@ type pipeline struct {
 	ready submit.Pack
 	// readyReserves is the earliest arrival of those in it that may reserve, or noReserve.
 	readyReserves time.Duration
+	// readyWaited means that all of those have had to wait for earlier commands.
+	readyWaited bool
+	// lateUntil is the arrival before which those are refused unsent: see noteRefusal.
+	lateUntil time.Duration
 	// released has left the gate, and goes first in the next pack.
 	released *order.Ticket
 	// inFlight counts the commands that the backend has yet to answer.
@@ -79,6 +84,7 @@ func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, 
 	} else if held {
 		p.chainIfUnsent()
 	}
+	p.slot(tag).waited = (held || careful) && !p.chained()
 	return held && !p.chained()
 }
 
@@ -96,7 +102,7 @@ func (p *pipeline) earliestReserve(t *order.Ticket) time.Duration {
 // takeReady returns commands that may go now and arrived at about the same time,
 // and the earliest such time. They last until the next call.
 func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
-	p.ready, p.readyReserves = p.ready[:0], noReserve
+	p.ready, p.readyReserves, p.readyWaited = p.ready[:0], noReserve, !p.chained()
 	if p.released == nil {
 		p.released = p.nextTicket()
 	}
@@ -112,6 +118,7 @@ func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
 			return p.ready, arrivedAt
 		}
 		p.ready, p.readyReserves = p.ready.Append(t.Rank(), t.Command()), min(p.readyReserves, earliest)
+		p.readyWaited = p.readyWaited && p.slot(tag).waited
 		if rank := t.Rank(); rank != tag {
 			p.slot(rank).ticket = t
 		}
@@ -179,6 +186,9 @@ func (p *pipeline) complete(tag uint64, reply command.Reply) {
 		p.mustRestart, p.seen = true, true
 		return
 	}
+	if s.waited && bytes.Equal(reply, admit.Overloaded) {
+		p.noteRefusal(s)
+	}
 	if p.chained() && reply.IsChainBroken() {
 		p.breakChain()
 		return
@@ -207,6 +217,14 @@ func (p *pipeline) complete(tag uint64, reply command.Reply) {
 		p.answer(tag, reply)
 	}
 	p.gate.Done(t)
+}
+
+// noteRefusal is for a command that was too late after waiting for earlier ones. The gate may release those behind it one at a
+// time, and the backend would then refuse them more slowly than they come. So the older half of that line is refused here.
+func (p *pipeline) noteRefusal(s *slot) {
+	if s.arrivedAt >= p.lateUntil {
+		p.lateUntil = (s.arrivedAt + sinceStart()) / 2
+	}
 }
 
 // refuseOnlyExpired is for commands that went as one, under the deadline of the oldest. If

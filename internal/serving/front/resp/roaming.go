@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/lua"
+	keyslot "github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // A script roams unless its source shows that it uses only its KEYS. Nobody knows the keys of one that
@@ -48,6 +49,9 @@ type roamer struct {
 	script.Learner
 	// command has the keys that have been learned. It is nil until there are some.
 	command command.Command
+	// certain are those that a run did use. The guessed ones are dropped once, if they leave no room for such a key.
+	certain        []script.Want
+	droppedGuesses bool
 }
 
 // roamers are a pipeline's, by tag.
@@ -144,11 +148,16 @@ func (p *pipeline) learn(tag uint64, t *order.Ticket, reply command.Reply) comma
 				own = append(own, want)
 			}
 		}
+		lacksFirst := wanted[0].Part >= first
 		if i >= shared {
 			first += width
 		}
-		if len(own) > 0 && p.roamers.byTag[tag] != nil && p.declare(tag, own, false) == nil {
-			learned = true
+		switch {
+		case len(own) == 0 || p.roamers.byTag[tag] == nil:
+		case lacksFirst:
+			learned = p.declare(tag, own, false) == nil || learned
+		default:
+			learned = p.guess(tag, own) || learned
 		}
 	}
 	if !learned {
@@ -158,17 +167,10 @@ func (p *pipeline) learn(tag uint64, t *order.Ticket, reply command.Reply) comma
 }
 
 // declare adds wanted keys to a command, or returns why it cannot. Only a run that it has had alone counts as a round.
+// All but the first are guesses, which must not get the command refused.
 func (p *pipeline) declare(tag uint64, wanted []script.Want, alone bool) (refusal command.Reply) {
 	r := p.roamers.byTag[tag]
-	foreign := func(w script.Want) bool { return len(r.Prefix) == 0 && isOfAnotherDatabase(w.Name) }
-	unusable := func(w script.Want) bool {
-		key := slices.Concat(r.Prefix, w.Name)
-		if store := p.gate.Store.Get(); store != nil && store.OfKey(w.Name) != store.OfKey(wanted[0].Name) {
-			return true
-		}
-		return foreign(w) || !command.ValidName(key) || !r.user.Sees(key)
-	}
-	if foreign(wanted[0]) {
+	if r.isForeign(wanted[0]) {
 		return refusalFor(errOtherDatabase)
 	}
 	if alone {
@@ -176,22 +178,61 @@ func (p *pipeline) declare(tag uint64, wanted []script.Want, alone bool) (refusa
 			return refusalFor(err)
 		}
 	}
-	// All but the first are guesses, which must not get the command refused.
-	wanted = append(wanted[:1:1], slices.DeleteFunc(wanted[1:], unusable)...)
-	learner := r.Learner
-	cmd, err := learner.Declare(p.withLearnedKeys(tag), wanted)
-	if err != nil {
-		cmd, err = learner.Declare(p.withLearnedKeys(tag), wanted[:1])
+	r.certain = append(r.certain, wanted[0])
+	within := keyslot.Any
+	if store := p.gate.Store.Get(); store != nil {
+		within = store.OfKey(wanted[0].Name)
 	}
-	if err == nil {
-		err = r.user.Allow(cmd)
+	cmd := p.withLearnedKeys(tag)
+	wanted = append(wanted[:1:1], p.usableGuesses(r, wanted[1:], within)...)
+	err := p.redeclare(r, r.Learner, cmd, wanted[:max(min(len(wanted), r.Room()), 1)])
+	if err != nil {
+		err = p.redeclare(r, r.Learner, cmd, wanted[:1])
+	}
+	if err != nil && !r.droppedGuesses {
+		r.droppedGuesses = true
+		err = p.redeclare(r, r.WithoutKeys(), p.command(tag), r.certain)
 	}
 	if err != nil {
 		return refusalFor(err)
 	}
-	p.roamers.bytes += cap(cmd) - cap(r.command)
-	r.Learner, r.command = learner, cmd
 	return nil
+}
+
+// guess is declare for a command that ran behind one which lacked a key. It may use none of those that it asked for.
+func (p *pipeline) guess(tag uint64, wanted []script.Want) (learned bool) {
+	r, cmd, within := p.roamers.byTag[tag], p.withLearnedKeys(tag), keyslot.Any
+	if store := p.gate.Store.Get(); store != nil {
+		within = store.Of(cmd)
+	}
+	wanted = p.usableGuesses(r, wanted, within)
+	return len(wanted) > 0 && p.redeclare(r, r.Learner, cmd, wanted) == nil
+}
+
+// usableGuesses keeps those that the user may name. If the store has slots, they must be within that one.
+func (p *pipeline) usableGuesses(r *roamer, guesses []script.Want, within keyslot.Slot) []script.Want {
+	store := p.gate.Store.Get()
+	return slices.DeleteFunc(guesses, func(w script.Want) bool {
+		key := slices.Concat(r.Prefix, w.Name)
+		return store != nil && store.OfKey(w.Name) != within || r.isForeign(w) || !command.ValidName(key) || !r.user.Sees(key)
+	})
+}
+
+func (r *roamer) isForeign(w script.Want) bool {
+	return len(r.Prefix) == 0 && isOfAnotherDatabase(w.Name)
+}
+
+// redeclare gives a roamer that command with more keys, unless it returns an error.
+func (p *pipeline) redeclare(r *roamer, learner script.Learner, cmd command.Command, wanted []script.Want) error {
+	cmd, err := learner.Declare(cmd, wanted)
+	if err == nil {
+		err = r.user.Allow(cmd)
+	}
+	if err == nil {
+		p.roamers.bytes += cap(cmd) - cap(r.command)
+		r.Learner, r.command = learner, cmd
+	}
+	return err
 }
 
 func refusalFor(err error) command.Reply {

@@ -47,6 +47,8 @@ type slot struct {
 	// resp3 is as of the command, since a HELLO behind it may already have run.
 	resp3 bool
 	room  slotRoom
+	// waited means that it could not go as it came.
+	waited bool
 }
 
 func (q *slots) depth() int            { return int(q.tail - q.head) }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -110,7 +111,8 @@ func (c *conn) submit() {
 			return
 		}
 		if c.server.submitsNoMore.Load() {
-			c.refuseInShutdown(commands)
+			c.refuse(commands, replyShuttingDown)
+			c.admission.refused = 0
 			continue
 		}
 		if c.admission.source == nil {
@@ -118,6 +120,10 @@ func (c *conn) submit() {
 			c.socket.Uses(c.admission.source)
 		}
 		terms := c.admission.terms(c.user, arrivedAt)
+		if len(commands) > 0 && c.pipe.readyWaited && arrivedAt < c.pipe.lateUntil && (!terms.Deep || terms.Timeout > 0) {
+			c.admission.refused += c.refuse(commands, admit.Overloaded)
+			continue
+		}
 		terms.Chain, terms.Ranked = c.pipe.chain.ID(), true
 		terms.Refused, c.admission.refused = c.admission.refused, 0
 		if earliest := c.pipe.readyReserves; earliest != noReserve {
@@ -130,12 +136,12 @@ func (c *conn) submit() {
 
 var replyShuttingDown = command.AppendError(nil, command.CodeLoading, "shutting down; the command did not run")
 
-// refuseInShutdown answers in the backend's place.
-func (c *conn) refuseInShutdown(commands submit.Pack) {
+// refuse answers in the backend's place.
+func (c *conn) refuse(commands submit.Pack, refusal command.Reply) (count int) {
 	var replies submit.Pack
 	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
-		replies = replies.Append(tag, replyShuttingDown)
+		replies, count = replies.Append(tag, refusal), count+1
 	}
-	c.admission.refused = 0
 	c.inbox.deliver(replies)
+	return count
 }
