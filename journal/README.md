@@ -655,6 +655,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3030: [A held allowance is an advance](3030-a-held-allowance-is-an-advance.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
 - 3081: [TLS hid a deep pipeline](3081-tls-hid-a-deep-pipeline.md)
+- 3082: [A hot key's transactions got nothing through](3082-a-hot-keys-transactions-got-nothing-through.md)
 - 3101: [An edge took a parent for its child](3101-an-edge-took-a-parent-for-its-child.md)
 - 3102: [A new edge took one group for the store](3102-a-new-edge-took-one-group-for-the-store.md)
 - 3103: [An edge went back to a replaced child](3103-an-edge-went-back-to-a-replaced-child.md)
@@ -690,6 +691,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3314: [A semicolon in a prefix listed everybody's books](3314-a-semicolon-listed-everybodys-books.md)
 - 3315: [The gate overstated the wait for a token](3315-the-gate-overstated-the-wait.md)
 - 3316: [A stopping edge dropped commands that it had read](3316-a-stopping-edge-dropped-commands-that-it-had-read.md)
+- 3317: [Needless errors of scripts](3317-needless-errors-of-scripts.md)
 - 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
 - 3401: [One byte in a plan's name lifted every limit](3401-one-byte-lifted-every-limit.md)
 - 3402: [A comment in a secret file was a password](3402-a-comment-was-a-password.md)
