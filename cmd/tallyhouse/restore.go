@@ -20,6 +20,7 @@ func restoreCommand() *cobra.Command {
 		keep    bool
 		group   int
 		alone   bool
+		beside  []string
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
@@ -30,13 +31,14 @@ It is in this release's newest format. FILE may be "-" for standard input,
 or a place that "backup s3://bucket/prefix --list" shows.
 
 For a store with several groups, FILE is the folder that "backup" made. Its files must
-cover every slot once. With --alone, FILE is one group's, such as a salvaged one.`,
+cover every slot once. With --alone, FILE is one group's, such as a salvaged one.
+If the group has been split since, and its child runs on, --beside leaves that its slots.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Rewind: rewind.given(cmd)}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Beside: beside, Rewind: rewind.given(cmd)}
 			if cmd.Flags().Changed("group") {
 				target.Group = &group
 			}
@@ -56,6 +58,7 @@ cover every slot once. With --alone, FILE is one group's, such as a salvaged one
 	// This lets one group be salvaged or resized while the others run. It is off so that one file is not taken for a
 	// whole store's backup. There is no gain to measure; journal/1780 has the reasons.
 	cmd.Flags().BoolVar(&alone, "alone", false, "restore one group of a store from its own file, without the other groups' files")
+	cmd.Flags().StringSliceVar(&beside, "beside", nil, "backup `files` of the running groups that were split from this one after FILE was taken; the same on every replica")
 	rewind.declare(cmd)
 	// This lets the release before run the new cluster. It is off because commands then keep that release's meanings; turn it on
 	// for a restore in the middle of an upgrade. There is no gain to measure; journal/1421 has the reasons.

@@ -2,6 +2,7 @@ package groups
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -97,4 +98,29 @@ func TestAGoClientWithAnEdgeAmongItsReplicasListsEachKeyOnce(t *testing.T) {
 	if rows != 2 {
 		t.Errorf("it lists %d rows", rows)
 	}
+}
+
+func TestAParentIsRestoredFromBeforeItsSplitBesideItsChild(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	edge, parent := connect(t, c.Edges[0]), c.Replicas[0]
+	old, ofChild := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "child")
+	edge.expect("SET {a} 100", "OK", "SET {b} 1", "OK")
+	tool(t, true, "", "backup", old, "--http", parent.HTTP)
+	child := follow(t, c, c.Replicas)
+	tool(t, true, "is done", splitOf(c.Replicas, "--slots", "8192-16383")...)
+	edge.expect("TH.DEBIT {a} 30", "[1 70]")
+
+	parent.Kill()
+	must(t, os.RemoveAll(parent.Dir))
+	tool(t, true, "", "backup", ofChild, "--alone", "--http", child[0].HTTP)
+	restore := []string{"restore", old, "--data", parent.Dir, "--id", "0", "--peers", parent.Peer, "--beside"}
+	tool(t, false, "does not come from a split", append(restore, old)...)
+	tool(t, true, "with slots 0-8191", append(restore, ofChild)...)
+	must(t, c.Start(localtest.Context(t)))
+	edge.await("GET {b}", "1")
+	edge.await("DBSIZE", "2")
+	edge.expect("GET {a}", "70")
+	connect(t, parent).expect("GET {a}", "WRONGGROUP")
 }

@@ -1,11 +1,13 @@
 package route
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -150,4 +152,19 @@ func TestASplitRenumbersNoGroup(t *testing.T) {
 	if order := s.connect(0, 1).router.View().Map.Order(); !slices.Equal(order, []int{0, 1, 2}) {
 		t.Errorf("the order is %v", order)
 	}
+}
+
+func TestANewEdgeWithAnOldListServesNoKeyOfAForgottenChild(t *testing.T) {
+	s := newSplit(t)
+	s.expect(s.incr(2), "1")
+	s.parent.ownership, s.parent.name = nil, 99
+	s.restart(s.parent)
+	again := s.connect(0).incr(2)
+	s.run(5 * time.Millisecond)
+	knownbug.Expect(t, "A group that is restored from before its split can serve its child's keys.", func() error {
+		if s.replies[again] == "1" {
+			return errors.New("the counter has counted to 1 in both")
+		}
+		return nil
+	})
 }

@@ -1,8 +1,10 @@
 package slot
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -38,4 +40,28 @@ func (f family) yields(late, heir int) bool {
 		}
 	}
 	return false
+}
+
+// Beside returns the ownership of a cluster that is restored from before a split, whose child runs on with the slots that it got then.
+func (o *Ownership) Beside(child *Ownership) (*Ownership, error) {
+	if child == nil || child.Born == 0 {
+		return nil, errors.New("that group does not come from a split")
+	}
+	next := *cmp.Or(o, &Ownership{Store: child.Store, Ranges: Set{Part(0, 1)}})
+	if next.Name != child.Name {
+		return nil, fmt.Errorf("that group belongs to store %s, and this one to %s", child.Name, next.Name)
+	}
+	gift := SetOf(func(s Slot) bool {
+		return child.Owns(s) || slices.ContainsFunc(child.Children, func(c Child) bool { return c.Ranges.Has(s) })
+	})
+	if err := next.CheckGift(gift); err != nil {
+		return nil, err
+	}
+	next.Version, next.Ranges = max(next.Version, child.Born)+1, next.without(gift)
+	at := len(next.Children)
+	if next.Splitting() { // that child must stay the last
+		at--
+	}
+	next.Children = slices.Insert(slices.Clone(next.Children), at, Child{Born: child.Born, State: Released, Ranges: gift})
+	return &next, nil
 }

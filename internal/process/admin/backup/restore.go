@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -35,6 +36,8 @@ type Restore struct {
 	// Group chooses one from the backup of a store. Alone takes one group's file without the others.
 	Group *int
 	Alone bool
+	// Beside are backups of the groups that have been split from this one since its own was taken.
+	Beside []string
 
 	// replaces is the record in the folder, if that is a follower's which is being promoted.
 	replaces *replica.Standby
@@ -87,7 +90,21 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
-	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Restored().Encode()
+	ownership = ownership.Restored()
+	for _, path := range r.Beside {
+		child, err := ownershipIn(path)
+		if err == nil {
+			ownership, err = ownership.Beside(child)
+		}
+		if err != nil {
+			return summary, fmt.Errorf("--beside %s: %w", path, err)
+		}
+		origin, summary.Group = append(origin, ownership.Encode()...), replica.DescribeGroup(ownership)
+	}
+	if ownership != nil && cover.Format < format.Eight {
+		return summary, errors.New("a group needs format 8, so leave out --keep-format")
+	}
+	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
 	shift := quota.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite)}
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
