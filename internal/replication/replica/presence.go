@@ -33,7 +33,7 @@ func (s *Server) publishPresence(n *Node, ready bool) {
 		next.Ownership = last.Ownership
 	}
 	if next.Ownership.IsGroup() {
-		next.Plans = n.Plans()
+		next.Plans, next.Election = n.Plans(), s.election
 	}
 	if next != *last {
 		s.presence.Store(new(next))

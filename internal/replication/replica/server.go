@@ -127,6 +127,7 @@ type Server struct {
 	mailbox  *mailbox
 	decoders sync.Pool
 	scripts  *library.Exchange
+	election time.Duration // Config.ElectionTimeout
 	// takeScript is Config.HearScript.
 	takeScript func(submit.ScriptNews)
 	// transport is env's, for hearPeer, which may run before env is set.
@@ -160,7 +161,7 @@ func Start(c Config) (*Server, error) {
 	}
 	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, retied: make(chan struct{}, 1), done: make(chan struct{})}
 	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(paxos.MaxReplicas)
-	s.takeScript = c.HearScript
+	s.takeScript, s.election = c.HearScript, c.ElectionTimeout
 	s.presence.Store(new(submit.Presence))
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
 	found := c.peekAtLabel()

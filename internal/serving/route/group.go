@@ -15,6 +15,8 @@ const (
 	never time.Duration = math.MaxInt64
 	// downTrips is how many of its usual round trips a distant group may be silent for.
 	downTrips = 8
+	// downElections is the same for an election timeout that an operator has set.
+	downElections = 3
 	// prober has turns of its own in the queue. No user's name has a space.
 	prober = "the router"
 )
@@ -61,6 +63,7 @@ type Group struct {
 	pack       submit.Pack
 	next, hold time.Duration
 
+	election  time.Duration // as its replicas last told
 	condition condition
 	// silence is for how long it has owed an answer, as of lookedAt.
 	silence, lookedAt time.Duration
@@ -121,7 +124,7 @@ func (g *Group) watch(now time.Duration) {
 	if g.silence < timeouts.GroupProbe {
 		return
 	}
-	if !g.Down() && g.silence > timeouts.GroupDown && g.silence > downTrips*g.client.Stats(now).RoundTrip {
+	if !g.Down() && g.silence > timeouts.GroupDown+downElections*g.election && g.silence > downTrips*g.client.Stats(now).RoundTrip {
 		g.condition, g.changed = stalled, !g.claim.Heard || g.changed
 	}
 	if g.condition == stalled {

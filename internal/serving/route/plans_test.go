@@ -1,12 +1,14 @@
 package route
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -151,4 +153,21 @@ func TestTheNameOfAHoldThatIsOpenInOneGroupIsRefusedForGood(t *testing.T) {
 	w.expect(w.incr(1), "1")
 	w.expect(w.say("TH.HOLD call 60000 DEBIT c 1"), "[1")
 	w.expect(w.send(command.KindForget, "call"), "ERR the id is an open hold")
+}
+
+func TestAScriptDoesNotReachARestoredGroupBeforeItsPlans(t *testing.T) {
+	w, reached := newPlanned(t), false
+	restoreWithAnOldPlan(w, 1)
+	w.groups[1].ignores = func(cmd command.Command) bool {
+		reached = reached || cmd.HasCall()
+		return cmd.HasCall()
+	}
+	w.submit(command.Call{Program: []byte("a spend under the plan")}.Append(nil, [][]byte{[]byte(keys[1])}))
+	w.run(20 * time.Millisecond)
+	knownbug.Expect(t, "A script can spend by an old plan just after its group is restored.", func() error {
+		if reached {
+			return errors.New("it would run under the allowance of the backup")
+		}
+		return nil
+	})
 }

@@ -42,6 +42,7 @@ type fakeGroup struct {
 	name      uint64
 	format    format.Number
 	plansHash uint64
+	elections time.Duration
 	// ignores, if set, picks the commands that get no reply. perStep, if set, is how many get one in a millisecond.
 	ignores func(command.Command) bool
 	perStep int
@@ -73,7 +74,7 @@ func newWorld(t *testing.T, store string) *world {
 }
 
 func (g *fakeGroup) pong() session.Pong {
-	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: cmp.Or(g.name, g.firstName, uint64(1+g.index)), Format: cmp.Or(g.format, format.First), Plans: g.plansHash}
+	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: cmp.Or(g.name, g.firstName, uint64(1+g.index)), Format: cmp.Or(g.format, format.First), Plans: g.plansHash, Election: g.elections}
 }
 
 func (w *world) connect(groups ...int) *world {
@@ -180,6 +181,16 @@ func TestASilentGroupIsGivenUpAndFoundAgain(t *testing.T) {
 	w.groups[1].ignores = nil
 	w.run(time.Second)
 	w.expect(w.incr(1), "1")
+}
+
+func TestAGroupWithSlowElectionsIsGivenTheirTime(t *testing.T) {
+	w := newWorld(t, "")
+	w.groups[1].elections, w.groups[1].ignores = time.Second, everything
+	sent := w.connect(0, 1, 2).incr(1)
+	w.run(1500 * time.Millisecond)
+	w.groups[1].ignores = nil
+	w.run(time.Second)
+	w.expect(sent, "1")
 }
 
 func TestALoaderWaitsOutAStallButNotAnOutage(t *testing.T) {

@@ -21,6 +21,8 @@ type Pong struct {
 	Format format.Number
 	// Plans is a hash of a group's plans.
 	Plans uint64
+	// Election is a group's timeout for that, if an operator has set one.
+	Election time.Duration
 	// Members are the groups that an edge has heard, if its store has any.
 	Members []Member
 }

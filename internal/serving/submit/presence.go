@@ -1,6 +1,10 @@
 package submit
 
-import "github.com/tallyhouse/tallyhouse/internal/state/slot"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
 
 // Presence is who a backend is at one moment. It is published whole and never changed,
 // so that nobody pairs one cluster's name with another's slots while a follower becomes a child's voter.
@@ -11,6 +15,8 @@ type Presence struct {
 	Ownership *slot.Ownership
 	// Plans is a hash of a group's plans.
 	Plans uint64
+	// Election is a group's --election-timeout, or zero.
+	Election time.Duration
 	// Members is an edge's session.Members, as a pong has them. Its clients must connect again when Successions changes.
 	Members     string
 	Successions int

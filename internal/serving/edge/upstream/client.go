@@ -145,17 +145,21 @@ func readPong(payload []byte) (Pong, error) {
 	pong := Pong{Pong: session.Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}}
 	r := wire.NewReader(tail) // which is empty in version 3
 	pong.Format = format.Number(r.Uint())
-	mark := r.Byte()
-	if mark == frame.OwnershipMark {
-		pong.Ownership, err = slot.ParseOwnership(string(r.Bytes()))
-		err = cmp.Or(r.Err(), err)
-		mark = r.Byte()
-	}
-	if mark == frame.PlansMark {
-		pong.Plans = r.Fixed()
-	} else if mark == frame.MembersMark {
-		for range r.Count(9) {
-			pong.Members = append(pong.Members, session.Member{Rank: r.Uint(), Cluster: r.Fixed()})
+	for err == nil {
+		switch r.Byte() {
+		case frame.OwnershipMark:
+			pong.Ownership, err = slot.ParseOwnership(string(r.Bytes()))
+			err = cmp.Or(r.Err(), err)
+		case frame.PlansMark:
+			pong.Plans = r.Fixed()
+		case frame.MembersMark:
+			for range r.Count(9) {
+				pong.Members = append(pong.Members, session.Member{Rank: r.Uint(), Cluster: r.Fixed()})
+			}
+		case frame.ElectionMark:
+			pong.Election = time.Duration(min(r.Uint(), uint64(timeouts.LongestOutcome)))
+		default:
+			return pong, nil
 		}
 	}
 	return pong, err

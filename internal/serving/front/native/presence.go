@@ -90,13 +90,19 @@ func (c *serverConn) pongTail() (tail wire.Writer) {
 }
 
 func withGroups(tail wire.Writer, p *submit.Presence) wire.Writer {
-	switch {
-	case len(tail) == 0: // as in version 3
-	case p.Plans != 0:
+	if len(tail) == 0 { // as in version 3
+		return tail
+	}
+	if p.Plans != 0 {
 		tail.Byte(frame.PlansMark)
 		tail.Fixed(p.Plans)
-	case p.Members != "":
+	}
+	if p.Members != "" {
 		tail = append(append(tail, frame.MembersMark), p.Members...)
+	}
+	if p.Election > 0 {
+		tail.Byte(frame.ElectionMark)
+		tail.Uint(uint64(p.Election))
 	}
 	return tail
 }

@@ -37,7 +37,7 @@
 // Its format, which version 3 leaves out, says whether the client may send chained commands and withdrawals.
 // In a hello, a replica of a group follows that with OwnershipMark, a length and its slot.Ownership. If that changes, the
 // new one comes ahead of any later pong or answer. So no client takes a part of the store for the whole.
-// A hello or a pong of a group that has plans ends with PlansMark and their hash, in 8 bytes.
+// A hello or a pong of a group may go on with PlansMark and the hash of its plans, in 8 bytes, and with ElectionMark and that timeout, in ns.
 // That of an edge with groups ends with MembersMark, their count, and each one's rank and its cluster's name, in 8 bytes.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
@@ -111,8 +111,8 @@ const (
 	PackBytes = 64 << 10
 )
 
-// These marks tell a group's slots, the hash of its plans, and an edge's groups from whatever a later release may add to a pong.
-const OwnershipMark, PlansMark, MembersMark = 1, 2, 3
+// A mark says what comes next in the tail of a hello or a pong. A reader stops at one that it does not know.
+const OwnershipMark, PlansMark, MembersMark, ElectionMark = 1, 2, 3, 4
 
 // ErrMalformed ends the connection of a peer that breaks the rules.
 var ErrMalformed = errors.New("malformed frame")
