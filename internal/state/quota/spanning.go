@@ -19,7 +19,7 @@ func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (ne
 		}
 		// A record has only a hash of its limits' keys, which may be anywhere.
 		record := decodeRemembered(b)
-		if !record.isOpenHold() || record.deadline <= m.clock || record.fingerprint == noLimits.hash && m.budgetsShareASlot(record, store) {
+		if !record.isOpenHold() || record.end()+lapsedLife <= m.clock || record.fingerprint == noLimits.hash && m.budgetsShareASlot(record, store) {
 			return 0
 		}
 		names = append(names, bytes.Clone(name))
