@@ -662,6 +662,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3104: [A stalled edge lost a plan in a first split](3104-a-stalled-edge-lost-a-plan-in-a-first-split.md)
 - 3105: [Two changes of a plan left the groups apart](3105-two-changes-of-a-plan-left-the-groups-apart.md)
 - 3106: [A restored group spent by an old plan](3106-a-restored-group-spent-by-an-old-plan.md)
+- 3107: [A restored parent owned its child's keys](3107-a-restored-parent-owned-its-childs-keys.md)
 - 3108: [A split stranded a hold over several slots](3108-a-split-stranded-a-hold-over-several-slots.md)
 - 3109: [A paused child was taken for a lost one](3109-a-paused-child-was-taken-for-a-lost-one.md)
 - 3110: [A starting edge charged another store](3110-a-starting-edge-charged-another-store.md)
@@ -681,6 +682,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3134: [A script forgot an id in the wrong group](3134-a-script-forgot-an-id-in-the-wrong-group.md)
 - 3135: [A repeat after a split was told that it had not run](3135-a-repeat-after-a-split-was-told-that-it-had-not-run.md)
 - 3136: [An edge of 0.1 purged no joint hold](3136-an-edge-of-0-1-purged-no-joint-hold.md)
+- 3137: [A slow election made a group seem down](3137-a-slow-election-made-a-group-seem-down.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
