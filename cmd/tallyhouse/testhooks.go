@@ -24,7 +24,7 @@ func declareTestHooks(flags *pflag.FlagSet, config *replica.Config) {
 		return nil
 	})
 	flags.Func("freeze-file", "`file` that names the disk operation after which to freeze, for fault tests", func(path string) error {
-		config.System.OpenFolder = func(dir string, onlyCopy bool) (disk.Folder, io.Closer, error) {
+		config.System.OpenFolder = func(dir string, onlyCopy func() bool) (disk.Folder, io.Closer, error) {
 			folder, lock, err := replica.OS.OpenFolder(dir, onlyCopy)
 			if err != nil {
 				return nil, nil, err

@@ -103,11 +103,11 @@ func (w *world) formatForFounder(m *machine) {
 	m.disk, m.marker, m.spoiled, m.forgetful = founder.disk, founder.marker, true, true
 }
 
-// checkName requires all who have a name to have the same.
+// checkName requires all who have a name to have the same. A folder without its label knows only a part of it.
 func (w *world) checkName(id int, name lineage.Name) {
 	if !w.name.Complete() {
 		w.name = name
-	} else if name.Complete() && name != w.name && w.children[name.Cluster] == nil {
+	} else if name.Complete() && name.Foreign(w.name) && w.children[name.Cluster] == nil {
 		w.failf("replica %d is in cluster %v, and the others in %v", id, name, w.name)
 	}
 }

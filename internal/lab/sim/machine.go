@@ -79,6 +79,8 @@ type machine struct {
 	zombie bool
 	// follows, if set, is in its flags in place of the first voters.
 	follows []string
+	// peers, if set, are the voters to which an operator has brought its --id and --peers up to date.
+	peers []string
 	// rivalled means that two machines have started with its id at once. Either
 	// may then lose, and the other's disk counts as damaged for good.
 	rivalled bool

@@ -119,7 +119,8 @@ func (s shape) bounds() bounds.Bounds {
 			MaxMemoryBytes: cmp.Or(s.keysMemoryBytes, 1<<30), MaxSnapshotBytes: snapshotBytes,
 		},
 		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,
-		LaneBytes: int(s.logBytes) / 20 / min(s.reachable(), paxos.MaxReplicas), PieceBytes: int(s.logBytes) / 32, ReadAheadBytes: cmp.Or(s.readAheadBytes, int(s.logBytes)/4),
+		Shares:     bounds.Shares{LaneBytes: int(s.logBytes) / 20 / min(s.reachable(), paxos.MaxReplicas)},
+		PieceBytes: int(s.logBytes) / 32, ReadAheadBytes: cmp.Or(s.readAheadBytes, int(s.logBytes)/4),
 		ChangesBytes: s.changesBytes, QueueBytes: cmp.Or(s.queueBytes, 4<<10), CleanupBytesPerSecond: s.cleanupPace,
 	}
 }

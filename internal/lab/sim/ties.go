@@ -39,13 +39,16 @@ func (p *process) giveFlags() {
 	if p.w.children != nil {
 		s.Self.Clients = s.Self.Address
 	}
-	if p.follows != nil {
+	if p.peers != nil {
+		s.Peers, s.Follow = p.peers, false
+		s.Protocol.ID, s.Protocol.Replicas = slices.Index(p.peers, s.Self.Address), len(p.peers)
+	} else if p.follows != nil {
 		s.Peers = p.follows
 	} else if p.knowsOneVoter {
 		s.Peers = s.Peers[p.id%p.w.replicas:][:1]
 	}
 	if p.ties.ID = roster.Nobody; !s.Follow {
-		p.ties.Links.Circle(0, roster.Of(0, s.Peers), p.id)
+		p.ties.Links.Circle(0, roster.Of(0, s.Peers), s.Protocol.ID)
 	}
 }
 

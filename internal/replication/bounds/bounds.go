@@ -43,18 +43,13 @@ type Bounds struct {
 	StateBytes int64
 	// LogBytes is the ring of log files, each of LogFileBytes.
 	LogBytes, LogFileBytes int64
-	// LaneBytes caps one lane's unsettled batches.
-	LaneBytes int
+	Shares
 	// ChangesBytes is the changes that are not saved yet. They can run over by half of it.
 	ChangesBytes int64
-	// LaneAddedBytes is the most that one lane's unsettled commands may add to the changes or the keys. Zero means no limit.
-	LaneAddedBytes int
 	// ChunkChangesBytes is checkpoint.Options.ChunkChangesBytes.
 	ChunkChangesBytes int64
 	// QueueBytes caps the commands waiting to be proposed.
 	QueueBytes int
-	// PeerQueueBytes caps what is waiting to be sent to one peer.
-	PeerQueueBytes int
 	// FrontBytes is for the front ends' connections and requests.
 	FrontBytes int64
 	// ReplyReserveBytes is for the long replies that find no room in that: see resp.ReserveBytes.
@@ -68,6 +63,16 @@ type Bounds struct {
 	ReadAheadBytes int
 	// CleanupBytesPerSecond is the least pace of writing deltas and of merging.
 	CleanupBytesPerSecond int64
+}
+
+// Shares are the parts that change with the number of voters.
+type Shares struct {
+	// LaneBytes caps one lane's unsettled batches.
+	LaneBytes int
+	// LaneAddedBytes is the most that one lane's unsettled commands may add to the changes or the keys. Zero means no limit.
+	LaneAddedBytes int
+	// PeerQueueBytes caps what is waiting to be sent to one peer.
+	PeerQueueBytes int
 }
 
 // Plan gives an eighth of the disk to the log, and the rest to the saved
@@ -112,11 +117,10 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 			UnsettledBytes: unsettled,
 		},
 		StateBytes: state, LogBytes: log, LogFileBytes: logFileBytes(log),
-		LaneBytes:    int(min(lane, 32*mib)),
+		Shares:       Shares{LaneBytes: int(min(lane, 32*mib)), PeerQueueBytes: int(peerQueue)},
 		ChangesBytes: changes, ChunkChangesBytes: changes / 2,
-		QueueBytes:     int(min(free/100, 16*mib)),
-		PeerQueueBytes: int(peerQueue),
-		FrontBytes:     front, ReplyReserveBytes: max(front/20, mib),
+		QueueBytes: int(min(free/100, 16*mib)),
+		FrontBytes: front, ReplyReserveBytes: max(front/20, mib),
 		TenantBytes:    max(min((memoryBytes-2*ProgramBytes)/16, 48*mib), memoryBytes/64),
 		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
 		ReadAheadBytes: int(min(buffers/12, 32*mib)),
@@ -125,12 +129,14 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 	}
 }
 
-// DivideAmong is for a change of members. The room for keys stays as it is.
-func (b *Bounds) DivideAmong(replicas int) {
-	if b.ArePlanned() {
-		planned := shareOut(b.DiskBytes, b.MemoryBytes, replicas)
-		b.LaneBytes, b.PeerQueueBytes, b.LaneAddedBytes = planned.LaneBytes, planned.PeerQueueBytes, b.LaneChangeBytes(replicas)
+// SharesAmong is for a change of members. The room for keys stays as it is.
+func (b Bounds) SharesAmong(replicas int) Shares {
+	if !b.ArePlanned() {
+		return b.Shares
 	}
+	shares := shareOut(b.DiskBytes, b.MemoryBytes, replicas).Shares
+	shares.LaneAddedBytes = b.LaneChangeBytes(replicas)
+	return shares
 }
 
 // PlanFollower leaves as much room for keys as voters with the same flags have, however many they are.

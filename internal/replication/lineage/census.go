@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
@@ -84,6 +85,11 @@ func (s *Census) VotingCluster(now time.Duration) (name Name, ok bool) {
 		}
 	}
 	return Name{}, false
+}
+
+// HearsOtherThan reports whether some peer that may be of this replica's cluster is not of the one with that name.
+func (s *Census) HearsOtherThan(now time.Duration, name Name) bool {
+	return slices.ContainsFunc(s.claims, func(c claims) bool { return s.recent(now, c.kin) && name.Foreign(c.kin.name) })
 }
 
 func (s *Census) recent(now time.Duration, c claim) bool {

@@ -14,7 +14,10 @@ func (m *membership) Verify() {
 	m.log.durable.unverified = false
 }
 
-// Doubt takes that back.
+// Proven is all that may outlast this epoch or this start. See [rejoin.Replica.Proven].
+func (m *membership) Proven() bool { return m.self.Proven() }
+
+// Doubt takes Verify back.
 func (m *membership) Doubt() { m.self.Doubt() }
 
 // Distrust says, straight after Start, that it is known to have been.

@@ -84,7 +84,13 @@ func (g *sentry) forgetsBase(s Witness) bool {
 // is an old one, or the history is a copy's and the disk may hold the only record of some commands.
 // Nothing tells which, so the sender is not heard, which is as safe as a partition.
 func (g *sentry) unproven(s Witness) bool {
-	return !g.self.Member() && g.forgetsBase(s) && s.terms.whereabouts(g.cfg.ID).last.first > g.base.length
+	return !g.self.Member() && !g.onlyLearns() && g.forgetsBase(s) && s.terms.whereabouts(g.cfg.ID).last.first > g.base.length
+}
+
+// onlyLearns reports that the disk has not voted under this id, or not since another took its place. No command rests on
+// such a disk, and what the peers have seen further on is the other one. Its base is as old as the state that it was given.
+func (g *sentry) onlyLearns() bool {
+	return g.self.Standing() == rejoin.Untrusted && !g.base.joined[g.cfg.ID].OnDisk(g.cfg.Disk)
 }
 
 // differsInWhereabouts reports that such a history last saw some replica before this base ends, and

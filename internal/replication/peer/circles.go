@@ -189,11 +189,11 @@ func (t *Transport) swapNotices(conn io.ReadWriter, dialled bool) (shown cards, 
 		return shown, err
 	}
 	notice, err = (&frameReader{source: conn, mostBytes: maxNoticeBytes}).next()
-	if err = cmp.Or(err, shown.ours.check(shown.theirs)); err != nil {
+	if err != nil {
 		return shown, err
 	}
 	if len(notice) > 0 && t.config.Notified != nil {
 		t.config.Notified(shown.theirs.name, notice, dialled)
 	}
-	return shown, errElsewhere
+	return shown, cmp.Or(shown.ours.check(shown.theirs), errElsewhere)
 }

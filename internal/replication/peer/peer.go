@@ -84,7 +84,8 @@ type Config struct {
 	// Foreign, if set, is told whenever the process at one of Addrs is found to be of another
 	// cluster. Those that merely call us do not count. Foreign must not block.
 	Foreign func(peer int, theirs lineage.Name)
-	// Notified, if set, is given the notice of a process that is not among the same voters (circles.go). It must not block.
+	// Notified, if set, is given the notice of a process that is not among the same voters (circles.go). That may be
+	// of any cluster. Notified must not block.
 	Notified func(theirs lineage.Name, notice []byte, dialled bool)
 	// Deposed, if set, is told that this cluster has a successor (depose.go). It must not block.
 	Deposed func()
@@ -134,6 +135,7 @@ func Start(c Config) (*Transport, error) {
 	for seat := range c.Seats {
 		t.peers[roster.FirstSeat+seat].Store(t.newRemote(roster.FirstSeat+seat, roster.Link{}))
 	}
+	t.ties.Store(new(ties)) // a call may be answered before SetLinks returns
 	t.SetLinks(c.firstLinks(), nil)
 	t.running.Go(t.keepAccepting)
 	t.running.Go(t.keepWatch)

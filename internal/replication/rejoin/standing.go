@@ -187,6 +187,12 @@ func (r *Replica) Unverified() bool {
 	return r.cfg.Strict && !r.verified && !r.Member() && r.cfg.Replicas > 1
 }
 
+// Proven reports that the disk could count in a bare majority of any voters. That takes evidence, or a start that is not strict.
+// A lone replica does without, so it can be neither Unverified nor Proven.
+func (r *Replica) Proven() bool {
+	return r.trusted() && (r.verified || r.Member() || !r.cfg.Strict)
+}
+
 // Needs returns the replicas that must be in any quorum which relies on this one. That is
 // nobody if it is verified, and otherwise includes itself.
 func (r *Replica) Needs() Set {
@@ -277,8 +283,8 @@ func (r *Replica) mustVoteFromDisk(now time.Duration, grants Headcount) bool {
 		return false
 	}
 	tooFewVoters := now-r.sawMajorityAt > r.cfg.Timeouts.MajorityAbsent()
-	if r.cfg.Replicas == 1 { // it may have got fellows since a copy of its disk was made, and they need time to call
-		return tooFewVoters || r.verified || r.found.Incarnation == 0
+	if r.cfg.Replicas == 1 { // its disk may be an old copy, or a new one, and then its fellows need time to call
+		return tooFewVoters || r.verified && r.found.Incarnation != 0
 	}
 	// Enough others may vote and yet be unable to reach each other.
 	noCoordinator := now-r.sawCoordinatorAt > r.cfg.Timeouts.MajorityLeaderless()

@@ -93,9 +93,7 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 	sealedAt := w.env.Now()
 	oneSync := w.maySyncOnce()
 	write := w.marked(func() error {
-		if oneSync {
-			w.wal.AllowOneSync()
-		}
+		w.wal.AllowOneSync(oneSync)
 		return w.wal.Write(at, group)
 	})
 	w.background(LogWorker, func() error {
@@ -115,7 +113,7 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 // maySyncOnce is false for a lone replica. With one sync, wide damage to the last group
 // before a power cut passes for a torn write, and no peer would have that group.
 func (w *logWriter) maySyncOnce() bool {
-	return w.Protocol.Replicas > 1 && w.Handover.format.Get() >= format.Eight
+	return !w.lone() && w.Handover.format.Get() >= format.Eight
 }
 
 // confirmIfIdle does for the last group what the next one would, if none has come.

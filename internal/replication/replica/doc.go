@@ -42,7 +42,8 @@
 //	reporter    report.go    the log lines for an operator
 //
 // A change of members (change.go, or heal.go) gets the next voters ready (muster.go, candidate.go), and each
-// Node takes its new role at the Stop (epoch.go). Whoever is not among the newest voters finds them by scout.go.
+// Node takes its new seat (seat.go) at the Stop (epoch.go). Whoever is not among the newest voters finds them by scout.go,
+// and whoever has no usable folder finds its cluster by blank.go.
 //
 // Beside them stand a paxos.Node, an executor.Executor and a beacon.Exchange. A command goes
 //

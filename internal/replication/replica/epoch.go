@@ -5,9 +5,7 @@ import (
 	"math"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
-	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -17,46 +15,6 @@ import (
 
 // This file takes a Node from one set of voters to the next. Its holding goes on, and so do its clients.
 // Whether it votes follows from the roster in its base alone, and so is as durable as the history.
-
-// seat is a Node's part in the epoch of its base.
-type seat struct {
-	// voters may lack its Members in the first epoch, until a follower has heard of them.
-	voters roster.Roster
-	// id is roster.Nobody for a follower.
-	id int
-}
-
-func (s seat) votes() bool { return s.id != roster.Nobody }
-
-func (s seat) role() string {
-	if s.votes() {
-		return "voter"
-	}
-	return "follower"
-}
-
-// seatUnder goes by the flags in the first epoch, and then by the process's address.
-func (n *Node) seatUnder(r roster.Roster) seat {
-	if r.Epoch == 0 {
-		return n.Handover.first
-	}
-	return seat{r, r.Find(n.Self.Address)}
-}
-
-// take sets all that follows from a seat, but for the parts that a blank Node lacks. It returns the Lag on the disk.
-func (n *Node) take(s seat) (saved clock.Lag) {
-	n.seat, n.role, n.healer = s, voter{n}, n.healer.carriedOver(n.seat.voters, s.voters)
-	n.Protocol.ID, n.Protocol.Replicas = s.id, len(s.voters.Members)
-	if !s.votes() { // it learns from lanes of any id, and its own means nothing
-		n.Protocol.ID, n.Protocol.Replicas, n.role = 0, paxos.MaxReplicas, newFollower(n)
-	}
-	if n.Handover.learn(s.voters); !s.votes() || n.Handover.newest.Epoch != 0 {
-		n.Bounds.DivideAmong(n.Protocol.Replicas)
-	}
-	n.scout.watch.Enter(s.voters.Epoch)
-	n.scout.heardAt, n.untied = n.now, true
-	return n.beacons.Among(n.Protocol.ID, n.Protocol.Replicas)
-}
 
 // enter begins the epoch of a cover. The executor has been given exactly that, live or in a replay, and cut saves it if that is due.
 //
@@ -101,12 +59,10 @@ func (n *Node) evidenceFor(next seat) rejoin.Evidence {
 	// A lone voter has no peer to tell it that it is old. But its epoch cannot have ended without it.
 	outlived := len(next.voters.Members) == 1 && n.Handover.newest.Epoch > next.voters.Epoch
 	return rejoin.Evidence{
-		NamesProcess: seeded, Unnamed: !n.namesDisk(next), Current: was.Verified,
+		NamesProcess: seeded, Unnamed: !n.namesDisk(next), Current: n.paxos.Proven(),
 		BehindMarker: !was.Member && n.log.behindMarker, ShownOld: !was.Member && was.Stale || outlived,
 	}
 }
-
-func (s seat) inLabel() (id, replicas int) { return label.OwnerAt(s.voters, s.id) }
 
 // namesDisk reports that a seat is this very folder's, and not one that it has only by its address.
 func (n *Node) namesDisk(s seat) bool {
@@ -196,25 +152,6 @@ func (n *Node) tendLinks() {
 	}
 	n.untied = false
 	n.env.Connect(t)
-}
-
-// Notified takes the Notice of another process, which this one has dialled or else been called by.
-func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
-	n.now = n.env.Now()
-	r, err := roster.Parse(notice)
-	switch {
-	case err != nil || n.err != nil || !theirs.Complete() || n.Name().Foreign(theirs):
-	case n.standing == blank:
-		// Its flags say which cluster is meant. But all whom they name may be gone.
-		if dialled || r.Find(n.Self.Address) != roster.Nobody && n.now-n.scout.heardAt > n.Protocol.Timeouts.Stuck() {
-			n.hearOfVoters(r)
-		}
-	case theirs == n.Name():
-		n.hearOfVoters(r)
-	case !n.cameLate:
-		n.cameLate = true
-		n.Log.Error("this folder was formatted by init or restore, and the cluster at its peers' addresses has changed its voters since; empty the folder to join that one")
-	}
 }
 
 // hearOfVoters sends the scout to them. Only a blank Node takes a seat on hearsay, since it has no base to go by.

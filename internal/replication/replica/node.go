@@ -32,8 +32,7 @@ type Node struct {
 
 	choresAt time.Duration
 	cores    coreProbe
-	// rereadAt is when a blank Node tries its folder again.
-	rereadAt time.Duration
+	search
 }
 
 // succession is what a Node keeps for changes of members.
@@ -82,7 +81,7 @@ func newNode(s Settings, env Env) *Node {
 		Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
 		Calendar: s.Calendar,
 	})
-	n := &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), rereadAt: never}
+	n := &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), search: search{rereadAt: never}}
 	n.scout = &scout{life: l, watch: follow.NewWatch(s.Protocol.Timeouts, 0)}
 	n.take(n.seatUnder(s.Handover.newest))
 	return n

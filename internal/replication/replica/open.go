@@ -35,7 +35,7 @@ func Open(s Settings, env Env) (*Node, error) {
 	began := n.now
 	err := n.recover()
 	if err == nil {
-		s.Handover.damage = ""
+		s.Handover.damage, s.Handover.heardOf = "", lineage.Name{}
 		return n, nil
 	}
 	n.Close()
@@ -47,13 +47,14 @@ func Open(s Settings, env Env) (*Node, error) {
 	n.take(n.seatUnder(s.Handover.newest))
 	damaged := slices.ContainsFunc([]error{errDamaged, disk.ErrDamaged, checkpoint.ErrBeyondRepair},
 		func(kind error) bool { return errors.Is(err, kind) })
+	var uncalled error
 	switch {
 	case !damaged && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	case n.lone() && damaged:
-		return nil, fmt.Errorf("%w; with no other replica to repair it from, restore a backup", err)
+		uncalled = fmt.Errorf("%w; with no other replica to repair it from, restore a backup", err)
 	case n.lone():
-		return nil, errors.New("the folder is not formatted, and there is no other replica to join: run init first")
+		uncalled = errUnformatted
 	case damaged:
 		s.trace.Print("found its disk damaged")
 		if s.Handover.damage != err.Error() {
@@ -65,9 +66,13 @@ func Open(s Settings, env Env) (*Node, error) {
 	default:
 		s.Log.Info("the folder is empty; waiting for a majority of the other replicas (to found a cluster, run init)")
 	}
+	if uncalled != nil && n.label != nil {
+		return nil, uncalled // the folder itself says that its replica is alone
+	}
 	waiting := newNode(s, env)
-	waiting.beacons.Adopt(n.Name())
-	if damaged { // a large folder is slow to read, and the peers must be heard in between
+	waiting.uncalled, waiting.holdsALog = uncalled, holdsALog(s.Folder)
+	waiting.beacons.Adopt(n.nameOnceBlank())
+	if damaged && uncalled == nil { // a large folder is slow to read, and the peers must be heard in between
 		waiting.rereadAt = waiting.now + max(timeouts.Reread, waiting.now-began)
 	}
 	return waiting, nil
@@ -83,7 +88,6 @@ func (s *Settings) complete() {
 	s.trace = tracelog.New(s.Log)
 	s.Protocol.Trace = s.trace
 	s.Protocol.Commands = new(quotaCommands)
-	s.Protocol.LaneBytes = s.Bounds.LaneBytes
 	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
 	s.Protocol.FoundingFormat = cmp.Or(s.Protocol.FoundingFormat, s.Formats.Newest)
 }
@@ -247,28 +251,6 @@ func (n *Node) afterReplayedGroup() error {
 	var err error
 	n.executor.Guard(func() { err = n.Bounds.HoldAtReplay(n.executor.Borrow()) })
 	return cmp.Or(err, n.checkBatchesAtReplay(n.executor.Summary().Footprint()))
-}
-
-// awaitCluster is all that a blank Node does. It touches the folder only once a
-// majority of the others can refill it, because until then an operator may
-// need whatever is left there. Meanwhile it reads a damaged one again now and then:
-// storage that comes up late gives the same errors as storage that is broken.
-func (n *Node) awaitCluster(name lineage.Name, canRefill bool) {
-	if n.busy > 0 || n.err != nil {
-		return
-	}
-	if !canRefill {
-		if n.now >= n.rereadAt {
-			n.stop(ErrReopen)
-		}
-		return
-	}
-	// The next Node raises the format to the cluster's, with the first frame that it hears.
-	l := label.Label{Format: n.Formats.Oldest, Salt: n.rand().Uint64(), Name: name}
-	if l.ID, l.Replicas = n.Handover.first.inLabel(); l.ID == label.FollowerID || n.Handover.newest.Epoch != 0 {
-		l.NoteVoters(n.Handover.newest, n.Self.Address)
-	}
-	n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
 }
 
 // retire ends a Node that has been superseded.

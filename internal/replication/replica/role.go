@@ -45,7 +45,7 @@ func (n voter) windDown() {
 func (n voter) awaitsMachine() bool { return n.intake.awaitsMachine }
 
 func (n voter) resign() {
-	if n.Protocol.Replicas > 1 {
+	if !n.lone() {
 		n.paxos.Resign()
 	}
 }

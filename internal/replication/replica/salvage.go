@@ -14,7 +14,7 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) erro
 	// The replica's own bounds are unknown. These hold any likely state, and cost only address space.
 	ample := 32*folderBytes + 8<<30
 	config := Config{ID: l.ID, Peers: make([]string, l.Replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: slog.New(slog.DiscardHandler)}
-	if l.ID == label.FollowerID {
+	if !l.IsAFirstVoters() {
 		config.ID, config.Follow = 0, true
 	}
 	s, err := config.settings()

@@ -129,6 +129,11 @@ func (n *Node) hearSource(from int, frame *Frame) {
 	if !frame.name.Complete() || n.Name().Foreign(frame.name) || s.sources[from-roster.FirstSource] == "" {
 		return
 	}
+	if b, ok := frame.body.(*follow.Bulletin); ok && n.standing == blank && b.Voters.Epoch != 0 {
+		if joined := n.considerCluster(frame.name, b.Voters, true); !joined {
+			return
+		}
+	}
 	if frame.name != s.cluster {
 		if s.watch.Serving(n.now) > 0 {
 			return

@@ -101,14 +101,14 @@ type Config struct {
 type System struct {
 	// WallClock tells the time of day, and may be wrong or jump.
 	WallClock func() time.Time
-	// OpenFolder locks a folder against other processes, until the lock is closed. onlyCopy is for a lone replica.
-	OpenFolder func(dir string, onlyCopy bool) (folder disk.Folder, lock io.Closer, err error)
+	// OpenFolder locks a folder against other processes, until the lock is closed. onlyCopy reports that the replica is now a lone one.
+	OpenFolder func(dir string, onlyCopy func() bool) (folder disk.Folder, lock io.Closer, err error)
 }
 
 // OS is the System of the machine that the process runs on.
 var OS = System{
 	WallClock: time.Now,
-	OpenFolder: func(dir string, onlyCopy bool) (disk.Folder, io.Closer, error) {
+	OpenFolder: func(dir string, onlyCopy func() bool) (disk.Folder, io.Closer, error) {
 		folder, err := disk.OpenOS(dir)
 		if err == nil {
 			folder.OnlyCopy = onlyCopy
@@ -165,8 +165,8 @@ func Start(c Config) (*Server, error) {
 	s.presence.Store(new(submit.Presence))
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
 	found := c.peekAtLabel()
-	id, replicas := found.Role()
-	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, id != label.FollowerID && replicas == 1); err != nil {
+	id, _ := found.Role()
+	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, func() bool { return settings.Handover.Duties().Lone() }); err != nil {
 		return nil, err
 	}
 	s.settings.Home = disk.Home(c.Dir)

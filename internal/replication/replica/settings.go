@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -83,6 +84,9 @@ type Handover struct {
 	// first is the process's seat in the first epoch, and newest the last voters that it has heard of.
 	first  seat
 	newest roster.Roster
+	// heardOf is the cluster whose voters a blank Node has taken for its own.
+	heardOf lineage.Name
+	duties  atomic.Pointer[Duties]
 	// joined is set once any of them has joined.
 	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy.
@@ -107,8 +111,7 @@ type Handover struct {
 	toDepose *Standby
 }
 
-// lone reports that there is no other replica from which to repair the folder.
-func (s *Settings) lone() bool { return s.Protocol.Replicas == 1 }
+func (s *Settings) lone() bool { return s.Handover.Duties().Lone() }
 
 func (s *Settings) mayVote() bool { return s.Barred == nil || !s.Barred() }
 

@@ -42,7 +42,7 @@ func (w *logWriter) verify() error {
 	w.behindMarker = mark.Folder == found.Folder && mark.LogEnd > found.LogEnd
 	atMarker := mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup)
 	evidence := rejoin.Evidence{
-		BehindMarker: w.behindMarker, Current: atMarker, Vouched: vouched, Lone: w.Protocol.Replicas == 1, Strict: w.Protocol.StrictStart,
+		BehindMarker: w.behindMarker, Current: atMarker, Vouched: vouched, Lone: w.lone(), Strict: w.Protocol.StrictStart,
 	}
 	switch rejoin.Judge(evidence) {
 	case rejoin.Refused:
@@ -58,7 +58,7 @@ func (w *logWriter) verify() error {
 
 // marked wraps the write of what has just been sealed, so that the marker follows it.
 func (w *logWriter) marked(write func() error) func() error {
-	mark, verified, keepsEvidence := w.markAt(w.end), w.paxos.State().Verified, w.behindMarker
+	mark, verified, keepsEvidence := w.markAt(w.end), w.paxos.Proven(), w.behindMarker
 	return func() error {
 		// A folder that is in doubt loses its marker first. Otherwise it could log away the
 		// reason for that doubt, be killed, and pass for current at the next start.

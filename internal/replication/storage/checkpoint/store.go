@@ -123,6 +123,20 @@ func Open(folder disk.Folder, options Options) (s *Store, err error) {
 	return s, nil
 }
 
+// HeadCover returns the cover of the newest cut in a folder, or nil if it has none that can be read. It writes nothing.
+func HeadCover(folder disk.Folder, options Options) []byte {
+	file, err := folder.Open(dataName)
+	if err != nil {
+		return nil
+	}
+	s := &Store{Options: options, folder: folder, file: file}
+	defer s.Close()
+	if err := s.load(); err != nil {
+		return nil
+	}
+	return s.View().Head.Cover
+}
+
 func (s *Store) load() error {
 	size, err := s.file.Size()
 	if err != nil {

@@ -76,7 +76,7 @@ func TestOnlyAFolderThatWasDeletedIsMadeAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer folder.Close()
-	folder.OnlyCopy = true
+	folder.OnlyCopy = func() bool { return true }
 	if err := os.Rename(dir, dir+".moved"); err != nil {
 		t.Fatal(err)
 	}
@@ -142,7 +142,7 @@ func TestADeletedFolderIsMadeAgainHoweverItsPathHasChanged(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer folder.Close()
-		folder.OnlyCopy = true
+		folder.OnlyCopy = func() bool { return true }
 		if err := errors.Join(os.RemoveAll(dir), c.then(dir)); err != nil {
 			t.Fatal(err)
 		}

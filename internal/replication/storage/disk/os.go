@@ -25,8 +25,9 @@ var ErrMoved = errors.New("the folder has been moved away; move it back, or star
 
 // OS is a folder on a real file system, locked against other processes.
 type OS struct {
-	// OnlyCopy has the folder made again if it is deleted, so that PutBack has a place for its files. Set it before any use.
-	OnlyCopy bool
+	// While OnlyCopy says yes, the folder is made again if it is deleted, so that PutBack has a place for its files.
+	// It may be nil. Set it before any use.
+	OnlyCopy func() bool
 
 	// target is where path led when it was opened, through any symbolic links.
 	path, target string
@@ -137,16 +138,18 @@ func (o *OS) checkPath() error {
 	defer o.mu.Unlock()
 	now, err := os.Stat(o.path)
 	if o.identity != nil && err == nil && !os.SameFile(now, o.identity) {
-		if o.OnlyCopy && o.wasDeleted() && isEmpty(o.path) {
+		if o.isOnlyCopy() && o.wasDeleted() && isEmpty(o.path) {
 			return o.makeAgain()
 		}
 		return fmt.Errorf("%s: %w", o.path, ErrReplaced)
 	}
-	if o.OnlyCopy && errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && o.isOnlyCopy() {
 		return o.makeAgain()
 	}
 	return nil
 }
+
+func (o *OS) isOnlyCopy() bool { return o.OnlyCopy != nil && o.OnlyCopy() }
 
 func (o *OS) wasDeleted() bool {
 	var held unix.Stat_t

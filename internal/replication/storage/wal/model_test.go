@@ -93,7 +93,7 @@ func (m *model) open() error {
 		return fmt.Errorf("replayed %d groups up to %d, but %d were durable up to %d", len(got), end, len(m.entries), m.end)
 	}
 	if m.oneSync {
-		l.AllowOneSync()
+		l.AllowOneSync(true)
 	}
 	m.log, m.entries, m.end, m.inDoubt, m.limit = l, got, end, nil, 0
 	return nil

@@ -106,8 +106,8 @@ const (
 	slotsInDoubt                    // it proves that of all but the last group
 )
 
-// AllowOneSync lets later writes use slots, which version 0.1 cannot read. It is for the writer to call.
-func (l *Log) AllowOneSync() { l.slots.allowed = true }
+// AllowOneSync says whether later writes may use slots, which version 0.1 cannot read. It is for the writer to call.
+func (l *Log) AllowOneSync(allowed bool) { l.slots.allowed = allowed }
 
 // WantsConfirm reports whether Confirm has something to do. The writer must be at rest.
 func (l *Log) WantsConfirm() bool { return l.slots.state == slotsInDoubt }

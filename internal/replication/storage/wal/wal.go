@@ -27,7 +27,7 @@
 // So one of the two is always at rest, and says how far the log had reached. Whatever is wrong
 // before that point is damage, and is reported. Whatever is wrong after it was never acknowledged.
 //
-// After AllowOneSync, most writes take both steps under one sync. slots.go says how.
+// With AllowOneSync, most writes take both steps under one sync. slots.go says how.
 //
 // Groups and seals start with a mark made from their position and the folder's secret. What a
 // reused file held before has the marks of other positions, and clients cannot forge one.

@@ -1,0 +1,200 @@
+//go:build !race
+
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+)
+
+// These tests hold a replica whose voters have changed to all that one of a new cluster does.
+
+// withFounders is withPool for any number of first voters.
+func withFounders(t *testing.T, founders int, story func(c *changes)) {
+	t.Helper()
+	s := plainShape(founders)
+	s.diskTime, s.barrierEvery = ms, time.Second
+	c := newChanges(s, rand.New(rand.NewPCG(1, 0)), nil)
+	c.clients, c.unattended = &clients{}, true
+	if c.settle(); c.err == nil {
+		story(c)
+	}
+	c.settle()
+	if c.conclude(); c.err != nil {
+		t.Fatal(c.err)
+	}
+}
+
+func (m *machine) damageLabel() {
+	m.spoiled, m.damaged = true, true
+	f := must(m.disk.Open(label.File))
+	must(f.WriteAt([]byte("damage"), 8))
+	must(0, f.Sync())
+}
+
+func TestTheFirstVoterOfAGrownClusterDoubtsItsDiskAfterAReboot(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 1, func(c *changes) {
+		c.mustSet(0, 1, 2)
+		first, absent := c.all[0], c.all[2]
+		absent.kill()
+		c.runFor(100 * ms)
+		old := first.disk.Clone()
+		c.requireAnswers(c.all[:2])
+		for _, m := range c.all {
+			m.kill()
+		}
+		first.crash()
+		first.disk, first.damaged, first.spoiled = old, true, true
+		first.start()
+		absent.start()
+		if c.runUntil(5*time.Second, absent.ready) {
+			t.Error("an old disk and one other took themselves for a majority")
+		}
+	})
+}
+
+func TestAVoterThatIsLeftAloneSyncsAsOftenAsOneThatStartsAlone(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 3, func(c *changes) {
+		m := c.all[0]
+		// Only a write of two syncs goes to the tail file.
+		usesTheTailFile := func() bool {
+			read := func() string {
+				f := must(m.disk.Open("log-tail"))
+				data := make([]byte, must(f.Size()))
+				must(f.ReadAt(data, 0))
+				return string(data)
+			}
+			for range 20 {
+				before := read()
+				if c.requireAnswers(c.all[:1]); read() == before {
+					return false
+				}
+			}
+			return true
+		}
+		if usesTheTailFile() {
+			t.Fatal("one of three voters syncs twice, so this proves nothing")
+		}
+		if c.mustSet(0); !usesTheTailFile() {
+			t.Error("a lone voter has answered after one sync")
+		}
+	})
+}
+
+func TestANewDiskJoinsAShrunkClusterWithFlagsThatAreUpToDate(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 5, func(c *changes) {
+		c.requireAnswers(c.machines)
+		// The retired voters would ask for a checkpoint, and the saved state is to be from before the Stop.
+		c.trap = func(m *machine, path string) {
+			if path == "passed a Stop" && m.id > 2 {
+				c.after(0, m.kill)
+			}
+		}
+		c.mustSet(0, 1, 2)
+		m := c.all[1]
+		m.wipe()
+		m.peers = c.roster.Addresses()
+		clear(c.reached)
+		m.start()
+		if c.requireAnswers(c.voters()); c.err == nil && c.reached["passed a Stop"] == 0 {
+			t.Error("it read nothing of the first epoch, so this proves nothing")
+		}
+	})
+}
+
+func TestTheFirstVoterOfAGrownClusterIsRefilled(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []func(*machine){(*machine).wipe, (*machine).damageLabel} {
+		withFounders(t, 1, func(c *changes) {
+			c.mustSet(0, 1, 2)
+			c.all[0].kill()
+			harm(c.all[0])
+		})
+	}
+}
+
+func TestTheFirstVoterOfAGrownClusterDoesNotFoundAnother(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 1, func(c *changes) {
+		c.mustSet(0, 1, 2)
+		m := c.all[0]
+		c.formatForFounder(m)
+		m.start()
+		if c.runUntil(time.Second, m.ready) || c.err == nil || !strings.Contains(c.err.Error(), "empty the folder to join") {
+			t.Fatalf("it ended with %v", c.err)
+		}
+		c.err = nil
+		m.wipe()
+	})
+}
+
+// answerAsAnotherCluster has one of the addresses that a machine dials answer for other voters, for a while.
+func (c *changes) answerAsAnotherCluster(m *machine) (believed bool) {
+	name, theirs := lineage.Name{Founding: c.name.Founding, Cluster: c.name.Cluster + 1}, roster.Of(9, []string{address(7)})
+	ours := c.roster
+	defer func() { c.roster = ours }()
+	return c.runUntil(5*time.Second, func() bool {
+		m.process.node.Notified(name, theirs.Encode(), true)
+		return m.process.node.Status().Epoch == theirs.Epoch
+	})
+}
+
+func TestAFolderWithADamagedLabelIsNotGivenToAnotherCluster(t *testing.T) {
+	t.Parallel()
+	for _, alsoLost := range [][]string{nil, {"state-catalog"}} {
+		withFounders(t, 5, func(c *changes) {
+			c.mustSet(0, 1, 2)
+			for _, m := range c.all {
+				m.kill()
+			}
+			m := c.all[0]
+			m.damageLabel()
+			for _, name := range alsoLost {
+				must(0, m.disk.Remove(name))
+			}
+			if m.start(); c.answerAsAnotherCluster(m) {
+				t.Fatalf("without the files %v it took the other cluster's voters for its own", alsoLost)
+			}
+		})
+	}
+}
+
+func TestANewDiskPrefersTheClusterInWhichItVotes(t *testing.T) {
+	t.Parallel()
+	for _, voters := range [][]int{{0, 1, 2, 3, 4}, {0, 1, 2}, {5, 1, 2}} {
+		withFounders(t, 5, func(c *changes) {
+			c.mustSet(voters...)
+			m := c.all[voters[0]]
+			m.wipe()
+			if m.start(); c.answerAsAnotherCluster(m) {
+				t.Fatalf("one of the voters %v took the other cluster's for its own", voters)
+			}
+			if !m.ready() || !slices.Contains(c.voters(), m) {
+				t.Errorf("it is not among the voters %v", voters)
+			}
+		})
+	}
+}
+
+func TestANewDiskJoinsHoweverManyTermsOldTheSavedStateIs(t *testing.T) {
+	t.Parallel()
+	shape := strictShape()
+	shape.readAheadBytes = 1 << 10 // so that beacons come before the history does
+	s := newStory(shape)
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "checkpoint 0", "wait 1s")
+		s.changeCoordinator(s.machines, allTerms+3)
+		s.do("wipe 4", "start 4", "until someone installed a snapshot", "stall reads 0123 300ms", "until ready 4", "ask via 4 GET k")
+	})
+	requireLastLine(t, s, `GET k via 4: "1"`)
+}

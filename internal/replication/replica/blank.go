@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+)
+
+// This file finds a blank Node its cluster. The flags only say where to begin. They may be from before any number of
+// changes of members, so the machines that they name may be gone, or be another cluster's by now.
+
+var errUnformatted = errors.New("the folder is not formatted, and no other replica has called. If this replica's cluster has other voters, " +
+	"start them, and then this one again. Only if it is to be a new and empty cluster, run init first")
+
+// search is how far a blank Node has got.
+type search struct {
+	// rereadAt is when it tries its folder again.
+	rereadAt time.Duration
+	// holdsALog means that the folder has something to lose.
+	holdsALog bool
+	// uncalled ends a Node whose flags name no other voter, unless some call it soon.
+	uncalled error
+	// strangersAt is when it first heard of voters that it is not among, or zero.
+	strangersAt     time.Duration
+	toldOfStrangers bool
+}
+
+// nameOnceBlank is as much as is known of whose a folder is that cannot be used.
+func (n *Node) nameOnceBlank() lineage.Name {
+	if n.label != nil {
+		return n.Name()
+	}
+	cover, err := paxos.ParseCover(checkpoint.HeadCover(n.Folder, n.Bounds.StoreOptions()))
+	if err != nil {
+		return n.Handover.heardOf
+	}
+	return cmp.Or(n.Handover.heardOf, lineage.Name{Cluster: cover.Identity.Cluster})
+}
+
+// Notified takes the Notice of another process, which this one has dialled or else been called by.
+func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
+	n.now = n.env.Now()
+	r, err := roster.Parse(notice)
+	switch {
+	case err != nil || n.err != nil || !theirs.Complete():
+	case n.standing != blank && n.Name() == lineage.Founded(1, nil) && r.Find(n.Self.Address) != roster.Nobody:
+		n.stop(fmt.Errorf("this folder was formatted by init, but its address is that of a voter in a running cluster (%s); "+
+			"empty the folder to join that one", strings.Join(r.Addresses(), ",")))
+	case n.Name().Foreign(theirs):
+	case n.standing == blank:
+		if joined := n.considerCluster(theirs, r, dialled); joined {
+			n.hearOfVoters(r)
+		}
+	case theirs == n.Name():
+		n.hearOfVoters(r)
+	case !n.cameLate:
+		n.cameLate = true
+		n.Log.Error("this folder was formatted by init or restore, and the cluster at its peers' addresses has changed its voters since; empty the folder to join that one")
+	}
+}
+
+// considerCluster takes the name of one that has changed its voters to r, if that is this Node's own. It then hears no other.
+func (n *Node) considerCluster(theirs lineage.Name, r roster.Roster, dialled bool) (joined bool) {
+	switch {
+	case n.Name().Complete():
+		joined = true
+	case r.Find(n.Self.Address) != roster.Nobody:
+		// A caller may be what is left of a cluster that has been replaced, so those whom the flags name come first.
+		joined = dialled || n.lone() || n.now-n.scout.heardAt > n.Protocol.Timeouts.Stuck()
+	case dialled:
+		joined = n.considerStrangers(theirs)
+	}
+	if joined && n.Name() != theirs {
+		n.beacons.Adopt(theirs)
+		n.scout.watchCluster(theirs)
+		n.Handover.heardOf = theirs
+	}
+	return joined
+}
+
+// considerStrangers reports whether to follow a cluster that is not known to be this Node's, and has no place for it.
+// Its own gets the time to answer first.
+func (n *Node) considerStrangers(theirs lineage.Name) (follows bool) {
+	n.strangersAt = cmp.Or(n.strangersAt, n.now)
+	switch {
+	case n.now-n.strangersAt < n.Protocol.Timeouts.DeadWhenNoisy() || n.beacons.Names.HearsOtherThan(n.now, theirs):
+		return false
+	case n.Follow || !n.holdsALog:
+		return true
+	case !n.toldOfStrangers:
+		n.toldOfStrangers = true
+		n.Log.Error("the folder no longer says whose it is, and the cluster at its peers' addresses has no voter here; "+
+			"the folder is kept, so empty it if this replica is to follow that cluster", "cluster", theirs)
+	}
+	return false
+}
+
+// awaitCluster is all that a blank Node does. It touches the folder only once a
+// majority of the others can refill it, because until then an operator may
+// need whatever is left there. Meanwhile it reads a damaged one again now and then:
+// storage that comes up late gives the same errors as storage that is broken.
+func (n *Node) awaitCluster(name lineage.Name, canRefill bool) {
+	switch {
+	case n.busy > 0 || n.err != nil:
+	case canRefill:
+		l := n.newLabel(name)
+		n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
+	case n.now >= n.rereadAt:
+		n.stop(ErrReopen)
+	case n.lone() && n.uncalled != nil && n.now-n.scout.heardAt > n.Protocol.Timeouts.Stuck():
+		n.stop(n.uncalled)
+	}
+}
+
+func (n *Node) newLabel(name lineage.Name) label.Label {
+	// The next Node raises the format to the cluster's, with the first frame that it hears.
+	l := label.Label{Format: n.Formats.Oldest, Salt: n.rand().Uint64(), Name: name}
+	l.ID, l.Replicas = n.Handover.first.inLabel()
+	if n.Handover.newest.Epoch != 0 {
+		l.Replicas = 0 // the flags need not be the first epoch's, so it reads that history as a follower
+	}
+	if !l.IsAFirstVoters() {
+		l.NoteVoters(n.Handover.newest, n.Self.Address)
+	}
+	return l
+}
