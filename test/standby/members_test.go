@@ -216,3 +216,24 @@ func TestAClusterThatHasMovedIsBackedUpAndItsRetiredVotersArePromoted(t *testing
 	f.start(next[0])
 	next[0].exitsWith("have been promoted")
 }
+
+func TestAMoveToAStandbyWithOtherSecretsIsRefused(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	f := newFleet(t, 1, 1, "")
+	old, next := f.machines[0], f.machines[1]
+	users, err := os.ReadFile(f.path("users.yaml"))
+	f.must(err)
+	f.must(os.WriteFile(f.path("stale.secret"), []byte("before-"+secret), 0o600))
+	f.must(os.WriteFile(f.path("stale.yaml"), []byte(strings.ReplaceAll(string(users), "ops.secret", "stale.secret")), 0o600))
+	next.kill()
+	f.flags[next] += " --users stale.yaml"
+	f.start(next)
+	f.await("the move is refused for the edge's sake", func() bool {
+		out, _ := f.command(fmt.Sprintf("members set %s --http %s"+asOps, next.peer, old.http)).CombinedOutput()
+		if old.info("epoch") == "1" {
+			t.Fatalf("the move was made: %s", out)
+		}
+		return strings.Contains(string(out), "does not reach "+next.listen) && strings.Contains(string(out), "401")
+	})
+}

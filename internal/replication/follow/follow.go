@@ -29,8 +29,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
-// Seats is how many followers a voter serves.
-const Seats = 16
+const (
+	// Seats is how many followers a voter serves.
+	Seats = 16
+	// VotersSeats are kept for fellows that have yet to reach its epoch, and read history as followers do until then. Any minority fits.
+	VotersSeats = paxos.MaxReplicas / 2
+	AllSeats    = Seats + VotersSeats
+)
 
 // LeastFormat is the first in which a cluster can be followed.
 const LeastFormat = format.Eight

@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
@@ -12,7 +13,7 @@ import (
 // Roll is what a voter knows of its followers.
 type Roll struct {
 	Waits timeouts.Protocol
-	seats [Seats]seat
+	seats [AllSeats]seat
 	// restUntil is when followers may next be given a checkpoint.
 	restUntil time.Duration
 }
@@ -35,6 +36,13 @@ func (r *Roll) Address(number int) string {
 		return report.Address
 	}
 	return ""
+}
+
+// Hears reports whether the process at an address has a seat, and has not fallen silent.
+func (r *Roll) Hears(now time.Duration, address string) bool {
+	return slices.ContainsFunc(r.seats[:], func(s seat) bool {
+		return s.report != nil && s.report.Address == address && now-s.heardAt <= r.Waits.DeadWhenNoisy()
+	})
 }
 
 // All yields the followers' last reports. The lag of one that has fallen silent goes on growing.

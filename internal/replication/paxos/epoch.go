@@ -57,6 +57,9 @@ func (b *base) isOnTime(barrier *Batch, at moment) bool {
 // Successor returns the roster of the Stop that has just been learned.
 func (n *Node) Successor() roster.Roster { return *n.base.successor }
 
+// JoinedOn returns as much as the history knows of the disk with which a voter last joined.
+func (n *Node) JoinedOn(id int) (disk uint64) { return n.base.joined[id].Disk() }
+
 // Under returns the cover from which other voters go on. All have joined in it, and one that stays keeps its lane under a new name.
 func (c Cover) Under(next roster.Roster) Cover {
 	next.Since = c.Base

@@ -156,7 +156,7 @@ func (t *Transport) greet(conn *poll.Conn, r *route, limit time.Duration) (cards
 		}
 	}
 	ours := helloOn(r.peer.link, r.class)
-	if _, err := conn.Write(ours.inCircle(r.peer.link.Circle)); err != nil {
+	if _, err := conn.Write(ours.inCircle(t.circleOf(r.peer.link))); err != nil {
 		return cards{}, err
 	}
 	theirs, err := readHello(conn)
@@ -299,7 +299,7 @@ func (t *Transport) answerHello(conn net.Conn, theirs hello, circle uint64) (*ro
 		return nil, cards{}, err
 	}
 	if theirs.from == Follower {
-		r, err := t.seat(conn, shown.theirs.process, theirs.class)
+		r, err := t.seat(conn, shown.theirs.process, circle == lateVoters, theirs.class)
 		return r, shown, err
 	}
 	if p := t.fellow(circle, int(theirs.from)); p != nil {

@@ -52,8 +52,8 @@ const (
 type Config struct {
 	// ID is an index in Addrs, or Follower. They give the links that are kept until SetLinks.
 	ID int
-	// Seats is how many followers a replica serves (seats.go).
-	Seats int
+	// Seats is how many followers a replica serves (seats.go). VotersSeats more are only for those that vote.
+	Seats, VotersSeats int
 	// Addrs is where to dial each replica. Replicas may have different lists.
 	Addrs []string
 	// Listener is where the others dial us. The transport closes it.
@@ -101,6 +101,7 @@ type Transport struct {
 	ties     atomic.Pointer[ties]
 	room     *sliceRoom
 	seats    seats
+	isVoter  atomic.Bool
 	refusals refusalLog
 	card     atomic.Pointer[card]
 
@@ -128,11 +129,11 @@ func Start(c Config) (*Transport, error) {
 		c.Listener.Close()
 		return nil, err
 	}
-	t := &Transport{config: c, listener: c.Listener, peers: make([]atomic.Pointer[remote], roster.FirstSeat+c.Seats), room: newSliceRoom(c.SliceBytes)}
-	t.seats.holders = make([]holder, c.Seats)
+	t := &Transport{config: c, listener: c.Listener, peers: make([]atomic.Pointer[remote], roster.FirstSeat+c.Seats+c.VotersSeats), room: newSliceRoom(c.SliceBytes)}
+	t.seats.holders = make([]holder, c.Seats+c.VotersSeats)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.card.Store(&card{process: rand.Uint64()})
-	for seat := range c.Seats {
+	for seat := range t.seats.holders {
 		t.peers[roster.FirstSeat+seat].Store(t.newRemote(roster.FirstSeat+seat, roster.Link{}))
 	}
 	t.ties.Store(new(ties)) // a call may be answered before SetLinks returns

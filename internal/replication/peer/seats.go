@@ -24,6 +24,20 @@ const followerStripes = 4
 // A follower's own frames are small, and so is all that it is sent but bulk. These keep it from taking a replica's memory.
 const seatFrameBytes, seatQueueBytes = 4 << 10, 64 << 10
 
+// lateVoters stands for the circle in the call of a voter that has yet to reach its epoch. No roster's key is even.
+const lateVoters = 2
+
+// SetVoter says whether this process is among the newest voters that it knows of. Followers then cannot keep it from a seat.
+func (t *Transport) SetVoter(isVoter bool) { t.isVoter.Store(isVoter) }
+
+// circleOf returns what a call names.
+func (t *Transport) circleOf(link roster.Link) uint64 {
+	if link.Follows() && t.isVoter.Load() {
+		return lateVoters
+	}
+	return link.Circle
+}
+
 var errNoSeat = errors.New("the replica has as many followers as it serves")
 
 // seats is who has each.
@@ -38,11 +52,17 @@ type holder struct {
 }
 
 // take counts one more link of a process. It returns that one's seat, or -1 if all are other processes'.
-func (s *seats) take(process uint64) (seat int) {
+// The seats from firstKept on are kept for voters, who take those first.
+func (s *seats) take(process uint64, isVoter bool, firstKept int) (seat int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if seat = slices.IndexFunc(s.holders, func(h holder) bool { return h.process == process }); seat < 0 {
-		seat = slices.IndexFunc(s.holders, func(h holder) bool { return h.links == 0 })
+	isFree := func(h holder) bool { return h.links == 0 }
+	seat = slices.IndexFunc(s.holders, func(h holder) bool { return h.process == process })
+	if kept := slices.IndexFunc(s.holders[firstKept:], isFree); seat < 0 && isVoter && kept >= 0 {
+		seat = firstKept + kept
+	}
+	if seat < 0 || seat >= firstKept && !isVoter && isFree(s.holders[seat]) {
+		seat = slices.IndexFunc(s.holders[:firstKept], isFree)
 	}
 	if seat >= 0 {
 		s.holders[seat] = holder{process, s.holders[seat].links + 1}
@@ -57,8 +77,8 @@ func (s *seats) leave(seat int) {
 }
 
 // seat ends the handshake of a follower's link, by telling it whether it has one.
-func (t *Transport) seat(conn io.Writer, process uint64, c class) (*route, error) {
-	seat := t.seats.take(process)
+func (t *Transport) seat(conn io.Writer, process uint64, isVoter bool, c class) (*route, error) {
+	seat := t.seats.take(process, isVoter, t.config.Seats)
 	if seat < 0 {
 		_, err := conn.Write([]byte{no})
 		return nil, cmp.Or(err, errNoSeat)

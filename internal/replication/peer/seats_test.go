@@ -96,3 +96,13 @@ func TestOnlyTheClusterThatIsNamedIsDeposed(t *testing.T) {
 		t.Error("a replica of another cluster has been deposed")
 	}
 }
+
+func TestFollowersCannotKeepAVoterFromASeat(t *testing.T) {
+	t.Parallel()
+	host := startHost(t, Config{Seats: 1, VotersSeats: 1})
+	start(t, Config{ID: Follower, Addrs: host.config.Addrs}).reachesFrom(t, host, roster.FirstSeat)
+	late := start(t, Config{ID: Follower, Addrs: host.config.Addrs})
+	eventually(t, "a second follower is refused", func() bool { return late.logged(errNoSeat.Error()) > 0 })
+	late.SetVoter(true)
+	late.reachesFrom(t, host, roster.FirstSeat+1)
+}

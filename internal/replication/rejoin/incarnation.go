@@ -36,6 +36,9 @@ func (i Incarnation) OnDisk(disk uint64) bool {
 	return i.disk() == uint32(disk)<<randomBits>>randomBits
 }
 
+// Disk returns a number other than zero that OnDisk cannot tell from the Config.Disk on which the incarnation ran.
+func (i Incarnation) Disk() uint64 { return 1<<63 | uint64(i.disk()) }
+
 // void returns a value with i's count that belongs to no incarnation and no disk. Reserving it
 // uses the count up without granting it to anybody. It is the highest with that count, so Merge
 // keeps it.

@@ -77,6 +77,9 @@ func (n *Node) consider(from int, plan roster.Roster) *candidacy {
 	if n.process == 0 {
 		n.process = n.rand().Uint64() | 1
 	}
+	if !n.seat.votes() {
+		n.log.markCandidacy(n.process)
+	}
 	answer := &candidacy{
 		Member:   roster.Member{Contact: n.Self, Disk: n.Protocol.Disk, Process: n.process, Was: n.seat.id},
 		notReady: n.whyNoCandidate(), barred: !n.mayVote(), key: c.plan.Key(),
@@ -91,7 +94,7 @@ func (n *Node) whyNoCandidate() health.Reason {
 	switch reason := n.NotReady(); {
 	case reason != health.None:
 		return reason
-	case n.seat.votes() && n.paxos.Settled() < n.candidate.sharedAt, !n.seat.votes() && !n.scout.watch.IsClose(n.now):
+	case n.seat.votes() && n.paxos.Settled() < n.candidate.sharedAt, !n.seat.votes() && !(n.scout.watch.IsClose(n.now) && n.log.candidacyMarked):
 		return health.Behind
 	}
 	return health.None

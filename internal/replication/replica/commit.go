@@ -43,6 +43,10 @@ type logWriter struct {
 	// beforeLastGroup is where the replay stood before its last group, and behindMarker means that it ended too soon.
 	beforeLastGroup marker.Mark
 	behindMarker    bool
+	// candidacy, unless it is zero, is the process that a follower has offered as a voter. The folder has lost nothing
+	// since it did. candidacyMarked means that this Node has made that offer, and that the marker has it.
+	candidacy       uint64
+	candidacyMarked bool
 }
 
 // replay gives the protocol the log from its start, and leaves that ready to be written. It calls

@@ -20,6 +20,8 @@ func (n *Node) Status() Status {
 	}
 	if !n.scout.isBehind() { // or else its peers are not the voters
 		n.role.describe(&s)
+	} else if n.standing != blank {
+		s.CatchUp = n.fetcher.progress(false, max(s.Base, n.scout.watch.Furthest(n.now)))
 	}
 	return s
 }

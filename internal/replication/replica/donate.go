@@ -27,7 +27,7 @@ type donor struct {
 	// While surveying, the log's index lacks what it holds from before the start.
 	// Each peer's last request for that waits in deferred.
 	surveying bool
-	deferred  [roster.FirstSeat + follow.Seats]*catchup.Request
+	deferred  [roster.FirstSeat + follow.AllSeats]*catchup.Request
 	// pieceFrame belongs to the DonorWorker.
 	pieceFrame []byte
 }
@@ -70,7 +70,7 @@ func (d *donor) hear(from int, m *catchup.Request) {
 // serve reads a piece for each peer whose link has room. So the link sets the
 // pace, and holds as many pieces as it needs. It returns when a rest ends, if one is under way.
 func (d *donor) serve() (next time.Duration) {
-	for to := range d.Protocol.Replicas + follow.Seats {
+	for to := range d.Protocol.Replicas + follow.AllSeats {
 		if to >= d.Protocol.Replicas {
 			to += roster.FirstSeat - d.Protocol.Replicas
 		}

@@ -26,6 +26,7 @@ func (n *Node) enter(cover paxos.Cover, cut func()) {
 	clusterTime, knowsTime := n.reckon()
 	next := n.seatUnder(cover.Roster)
 	verdict := rejoin.Judge(n.evidenceFor(next))
+	n.log.candidacy, n.log.candidacyMarked = 0, false
 
 	if n.recallTime(n.take(next)); knowsTime {
 		n.beacons.Time.GoOnFrom(clusterTime)
@@ -55,18 +56,22 @@ func (n *Node) enter(cover paxos.Cover, cut func()) {
 // evidenceFor returns what is known of the folder just before it takes the next seat.
 func (n *Node) evidenceFor(next seat) rejoin.Evidence {
 	was := n.paxos.State()
-	seeded := n.namesDisk(next) && n.process != 0 && next.voters.Members[next.id].Process == n.process
 	// A lone voter has no peer to tell it that it is old. But its epoch cannot have ended without it.
 	outlived := len(next.voters.Members) == 1 && n.Handover.newest.Epoch > next.voters.Epoch
 	return rejoin.Evidence{
-		NamesProcess: seeded, Unnamed: !n.namesDisk(next), Current: n.paxos.Proven(),
+		NamesProcess: n.namesProcess(next, n.process), Unnamed: !n.namesDisk(next), Current: n.paxos.Proven() || n.namesProcess(next, n.log.candidacy),
 		BehindMarker: !was.Member && n.log.behindMarker, ShownOld: !was.Member && was.Stale || outlived,
 	}
 }
 
 // namesDisk reports that a seat is this very folder's, and not one that it has only by its address.
-func (n *Node) namesDisk(s seat) bool {
-	return s.votes() && s.voters.Epoch != 0 && s.voters.Members[s.id].Disk == n.Protocol.Disk
+func (l *life) namesDisk(s seat) bool {
+	return s.votes() && s.voters.Epoch != 0 && s.voters.Members[s.id].Has(l.Protocol.Disk)
+}
+
+// namesProcess reports that it was also given to the Node that drew a certain number on this folder.
+func (l *life) namesProcess(s seat, process uint64) bool {
+	return l.namesDisk(s) && process != 0 && s.voters.Members[s.id].Process == process
 }
 
 // reckon returns the cluster's time, if this Node has it from a majority.
@@ -130,6 +135,8 @@ type Ties struct {
 	ID int
 	// Voters are the newest that are known, and Planned those who may be next.
 	Voters, Planned roster.Roster
+	// IsVoter means that the process is among the Voters, though it may have yet to reach their epoch.
+	IsVoter bool
 }
 
 // tendLinks tells the Env of any change in the Ties.
@@ -148,7 +155,7 @@ func (n *Node) tendLinks() {
 		t.Links[roster.FirstSource+i].Address = address
 	}
 	if t.Voters.Epoch != 0 {
-		t.Notice = t.Voters.Encode()
+		t.Notice, t.IsVoter = t.Voters.Encode(), n.seatUnder(t.Voters).votes()
 	}
 	n.untied = false
 	n.env.Connect(t)

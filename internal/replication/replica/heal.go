@@ -65,7 +65,7 @@ func (h *healer) count(n *Node) {
 		return // new peers are taken to hear everybody, until they have spoken
 	}
 	for id := range n.Protocol.Replicas {
-		if id == n.seat.id || n.paxos.HeardByAnyone(id) {
+		if id == n.seat.id || n.paxos.HeardByAnyone(id) || n.followers.Hears(n.now, n.seat.voters.Members[id].Address) {
 			h.deadFor[id] = 0
 		} else if serving {
 			h.deadFor[id] += elapsed

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -22,12 +23,12 @@ import (
 // Those links prove that the addresses lead to those processes, and that their certificates may vote.
 type muster struct {
 	addresses []string
-	// heals lets a voter that is away keep its place, though it will have to join as an empty one would. Such a muster yields to any other.
+	// heals lets a voter that is away keep its place and its disk, as if it had restarted. Such a muster yields to any other.
 	heals bool
 	// apart is for followers that are to be another group. The voters then have nothing to prepare.
 	apart bool
 	// answers is by the link that each came on. This Node's own is under its id.
-	answers [roster.FirstSeat + follow.Seats]heardCandidacy
+	answers [roster.FirstSeat + follow.AllSeats]heardCandidacy
 	// The last invitations were to the plan with that key.
 	key                   uint64
 	invitedAt, advancedAt time.Duration
@@ -99,13 +100,15 @@ func (m *muster) answerOf(n *Node, address string) *candidacy {
 	return nil
 }
 
-// plan fails until all have answered.
+// plan fails until all have answered, or all but a minority that is away if it heals.
 func (m *muster) plan(n *Node) (roster.Roster, error) {
 	var members []roster.Member
+	var away []string
 	for _, address := range m.addresses {
 		switch answer, id := m.answerOf(n, address), n.seat.voters.Find(address); {
 		case m.heals && id != roster.Nobody && !n.isAtWork(id):
-			members = append(members, roster.Member{Contact: n.seat.voters.Members[id].Contact, Was: id})
+			members = append(members, roster.Member{Contact: n.seat.voters.Members[id].Contact, Disk: n.paxos.JoinedOn(id), Was: id})
+			away = append(away, address)
 		case answer == nil:
 			return roster.Roster{}, n.whySilent(address)
 		case !m.apart && slices.ContainsFunc(founders(n.place.ownership).Members, func(f roster.Member) bool { return f.Disk == answer.Disk }):
@@ -116,6 +119,9 @@ func (m *muster) plan(n *Node) (roster.Roster, error) {
 		default:
 			members = append(members, answer.Member)
 		}
+	}
+	if len(members)-len(away) < quorum.Majority(len(members)) {
+		return roster.Roster{}, fmt.Errorf("too few of the next voters could serve without %s", strings.Join(away, ","))
 	}
 	return roster.Arrange(n.seat.voters.Epoch+1, members, n.seat.id), nil
 }

@@ -59,6 +59,7 @@ func (e *realEnv) Send(to int, frame []byte, bulk bool) {
 }
 
 func (e *realEnv) Connect(t Ties) {
+	e.transport.SetVoter(t.IsVoter)
 	e.transport.SetLinks(t.Links, t.Notice)
 	e.tied(&t)
 }

@@ -268,7 +268,7 @@ func (s *Server) connect(c Config) (*peer.Transport, error) {
 		QueueBytes: s.settings.Bounds.PeerQueueBytes, SliceBytes: 2 * s.settings.Bounds.ReadAheadBytes,
 		Loop: c.Loop, Deliver: s.hearPeer, Log: s.settings.Log,
 		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) }, Foreign: s.mailbox.postRefusal, Notified: s.mailbox.postNotice,
-		Seats: follow.Seats, Deposed: func() { s.deposed.Store(true) },
+		Seats: follow.Seats, VotersSeats: follow.VotersSeats, Deposed: func() { s.deposed.Store(true) },
 	}
 	if c.Follow {
 		config.ID = peer.Follower

@@ -120,7 +120,7 @@ func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }
 func (s *Settings) catchUpConfig() catchup.Config {
 	source := s.rand() // the HistoryReader may outlive this Node, and must not keep it
 	return catchup.Config{
-		Replicas: roster.FirstSeat, Followers: follow.Seats, PieceBytes: s.Bounds.PieceBytes, ReadAheadBytes: s.Bounds.ReadAheadBytes,
+		Replicas: roster.FirstSeat, Followers: follow.AllSeats, PieceBytes: s.Bounds.PieceBytes, ReadAheadBytes: s.Bounds.ReadAheadBytes,
 		Stall: s.Protocol.Timeouts.Missing(), Timeout: s.Protocol.Timeouts.Dead,
 		NewStreamID: func() uint64 { return source.Uint64() | 1 },
 	}

@@ -20,6 +20,9 @@ import (
 //
 // The marker follows each sync, before anything that rests on that sync is sent. So a kill
 // can leave the log one group ahead, and never behind.
+//
+// A follower cannot know that its folder is current, so it has no marker. But nothing can be promised in the name of its
+// process before it offers that as a voter. So from then on it keeps a marker which speaks only for a seat of that process.
 
 var errLoneFolderIsOld = errors.New("the folder is older than when a replica last ran on it, and there is no other replica to catch up from; " +
 	"put the newer one back, or accept the loss by starting once with --strict-start=false")
@@ -32,7 +35,25 @@ var errCopy = errors.New("its folder has been copied or moved since it last serv
 
 // markAt describes the folder whose log holds all that the protocol has sealed or replayed.
 func (w *logWriter) markAt(end wal.Position) marker.Mark {
-	return marker.Mark{Folder: w.Protocol.Disk, Incarnation: uint64(w.paxos.LastVoted()), LogEnd: end}
+	return marker.Mark{Folder: w.Protocol.Disk, Incarnation: uint64(w.paxos.LastVoted()) ^ w.candidacy, LogEnd: end}
+}
+
+// candidacyIn undoes markAt, if the marker is at one of some places. Any other folder's gives a number that no process has.
+func candidacyIn(mark marker.Mark, places ...marker.Mark) (process uint64) {
+	for _, place := range places {
+		if mark.Folder == place.Folder && mark.LogEnd == place.LogEnd {
+			return mark.Incarnation ^ place.Incarnation
+		}
+	}
+	return 0
+}
+
+// markCandidacy is for a follower that has been invited to vote.
+func (w *logWriter) markCandidacy(process uint64) {
+	if w.candidacy != process {
+		w.candidacy = process
+		w.background(LogWorker, w.marked(func() error { return nil }), func() { w.candidacyMarked = w.candidacy == process })
+	}
 }
 
 // verify tells the protocol, which has just started, what the marker says of the folder.
@@ -41,8 +62,12 @@ func (w *logWriter) verify() error {
 	w.Handover.vouched, w.vouched = false, vouched
 	w.behindMarker = mark.Folder == found.Folder && mark.LogEnd > found.LogEnd
 	atMarker := mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup)
+	candidacy := candidacyIn(mark, found, w.beforeLastGroup)
+	if !w.seat.votes() {
+		w.candidacy = candidacy
+	}
 	evidence := rejoin.Evidence{
-		BehindMarker: w.behindMarker, Current: atMarker, Vouched: vouched, Lone: w.lone(), Strict: w.Protocol.StrictStart,
+		BehindMarker: w.behindMarker, Current: atMarker || w.namesProcess(w.seat, candidacy), Vouched: vouched, Lone: w.lone(), Strict: w.Protocol.StrictStart,
 	}
 	switch rejoin.Judge(evidence) {
 	case rejoin.Refused:
@@ -58,7 +83,7 @@ func (w *logWriter) verify() error {
 
 // marked wraps the write of what has just been sealed, so that the marker follows it.
 func (w *logWriter) marked(write func() error) func() error {
-	mark, verified, keepsEvidence := w.markAt(w.end), w.paxos.Proven(), w.behindMarker
+	mark, verified, keepsEvidence := w.markAt(w.end), w.paxos.Proven() || w.candidacy != 0, w.behindMarker
 	return func() error {
 		// A folder that is in doubt loses its marker first. Otherwise it could log away the
 		// reason for that doubt, be killed, and pass for current at the next start.

@@ -36,10 +36,16 @@ type Contact struct {
 type Member struct {
 	Contact
 	// Disk was drawn when its folder was formatted, and Process when that was last opened. Only that process may
-	// vote without a Join, and only that disk is trusted before one. Both are zero for a voter that was away.
+	// vote without a Join, and only that disk is trusted before one. A voter that was away has no Process, and
+	// only as much of its Disk as its last incarnation had.
 	Disk, Process uint64
 	// Was is its id in the epoch before, or Nobody.
 	Was int
+}
+
+// Has reports whether a folder is the member's.
+func (m Member) Has(disk uint64) bool {
+	return m.Disk == disk || m.Process == 0 && m.Disk != 0 && rejoin.Named(0, m.Disk).OnDisk(disk)
 }
 
 // Roster is the voters of an epoch, by id. It is shared, and so never changed in place.

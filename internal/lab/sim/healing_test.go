@@ -1,0 +1,150 @@
+//go:build !race
+
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// keepOneSpare switches the other followers off, and returns the voters with the coordinator first.
+func (c *changes) keepOneSpare() (voters []*machine, spare *machine) {
+	c.settle()
+	c.unattended = true
+	for _, m := range c.all {
+		switch s := m.process.node.Status(); {
+		case s.Coordinator:
+			voters = slices.Insert(voters, 0, m)
+		case s.Following == nil:
+			voters = append(voters, m)
+		case spare == nil:
+			spare = m
+		default:
+			m.kill()
+		}
+	}
+	return voters, spare
+}
+
+func withSpares(t *testing.T, story func(c *changes)) {
+	withPool(t, func(c *changes) { c.spareAfter = 2 * time.Second }, story)
+}
+
+func TestAVoterThatWasAwayAtAHealingKeepsItsDisk(t *testing.T) {
+	for name, writes := range map[string]int{"by the log": 1, "by a state": 300} {
+		t.Run(name, func(t *testing.T) {
+			withPool(t, func(c *changes) { c.spareAfter, c.logBytes, c.checkpointBytes = time.Second, 64<<10, 1<<10 }, func(c *changes) {
+				c.mustSet(0, 1, 2, 3, 4)
+				voters, spare := c.keepOneSpare()
+				voters[4].crash()
+				c.runFor(200 * ms)
+				away := voters[3]
+				away.kill()
+				c.await("the spare takes no place", func() bool { return slices.Contains(c.voters(), spare) })
+				for range writes {
+					c.requireAnswers(voters[:1])
+				}
+				voters[1].crash()
+				voters[2].crash()
+				away.start()
+				c.requireAnswers([]*machine{voters[0], away, spare})
+			})
+		})
+	}
+}
+
+func TestHealingWaitsUntilMostOfTheNextVotersCanServe(t *testing.T) {
+	withPool(t, func(c *changes) {
+		c.spareAfter, c.barrierEvery, c.logBytes, c.checkpointBytes = 10*time.Second, time.Hour, 64<<10, 1<<10
+	}, func(c *changes) {
+		c.mustSet(0, 1, 2, 3, 4, 5, 6)
+		voters, _ := c.keepOneSpare()
+		stalled, fetching := voters[2:4], voters[4:6]
+		due := c.now + c.spareAfter
+		for _, m := range voters[4:] {
+			m.kill()
+		}
+		for range 300 {
+			c.requireAnswers(voters[:1])
+		}
+		c.runFor(due - c.now - 1500*ms)
+		for _, m := range stalled {
+			m.process.paused = true
+		}
+		for _, m := range fetching { // with so few others, they vote from their disks
+			m.snapshotsStalledUntil = due + 3*time.Second
+			m.start()
+		}
+		c.runFor(4 * time.Second)
+		if c.reached["began to heal"] == 0 {
+			t.Error("no spare fell due, so this proves nothing")
+		}
+		if c.reached["proposed a Stop"] > 1 {
+			t.Error("it proposed voters of whom only three of seven could serve")
+		}
+		for _, m := range stalled {
+			m.process.resume()
+		}
+		c.await("it never heals", func() bool { return !slices.Contains(c.voters(), voters[6]) })
+	})
+}
+
+func TestAVoterThatFetchesAcrossAStopKeepsItsPlace(t *testing.T) {
+	withSpares(t, func(c *changes) {
+		c.mustSet(0, 1, 3)
+		voters, _ := c.keepOneSpare()
+		m := voters[1]
+		m.wipe()
+		m.start()
+		c.await("it fetches nothing", func() bool { return m.process.node.Fetching() })
+		m.snapshotsStalledUntil = c.now + 3*c.spareAfter
+		if c.runFor(2 * c.spareAfter); !slices.Contains(c.voters(), m) {
+			t.Error("a spare has taken its place")
+		}
+		if progress := m.process.node.Status().CatchUp; progress.Stage != "snapshot" {
+			t.Errorf("its status says %+v", progress)
+		}
+	})
+}
+
+// killAsCandidates moves the cluster to machines 3 to 5, and kills the last two at some step of that.
+func (c *changes) killAsCandidates(step string, after time.Duration) {
+	c.unattended = true
+	c.trap = func(_ *machine, path string) {
+		if path == step {
+			c.trap = nil
+			c.after(after, c.all[4].kill)
+			c.after(after, c.all[5].kill)
+		}
+	}
+	c.outcomeOf(c.set(c.all[0], time.Second, 3, 4, 5))
+}
+
+func TestACandidateThatIsOnlyKilledCountsInABareMajority(t *testing.T) {
+	t.Parallel()
+	for after := range 10 {
+		withFounders(t, 3, func(c *changes) {
+			c.killAsCandidates("proposed a Stop", time.Duration(after)*ms)
+			c.all[4].start()
+			c.requireAnswers(c.all[3:5])
+		})
+	}
+}
+
+func TestACandidatesMarkerDoesNotSpeakForAnOlderDisk(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 3, func(c *changes) {
+		c.killAsCandidates("proposed a Stop", 0)
+		m, old := c.all[4], c.all[4].disk.Clone()
+		m.start()
+		c.requireAnswers(c.all[3:5])
+		c.all[3].kill()
+		m.kill()
+		m.disk, m.damaged, m.spoiled = old, true, true
+		m.start()
+		if c.all[5].start(); c.runUntil(5*time.Second, func() bool { return m.ready() && m.process.ties.ID >= 0 }) {
+			t.Error("an old disk and one other took themselves for a majority")
+		}
+	})
+}
