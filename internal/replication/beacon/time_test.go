@@ -1,11 +1,9 @@
 package beacon
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -121,7 +119,7 @@ func TestANewDiskJoinsOnlyOnceItHasReadMostVotersAndSavedItsLag(t *testing.T) {
 	}
 }
 
-// The rebooted machine takes the time from a message, and the other concedes to it.
+// The rebooted machine takes the time from a message. If it lost that message's delay, the other would concede as much.
 func TestTimeIsRightOnceASlowClockHasLeftABareMajority(t *testing.T) {
 	net := newBeaconNet(t)
 	lag := func() time.Duration { return time.Duration(net.clocks[1].Wall() - net.nodes[1].Time.Stamp(0)) }
@@ -132,21 +130,14 @@ func TestTimeIsRightOnceASlowClockHasLeftABareMajority(t *testing.T) {
 	saved, _ := net.nodes[0].Time.LagToSave()
 	net.agreed, net.nodes[0] = net.clocks[0].Wall()-command.Second, successor(net.nodes[0])
 	net.nodes[0].Time.Recall(saved, clock.Reckoning{})
-	if net.settle(-5*time.Second, 0, 0); lag() > 2*beaconDelay+10*time.Millisecond {
-		t.Fatalf("time lags by %v, which is well over a round trip", lag())
+	if net.settle(-5*time.Second, 0, 0); lag() > beaconDelay {
+		t.Errorf("time lags by %v, which is more than a message's delay", lag())
 	}
 	net.delay = time.Millisecond
-	net.settle(-5*time.Second, 0, 0)
+	if net.settle(-5*time.Second, 0, 0); lag() > 5*time.Millisecond {
+		t.Errorf("the links are quick, and time lags by %v", lag())
+	}
 	net.mute = nil
 	net.settle(0, 0, 0)
-	knownbug.Expect(t, "A slow clock that reboots into a bare majority makes time lag for a while.", func() error {
-		if lag() != 0 {
-			return fmt.Errorf("every clock is right, and time lags by %v", lag())
-		}
-		return nil
-	})
-	for range 5 {
-		net.settle(0, 0, 0)
-	}
 	net.wantStampsOutBy(0, 0, 0)
 }
