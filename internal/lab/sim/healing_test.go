@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 // keepOneSpare switches the other followers off, and returns the voters with the coordinator first.
@@ -145,6 +148,24 @@ func TestACandidatesMarkerDoesNotSpeakForAnOlderDisk(t *testing.T) {
 		m.start()
 		if c.all[5].start(); c.runUntil(5*time.Second, func() bool { return m.ready() && m.process.ties.ID >= 0 }) {
 			t.Error("an old disk and one other took themselves for a majority")
+		}
+	})
+}
+
+func TestAVoterWhoseDiskHangsSaysSoAndIsReplaced(t *testing.T) {
+	withPool(t, func(c *changes) { c.spareAfter = timeouts.Unready + time.Second }, func(c *changes) {
+		voters, spare := c.keepOneSpare()
+		hung, began := voters[1], c.now
+		hung.diskStalledUntil = began + 2*c.spareAfter
+		for ; c.now < began+timeouts.Unready+100*ms; c.runFor(100 * ms) {
+			s := incrBy("p0", int64(len(c.requests)+1))
+			c.dial(hung).send(s.args, s.command)
+		}
+		if reason := hung.process.node.Status().NotReady; reason != health.DiskStalled {
+			t.Errorf("it says %q", reason)
+		}
+		if !c.runUntil(4*time.Second, func() bool { return slices.Contains(c.voters(), spare) }) || slices.Contains(c.voters(), hung) {
+			t.Errorf("the voters are %v", c.roster.Addresses())
 		}
 	})
 }

@@ -65,12 +65,21 @@ func (h *healer) count(n *Node) {
 		return // new peers are taken to hear everybody, until they have spoken
 	}
 	for id := range n.Protocol.Replicas {
-		if id == n.seat.id || n.paxos.HeardByAnyone(id) || n.followers.Hears(n.now, n.seat.voters.Members[id].Address) {
+		if id == n.seat.id || n.showsLife(id) {
 			h.deadFor[id] = 0
 		} else if serving {
 			h.deadFor[id] += elapsed
 		}
 	}
+}
+
+// showsLife reports that another voter votes, or is on its way to. One that is behind a Stop is heard only as a follower.
+func (n *Node) showsLife(id int) bool {
+	// Its beacons say that it may vote, and its heartbeats whether its log still takes the votes.
+	if p := n.paxos.Peer(id); p.Connected && n.beacons.News(id).Voting && !p.Voting && !p.Fetching {
+		return false
+	}
+	return n.paxos.HeardByAnyone(id) || n.followers.Hears(n.now, n.seat.voters.Members[id].Address)
 }
 
 // choose returns the voters that there should be, or nil if no spare is due.

@@ -91,7 +91,8 @@ func (r *readiness) notReady() health.Reason {
 	case health.Stopping, health.Loading, health.Joining, health.StateDiffers:
 		return obstacle
 	case health.None:
-		if r.now-r.workedAt < timeouts.Unready {
+		// Writes succeed on the others' votes. But nobody may count on a replica whose own disk has hung.
+		if r.now-min(r.workedAt, r.syncedAt) < timeouts.Unready {
 			return health.None
 		}
 	}
