@@ -82,21 +82,23 @@ func (t *Keeper) Recall(lag Lag, r Reckoning) {
 	}
 }
 
-// Observe takes the cluster's time from a follower, so that there is a LagToSave.
-func (t *Keeper) Observe(cluster command.Time) {
-	by := t.clocks.Wall() - cluster
+// Observe takes the time that a follower found the cluster to have at some moment. It keeps that as a voter
+// would, in its calendar, its Reckoning and its LagToSave, since it may be made one while it is paused or down.
+func (t *Keeper) Observe(cluster command.Time, at time.Duration) {
+	shown, now := t.clocks.Wall(), t.clocks.Now()
+	by := shown - cluster - command.Time(now-at)
 	t.lag = Lag{By: by, Anywhere: Notable(by)}
+	t.calendar.Follow(cluster, cluster, at)
+	t.reckoning, t.reckonedAt = Reckoning{Calendar: cluster, Floor: cluster, Anchor: true}, at
 }
 
 // GoOnFrom follows Recall at a change of members. This machine has just had the time from the
 // old voters, and so is an anchor: the new ones' calendars cannot make time jump, however wrong they all are.
-func (t *Keeper) GoOnFrom(cluster command.Time) {
-	now := t.clocks.Now()
-	t.Observe(cluster)
+func (t *Keeper) GoOnFrom(cluster command.Time, at time.Duration) {
+	t.Observe(cluster, at)
 	t.blank, t.unchecked = false, false
-	t.calendar.Follow(cluster, cluster, now)
 	t.clock.Recall(t.lag)
-	t.clock.Resume(cluster, now)
+	t.clock.Resume(cluster, at)
 	t.clock.ResumeAsAnchor(false)
 }
 

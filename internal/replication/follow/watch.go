@@ -22,11 +22,11 @@ type Watch struct {
 	epoch  uint64
 	dueAt  time.Duration
 
-	// The rest is from the last voter that was serving. The cluster's time was clusterTime at timeAt.
-	roundTrip   time.Duration
-	room        quota.Footprint
-	clusterTime command.Time
-	timeAt      time.Duration
+	// These are from the last voter that was serving, as it was at servedAt.
+	roundTrip, servedAt time.Duration
+	room                quota.Footprint
+	// time is the best reading that such a voter has given.
+	time reading
 
 	// marks are those that the follower has yet to reach, oldest first, and reached is the last that it has.
 	marks   []mark
@@ -37,6 +37,25 @@ type Watch struct {
 type voter struct {
 	Bulletin
 	heardAt time.Duration
+}
+
+// reading says that the cluster had some time at a moment between asked and heard.
+type reading struct {
+	time         command.Time
+	asked, heard time.Duration
+}
+
+func (r reading) least(now time.Duration) command.Time { return r.time + command.Time(now-r.heard) }
+
+func (r reading) most(now time.Duration) command.Time { return r.time + command.Time(now-r.asked) }
+
+// outweighs reports that a later reading is the vaguer, and does not prove this one wrong. That is so if it has
+// waited out a pause. The cluster's time may drift by one part in a hundred, and its voters differ by up to spread.
+func (r reading) outweighs(later reading, spread time.Duration) bool {
+	now := later.heard
+	doubt := command.Time((now-r.heard)/100 + spread)
+	least, most := r.least(now)-doubt, r.most(now)+doubt
+	return r.time != 0 && most-least < later.most(now)-later.least(now) && later.least(now) <= most && least <= later.most(now)
 }
 
 // mark says that all which a serving voter had settled at some time lies within a base.
@@ -70,7 +89,10 @@ func (w *Watch) Hear(now time.Duration, from int, b *Bulletin) {
 	w.voters[from] = voter{*b, now}
 	if b.Serving {
 		w.roundTrip, w.room = now-b.asked.at, b.Room
-		w.clusterTime, w.timeAt = b.Time, now-w.roundTrip/2
+		w.servedAt = now - w.roundTrip/2
+		if latest := (reading{b.Time, b.asked.at, now}); !w.time.outweighs(latest, w.waits.Heartbeat) {
+			w.time = latest
+		}
 		w.addMark(mark{b.asked.at, w.Furthest(now)})
 	}
 }
@@ -157,7 +179,7 @@ func (w *Watch) Reach(base uint64) {
 func (w *Watch) CurrentAt() (at time.Duration, known bool) { return w.reached.at, w.reached.at != 0 }
 
 // ServedAt returns when the cluster was last known to serve.
-func (w *Watch) ServedAt() time.Duration { return w.timeAt }
+func (w *Watch) ServedAt() time.Duration { return w.servedAt }
 
 // KeepsUp reports that the follower is no further behind than a voter may be, but for its distance.
 func (w *Watch) KeepsUp(now time.Duration) bool {
@@ -168,17 +190,16 @@ func (w *Watch) KeepsUp(now time.Duration) bool {
 
 // Time turns a time on the follower's steady clock into the cluster's.
 func (w *Watch) Time(at time.Duration) (_ command.Time, known bool) {
-	return w.clusterTime + command.Time(at-w.timeAt), w.clusterTime != 0
+	return w.time.least(at) + command.Time(w.time.heard-w.time.asked)/2, w.time.time != 0
 }
 
 // Reckon returns the cluster's time, if that has lately been heard. It is the given
 // calendar's if that may be right, and otherwise errs behind.
 func (w *Watch) Reckon(now time.Duration, calendar command.Time) (_ command.Time, known bool) {
-	middle, known := w.Time(now)
-	if doubt := command.Time(w.roundTrip / 2); calendar < middle-doubt || calendar > middle+doubt {
-		calendar = middle - doubt
+	if calendar < w.time.least(now) || calendar > w.time.most(now) {
+		calendar = w.time.least(now)
 	}
-	return calendar, known && now-w.timeAt < w.waits.Stuck()
+	return calendar, w.time.time != 0 && now-w.servedAt < w.waits.Stuck()
 }
 
 // IsClose reports that the follower could take over with no pause worth the name.

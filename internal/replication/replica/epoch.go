@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -23,13 +24,13 @@ import (
 func (n *Node) enter(cover paxos.Cover, cut func()) {
 	n.trace.Print("passed a Stop")
 	left := n.paxos.Unsettled()
-	clusterTime, knowsTime := n.reckon()
+	clusterTime, reckonedAt, knowsTime := n.reckon()
 	next := n.seatUnder(cover.Roster)
 	verdict := rejoin.Judge(n.evidenceFor(next))
 	n.log.candidacy, n.log.candidacyMarked = 0, false
 
 	if n.recallTime(n.take(next)); knowsTime {
-		n.beacons.Time.GoOnFrom(clusterTime)
+		n.beacons.Time.GoOnFrom(clusterTime, reckonedAt)
 	}
 	if n.paxos.Succeed(n.now, n.Protocol, cover); verdict >= rejoin.Plausible {
 		n.paxos.Trust()
@@ -74,12 +75,14 @@ func (l *life) namesProcess(s seat, process uint64) bool {
 	return l.namesDisk(s) && process != 0 && s.voters.Members[s.id].Process == process
 }
 
-// reckon returns the cluster's time, if this Node has it from a majority.
-func (n *Node) reckon() (_ command.Time, known bool) {
+// reckon returns the cluster's time at a moment of the steady clock, if this Node has it from a majority.
+func (n *Node) reckon() (cluster command.Time, at time.Duration, known bool) {
 	if n.seat.votes() && n.beacons.Time.KeepsTime(n.now) {
-		return n.Stamp(), true
+		return n.Stamp(), n.env.Now(), true
 	}
-	return n.scout.watch.Reckon(n.env.Now(), n.env.Wall())
+	at = n.env.Now()
+	cluster, known = n.scout.watch.Reckon(at, n.env.Wall())
+	return cluster, at, known
 }
 
 // closeLane refuses the commands that a Stop has left out. None of them can run any more.

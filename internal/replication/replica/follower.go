@@ -23,6 +23,8 @@ type follower struct {
 	recorder           recorder
 	// logged is what the log last heard of its readiness.
 	logged health.Reason
+	// timeDueAt is when the machine is next told the cluster's time.
+	timeDueAt time.Duration
 }
 
 func newFollower(n *Node) *follower {
@@ -73,9 +75,10 @@ func (f *follower) chores() {
 	f.readiness.rest()
 	f.log.write(true)
 	f.recorder.record(f.Name(), f.paxos, f.scout.watch)
-	if now, known := f.reckon(); known && f.scout.watch.IsClose(f.now) {
-		f.beacons.Time.Observe(now)
-		f.saveLag()
+	if cluster, at, known := f.reckon(); known && f.scout.watch.IsClose(f.now) && f.now >= f.timeDueAt {
+		f.timeDueAt = f.now + f.Protocol.Timeouts.Beacon()
+		f.beacons.Time.Observe(cluster, at)
+		f.rememberTime()
 	}
 	if !f.scout.watch.Fits(f.Bounds.Machine.Room()) {
 		f.applier.stopIfBeyondBounds()

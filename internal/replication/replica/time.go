@@ -55,7 +55,7 @@ func (n *Node) tellKeptTime(to int, cluster uint64, b *beacon.Beacon) {
 	}
 }
 
-// rememberTime follows each round of beacons.
+// rememberTime follows each round of beacons, or a follower's look at the cluster's time.
 func (n *Node) rememberTime() {
 	if n.beacons.Time.Reckoning().Floor != 0 && n.Stopwatch != nil {
 		if err := n.Stopwatch.Set(n.timesToKeep); err != nil {
