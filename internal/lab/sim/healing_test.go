@@ -65,21 +65,24 @@ func TestHealingWaitsUntilMostOfTheNextVotersCanServe(t *testing.T) {
 		voters, _ := c.keepOneSpare()
 		stalled, fetching := voters[2:4], voters[4:6]
 		due := c.now + c.spareAfter
-		for _, m := range voters[4:] {
-			m.kill()
+		voters[6].kill()
+		for _, m := range fetching {
+			for other := range c.pool {
+				c.sever(m.id, other)
+			}
 		}
 		for range 300 {
 			c.requireAnswers(voters[:1])
 		}
-		c.runFor(due - c.now - 1500*ms)
+		for _, m := range fetching {
+			m.snapshotsStalledUntil = due + 3*time.Second
+		}
+		c.mendAll()
+		c.runFor(due - c.now - 300*ms)
 		for _, m := range stalled {
 			m.process.paused = true
 		}
-		for _, m := range fetching { // with so few others, they vote from their disks
-			m.snapshotsStalledUntil = due + 3*time.Second
-			m.start()
-		}
-		c.runFor(4 * time.Second)
+		c.runFor(time.Second)
 		if c.reached["began to heal"] == 0 {
 			t.Error("no spare fell due, so this proves nothing")
 		}
