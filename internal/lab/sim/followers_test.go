@@ -117,7 +117,14 @@ func TestAFollowerThatIsCutOffSaysSo(t *testing.T) {
 	})
 }
 
-func TestAFollowerKeepsWhatAllTheVotersHaveForgotten(t *testing.T) {
+func TestAFollowerKeepsWhatAllTheVotersHaveForgotten(t *testing.T) { forgetBesideAFollower(t, 0) }
+
+func TestAFollowerKeepsWhatTheVotersForgotManyTermsAgo(t *testing.T) {
+	forgetBesideAFollower(t, 2*allTerms)
+}
+
+// forgetBesideAFollower puts all the voters' disks back, and has them go on through some elections while their follower is away.
+func forgetBesideAFollower(t *testing.T, elections int) {
 	s := plainShape(3)
 	s.logBytes = 32 << 10
 	err := withFollower(t, s, func(w *world, f *machine) {
@@ -134,6 +141,7 @@ func TestAFollowerKeepsWhatAllTheVotersHaveForgotten(t *testing.T) {
 		}
 		w.unobserved = true
 		w.heal(w.machines)
+		w.changeCoordinator(w.machines, elections)
 		for range 200 { // so that only their state is left to fetch
 			w.requireAnswers(w.machines)
 		}

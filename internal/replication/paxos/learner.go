@@ -168,7 +168,7 @@ func (l *learner) settle(c *chosen) *settlement {
 		}
 	}
 	if c.origin != l.base.origin || len(l.base.terms) == 0 {
-		l.base.terms = l.base.terms.begin(c.extension, l.base.format, l.cfg.recentTerms())
+		l.base.terms = l.base.terms.begin(c.extension, l.base, l.cfg.recentTerms())
 	}
 	l.base.terms = l.base.terms.reachedBy(c.holders)
 	l.base.length, l.base.origin, l.base.chosenIn = c.index, c.origin, c.ballot

@@ -16,14 +16,22 @@ import (
 // A base cannot remember that for all its terms, since they are in every cover, and those count towards
 // the disk's bound. It keeps the latest. For each replica it also keeps the last term that is known to
 // have reached that one's disk, and the next. That is where a replica's base ends, however long it is away.
+//
+// It cannot do that for followers, of which there may be any number. So it also keeps the last few terms in which
+// the cluster started from its disks. That is where a history parts from what old disks have forgotten.
 
 const (
 	// RecentTerms is how many of the latest terms a base is sure to remember, unless Config says fewer.
 	RecentTerms = 256
-	// maxTerms is where it forgets. That leaves room for two terms for each replica, and the forgotten stretch after them.
+	// maxTerms is where it forgets. That leaves room for two terms for each replica, the cold starts, and the forgotten stretch after each.
 	maxTerms = RecentTerms + RecentTerms/4
 
+	// A base remembers one cold start for every termsPerColdStart recent terms.
+	termsPerColdStart = 32
+
 	markBits = 28
+	// coldStartBit is above the holders, in a term's encoding.
+	coldStartBit = 1 << (markBits + MaxReplicas)
 	// forgotten is the mark of a stretch of terms that are no longer remembered.
 	forgotten = 0
 )
@@ -36,6 +44,8 @@ type term struct {
 	mark  uint32
 	// holders are the replicas whose disks are known to have reached this term, and no later one.
 	holders rejoin.Set
+	// coldStart means that its coordinator had yet to join, and so voted from its disk. Only format 9 notes that.
+	coldStart bool
 }
 
 // terms is oldest first. It is shared, and so never changed in place.
@@ -49,26 +59,39 @@ func (b ballot) mark() uint32 {
 }
 
 // begin adds the term that an extension opens. It forgets seldom, and many at once: see writeNewestFirst.
-func (ts terms) begin(e *extension, f format.Number, recent int) terms {
-	if f < format.Eight {
+func (ts terms) begin(e *extension, before *base, recent int) terms {
+	if before.format < format.Eight {
 		ts = ts.forget(recentTermsOfFormat7)
 	} else if len(ts) >= recent+recent/4 {
 		ts = ts.forget(recent)
 	}
-	return append(slices.Clip(ts), term{first: e.index, mark: e.origin.mark()})
+	by := e.origin.owner
+	coldStart := before.format >= format.Nine && by.Incarnation > before.joined[by.Replica]
+	return append(slices.Clip(ts), term{first: e.index, mark: e.origin.mark(), coldStart: coldStart})
 }
 
-// forget keeps the terms that say where each replica is, and the recent ones but for one that is about to begin.
+// forget keeps the terms that say where each replica is, the last cold starts, and the recent ones but for one that is about to begin.
 func (ts terms) forget(recent int) (kept terms) {
+	coldFrom := ts.lastColdStarts(max(recent/termsPerColdStart, 1))
 	for i, t := range ts {
 		switch {
-		case i > len(ts)-recent || t.holders != 0 || i > 0 && ts[i-1].holders != 0:
+		case i > len(ts)-recent || t.holders != 0 || i > 0 && ts[i-1].holders != 0 || t.coldStart && i >= coldFrom:
 			kept = append(kept, t)
 		case len(kept) > 0 && kept[len(kept)-1].mark != forgotten:
 			kept = append(kept, term{first: t.first})
 		}
 	}
 	return kept
+}
+
+// lastColdStarts returns the place from which there are no more than so many.
+func (ts terms) lastColdStarts(count int) (from int) {
+	for from = len(ts); from > 0 && count > 0; {
+		if from--; ts[from].coldStart {
+			count--
+		}
+	}
+	return from
 }
 
 // reachedBy notes that the disks of some replicas have reached the last term.
@@ -176,12 +199,18 @@ func readTermsNewestFirst(r *wire.Reader) (ts terms) {
 	return ts
 }
 
-func (t term) writeMark(w *wire.Writer) { w.Uint(uint64(t.holders)<<markBits | uint64(t.mark)) }
+func (t term) writeMark(w *wire.Writer) {
+	all := uint64(t.holders)<<markBits | uint64(t.mark)
+	if t.coldStart {
+		all |= coldStartBit
+	}
+	w.Uint(all)
+}
 
 func readTerm(r *wire.Reader, first uint64) term {
-	both := r.Uint()
-	r.Require(both>>markBits < 1<<MaxReplicas)
-	return term{first, uint32(both) & (1<<markBits - 1), rejoin.Set(both >> markBits)}
+	all := r.Uint()
+	r.Require(all < 2*coldStartBit)
+	return term{first, uint32(all) & (1<<markBits - 1), rejoin.Set(all &^ coldStartBit >> markBits), all&coldStartBit != 0}
 }
 
 // holders returns the replicas whose disks are known to have reached the term that this coordinator is building.

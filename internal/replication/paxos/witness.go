@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
@@ -120,7 +121,19 @@ func (g *sentry) differsInTerms(s Witness) bool {
 	shorter := min(s.Base, g.base.length)
 	ours, weKnow := g.base.terms.markAt(shorter)
 	theirs, theyKnow := s.terms.markAt(shorter)
-	return weKnow && theyKnow && ours != theirs
+	return weKnow && theyKnow && ours != theirs || !theyKnow && g.forgetsBase(s) && g.lacksColdStart(s)
+}
+
+// lacksColdStart reports that a longer history has one within this base, and that this base does not.
+// Had it been there, it would be among the last ones here too, and so not be forgotten.
+func (g *sentry) lacksColdStart(s Witness) bool {
+	return slices.ContainsFunc(s.terms, func(t term) bool {
+		if !t.coldStart || t.first > g.base.length {
+			return false
+		}
+		ours, _ := g.base.terms.markAt(t.first)
+		return ours != t.mark
+	})
 }
 
 // Contradicts reports that a peer's history has other terms or lacks this replica's last Join, or that this is a
