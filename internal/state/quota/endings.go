@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -24,6 +25,9 @@ type endings struct {
 	// bounds has, for each block, an ending that none of its own comes after, and none of the next block's before.
 	bounds []ending
 	count  int64
+	// While an empty list is gathering, add only appends to gathered. Nothing else may be done with it until sortGathered.
+	gathering bool
+	gathered  []ending
 }
 
 const (
@@ -57,7 +61,20 @@ func countBefore(sorted []ending, x ending) (count int) {
 	return count
 }
 
+// sortGathered makes blocks that are half full, as after a split.
+func (l *endings) sortGathered() {
+	slices.SortFunc(l.gathered, func(a, b ending) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.place, b.place)) })
+	for block := range slices.Chunk(l.gathered, blockEndings/2) {
+		l.blocks, l.bounds = append(l.blocks, slices.Clone(block)), append(l.bounds, block[len(block)-1])
+	}
+	l.gathering, l.gathered = false, nil
+}
+
 func (l *endings) add(x ending) {
+	if l.gathering {
+		l.gathered, l.count = append(l.gathered, x), l.count+1
+		return
+	}
 	block, at := l.find(x)
 	if len(l.blocks) == 0 {
 		l.blocks, l.bounds = append(l.blocks, nil), append(l.bounds, x)

@@ -20,6 +20,7 @@ type loader struct {
 	missingPages int
 	// jointHolds has the names of the open ones, each behind its length. Their counters may come later.
 	jointHolds []byte
+	holds      gatheredHolds
 }
 
 // Resume sets the moment of a machine that has applied nothing, and is about to be loaded.
@@ -38,6 +39,7 @@ func (m *Machine) Load(chunk int, entries []byte) (err error) {
 	} else {
 		m.loader.Lock()
 		defer m.loader.Unlock()
+		m.gatherEndings()
 		err = ReadEntries(entries, func(e *Entry) error { return m.loadDependent(chunk, e) })
 	}
 	if err != nil {
@@ -52,6 +54,7 @@ func (m *Machine) Loaded() error {
 		m.loadJointHold(names.Bytes())
 	}
 	m.loader.jointHolds = nil
+	m.enterGathered()
 	if m.feed != nil {
 		m.feed.Loaded(m.clock)
 	}
@@ -216,7 +219,7 @@ func (m *Machine) reenter(c *cell, h hold) {
 	if c.holds.root == 0 {
 		m.loader.bareSets--
 	}
-	m.deadlines.enter(&c.holds, h)
+	m.enterLoaded(c, h)
 	c.balance = c.balance.minus(wide(h.amount))
 	m.put(c)
 }

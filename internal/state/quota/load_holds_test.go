@@ -1,0 +1,74 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// withOpenHolds spreads so many over some counters. Each has an end of its own.
+func withOpenHolds(holds, counters int) *Machine {
+	m := NewMachine(Config{Chunks: 1024, OffHeap: true, FeedBytes: 1 << 10, MaxMemoryBytes: 8 << 30})
+	for i := range counters {
+		apply(m, command.Op{Kind: command.KindSet, Key: benchKey(i), N: 1e12}.Append(nil), epoch)
+	}
+	for i := range holds {
+		apply(m, command.Op{Kind: command.KindReserve, Key: benchKey(i % counters), Hold: fmt.Append(nil, i), N: 1, TTLMs: 1e8}.Append(nil), epoch+command.Time(i)*1000)
+		if m.ChangedBytes() > 32<<20 {
+			m.Recycle(m.TakeChanges())
+		}
+	}
+	return m
+}
+
+// Holds that were entered one by one would lie in the order of their hashes.
+func TestALoadEntersManyHoldsInTheOrderOfTheirEnds(t *testing.T) {
+	const holds, counters = 6400, 2
+	live := withOpenHolds(holds, counters)
+	defer live.Close()
+	loaded := restore(t, live.config, snapshot(live))
+	defer loaded.Close()
+	if !slices.Equal(slices.Collect(live.openHolds.from(ending{})), slices.Collect(loaded.openHolds.from(ending{}))) {
+		t.Error("the endings differ")
+	}
+	if blocks := len(loaded.openHolds.blocks); blocks != holds/(blockEndings/2) {
+		t.Errorf("the endings were split into %d blocks", blocks)
+	}
+	for i := range counters {
+		var c cell
+		loaded.table.Hash(&loaded.partKey, spaceKeys, benchKey(i))
+		loaded.fetch(&c, &loaded.partKey)
+		var last *node
+		leaps := 0
+		for n := range loaded.deadlines.after(c.holds.root, 0) {
+			if uintptr(unsafe.Pointer(n))-uintptr(unsafe.Pointer(last)) != uintptr(nodeBytes) {
+				leaps++
+			}
+			last = n
+		}
+		if count := loaded.deadlines.count(c.holds.root); count != holds/counters || leaps > holds/counters/10 {
+			t.Errorf("a tree has %d holds, of which %d do not follow the one before in memory", count, leaps)
+		}
+		get, halfLapsed := command.Op{Kind: command.KindGet, Key: benchKey(i)}.Append(nil), epoch+1e5*command.Second+holds/2*1000
+		if want, got := apply(live, get, halfLapsed), apply(loaded, get, halfLapsed); !slices.Equal(want, got) {
+			t.Errorf("a counter has %v, and after a load %v", want, got)
+		}
+	}
+}
+
+func BenchmarkLoadHolds(b *testing.B) {
+	for _, holds := range []int{1e6, 4e6, 9e6} {
+		b.Run(fmt.Sprint(holds), func(b *testing.B) {
+			m := withOpenHolds(holds, 6400)
+			saved := snapshot(m)
+			m.Close()
+			for b.Loop() {
+				restore(b, m.config, saved).Close()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*holds), "ns/hold")
+		})
+	}
+}
