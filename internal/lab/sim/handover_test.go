@@ -83,3 +83,28 @@ func (c *changes) moveAmid(first int, accident func(*machine)) {
 	c.mendAll()
 	c.requireAnswers(next)
 }
+
+// Edges date their tries by what a ready replica says, and a hold's life counts from that date.
+func TestAWrongClockTellsTheClustersTimeThroughoutAChange(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			withPool(t, func(c *changes) { c.all[1].skew = skew }, func(c *changes) {
+				var worst time.Duration
+				for _, voters := range [][]int{{0, 1, 3}, {0, 2, 3}, {0, 1, 2}} {
+					c.runFor(1500 * ms)
+					c.all[1].executorStalledUntil = c.now + 100*ms
+					o := c.set(c.all[0], time.Second, voters...)
+					for end := c.now + time.Second; c.now < end; c.runFor(100 * us) {
+						worst = max(worst, time.Duration(c.trueTime()-c.all[1].process.node.Stamp()).Abs())
+					}
+					if err := c.outcomeOf(o); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if worst > 20*ms {
+					t.Errorf("it was out by %v", worst)
+				}
+			})
+		})
+	}
+}

@@ -254,7 +254,7 @@ func (c *Clock) Own(wall command.Time, now time.Duration) command.Time {
 func (c *Clock) Estimate(agreed, wall command.Time, now time.Duration) command.Time {
 	switch stamp := c.Stamp(agreed, wall, now); {
 	case !c.known:
-		return max(agreed, wall)
+		return max(agreed, wall, c.floor.at(now))
 	case !c.Fresh(now):
 		return max(stamp, c.floor.at(now))
 	default:

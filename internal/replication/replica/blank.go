@@ -51,8 +51,8 @@ func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
 	r, err := roster.Parse(notice)
 	switch {
 	case err != nil || n.err != nil || !theirs.Complete():
-	case n.standing != blank && n.Name() == lineage.Founded(1, nil) && r.Find(n.Self.Address) != roster.Nobody:
-		n.stop(fmt.Errorf("this folder was formatted by init, but its address is that of a voter in a running cluster (%s); "+
+	case n.isAboutToFoundBeside(theirs) && r.Find(n.Self.Address) != roster.Nobody:
+		n.stop(fmt.Errorf("this folder was formatted by init or restore, but its address is that of a voter in a running cluster (%s); "+
 			"empty the folder to join that one", strings.Join(r.Addresses(), ",")))
 	case n.Name().Foreign(theirs):
 	case n.standing == blank:
@@ -65,6 +65,12 @@ func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
 		n.cameLate = true
 		n.Log.Error("this folder was formatted by init or restore, and the cluster at its peers' addresses has changed its voters since; empty the folder to join that one")
 	}
+}
+
+// isAboutToFoundBeside reports that this is a lone founder, unless it was restored from a backup in order to replace that cluster.
+func (n *Node) isAboutToFoundBeside(theirs lineage.Name) bool {
+	ours := n.Name()
+	return n.standing != blank && n.lone() && !ours.Complete() && (ours == lineage.Founded(1, nil) || !ours.Foreign(theirs))
 }
 
 // considerCluster takes the name of one that has changed its voters to r, if that is this Node's own. It then hears no other.

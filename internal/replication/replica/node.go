@@ -259,6 +259,10 @@ func (n voter) sendBeacons() {
 
 // Stamp returns the cluster's time, as well as this replica knows it. It is not for proposals.
 func (n *Node) Stamp() command.Time {
+	if !n.seat.votes() && n.scout.watch.Serving(n.now) > 0 {
+		heard, _ := n.scout.watch.Time(n.env.Now())
+		return heard
+	}
 	if n.standing == blank {
 		return n.beacons.Time.Estimate(0)
 	}

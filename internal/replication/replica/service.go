@@ -89,9 +89,12 @@ func (s *Server) await(ctx context.Context, condition func(*Node) bool) error {
 
 // Now implements submit.Browser.
 func (s *Server) Now() time.Time {
-	now := s.env.Wall()
-	_ = s.look(func(n *Node) { now = n.Stamp() }) // while loading, its own clock is all it has
-	return time.Unix(0, int64(now))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil { // while loading, its own clock is all it has
+		return time.Unix(0, int64(s.env.Wall()))
+	}
+	return time.Unix(0, int64(s.node.Stamp()))
 }
 
 // NotReady returns why an ordinary write cannot succeed here now, or health.None.
