@@ -683,6 +683,28 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3135: [A repeat after a split was told that it had not run](3135-a-repeat-after-a-split-was-told-that-it-had-not-run.md)
 - 3136: [An edge of 0.1 purged no joint hold](3136-an-edge-of-0-1-purged-no-joint-hold.md)
 - 3137: [A slow election made a group seem down](3137-a-slow-election-made-a-group-seem-down.md)
+- 3201: [A grown cluster trusted an old disk](3201-a-grown-cluster-trusted-an-old-disk.md)
+- 3202: [Another group erased a damaged voter](3202-another-group-erased-a-damaged-voter.md)
+- 3203: [A shrunk voter did not make its folder again](3203-a-shrunk-voter-did-not-remake-its-folder.md)
+- 3204: [A shrunk voter synced only once](3204-a-shrunk-voter-synced-once.md)
+- 3205: [The first voter of a grown cluster was told to run init](3205-the-first-voter-was-told-to-init.md)
+- 3206: [Healing named no majority](3206-healing-named-no-majority.md)
+- 3207: [Healing disowned a sound disk](3207-healing-disowned-a-sound-disk.md)
+- 3208: [A change of voters stranded the edges](3208-members-set-stranded-the-edges.md)
+- 3209: [A start after a change of voters could panic](3209-a-start-after-a-change-panicked.md)
+- 3210: [A new disk after a shrink stopped as forked](3210-a-new-disk-after-a-shrink-stopped.md)
+- 3211: [A new disk stopped after many elections](3211-a-new-disk-after-many-elections-stopped.md)
+- 3212: [Millions of holds loaded too slowly to rejoin](3212-many-holds-loaded-too-slowly.md)
+- 3213: [A voter with a hung disk passed for healthy](3213-a-hung-disk-passed-for-healthy.md)
+- 3214: [A crash in a change of voters counted as a reboot](3214-a-crash-in-a-change-counted-as-a-reboot.md)
+- 3215: [A voter's new disk passed for a follower](3215-a-new-disk-passed-for-a-follower.md)
+- 3218: [A follower gave up the only copy](3218-a-follower-gave-up-the-only-copy.md)
+- 3220: [A slow clock that rebooted made time lag](3220-a-slow-clock-made-time-lag.md)
+- 3230: [What follows from a seat](3230-what-follows-from-a-seat.md)
+- 3231: [A stalled change of voters made time jump](3231-a-stalled-change-made-time-jump.md)
+- 3232: [A stalled change of voters made time lag](3232-a-stalled-change-made-time-lag.md)
+- 3233: [A slow voter told an old time after a Stop](3233-a-slow-voter-told-an-old-time-after-a-stop.md)
+- 3234: [A follower told its own clock](3234-a-follower-told-its-own-clock.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
