@@ -159,7 +159,9 @@ func (a *action) inert() bool {
 		return true
 	case verbDebit, verbSpend, verbTake, verbWindow, verbSlide:
 		return a.n == 0 || (a.reply.refused() || a.has(flagUncharged)) && !a.has(flagMixedRates) || a.reply.failed()
-	case verbReserve, verbSettle:
+	case verbSettle:
+		return a.reply.refused() && !a.has(flagReused) || a.reply.failed()
+	case verbReserve:
 		return a.reply.refused() || a.has(flagUncharged) || a.reply.failed()
 	}
 	return a.reply.failed()

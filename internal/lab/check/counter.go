@@ -53,7 +53,7 @@ func (a *action) settle(e entry) (entry, bool) {
 	if open {
 		e = e.release(e.holds[at]).credit(-a.n)
 	}
-	return e, a.reports(open, e)
+	return e, !open && a.reply.lost() || a.reports(open, e)
 }
 
 func (a *action) deadline(now span) span {

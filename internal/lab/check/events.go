@@ -88,7 +88,8 @@ func (c cause) explains(event *reply) bool {
 	switch kind := event.field("kind").text; kind {
 	case "refused", "limited":
 		asked := amount == c.n || c.joint != nil && amount < c.n // a raise asks only for what it adds
-		return asked && during(c.when) && (c.reply.lost() || c.refusal() == kind && (kind == "limited" || c.reply.item(1).n == left))
+		ofFirstKey := c.spend != nil && len(c.spend.sources) > 1 && 0 <= left && left <= c.reply.item(1).n
+		return asked && during(c.when) && (c.reply.lost() || c.refusal() == kind && (kind == "limited" || ofFirstKey || c.reply.item(1).n == left))
 	case "lapsed":
 		name, lifeMs := c.holds()
 		return name != "" && name == event.field("hold").text && during(c.when.plus(lifeMs))

@@ -7,7 +7,7 @@ import (
 )
 
 // The rules for a hold's name that is reserved more than once. While the hold is open, a reserve is a
-// repeat, and so is a TH.ALL whose reserves all are. Once it is settled, a reserve is an error.
+// repeat, and so is a TH.ALL whose reserves all are. Once it is settled, even unopened, a reserve is an error.
 
 // closedMs is the least time for which a settled hold's name opens nothing. There is no
 // most, since that goes by a clock which stands still while the cluster has no majority.
@@ -28,10 +28,19 @@ func (r *reply) closedHold() bool {
 func markReusedHolds(commands []*command) {
 	type name struct{ key, hold string }
 	reserves := map[name]int{}
+	answered := map[name]int64{}
 	for _, c := range commands {
 		for _, a := range c.actions {
-			if a.verb == verbReserve {
-				reserves[name{c.keys[a.key], a.hold}]++
+			if n := (name{c.keys[a.key], a.hold}); a.verb == verbReserve {
+				reserves[n]++
+				answered[n] = max(answered[n], c.ret)
+			}
+		}
+	}
+	for _, c := range commands {
+		for _, a := range c.actions {
+			if n := (name{c.keys[a.key], a.hold}); a.verb == verbSettle && c.call <= answered[n] && (a.reply.lost() || a.reply.refused()) {
+				reserves[n]++ // it may have come before the only one
 			}
 		}
 	}
@@ -74,9 +83,9 @@ func (a *action) closedAfter(before, after entry, now span) []closing {
 	switch {
 	case len(after.holds) > len(before.holds) && wasClosed:
 		return slices.Delete(slices.Clone(before.closed), at, at+1)
-	case len(after.holds) < len(before.holds):
+	case a.verb == verbSettle && !wasClosed:
 		until := now.lo + closedMs
-		if a.has(flagFormat7) {
+		if a.has(flagFormat7) || a.has(flagFormat8) && len(after.holds) == len(before.holds) {
 			until = math.Inf(-1)
 		}
 		return slices.Insert(slices.Clone(before.closed), at, closing{a.hold, until})

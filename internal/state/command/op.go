@@ -200,7 +200,7 @@ var shapes = [kindMask + 1]struct {
 	KindExpectKey:  {"expect key", HasN, FlagFacts, ModeWrite, AccessAdmin},
 	KindExpectHold: {"expect hold", HasHold | HasN, FlagFacts, ModeWrite, AccessAdmin},
 	KindExpectID:   {"expect id", HasN, FlagFacts, ModeWrite, AccessAdmin},
-	KindPut:        {"put", HasHold | HasN | HasTTL, 0, ModeWrite, AccessAdmin},
+	KindPut:        {"put", HasHold | HasN | HasTTL, FlagLife, ModeWrite, AccessAdmin},
 
 	KindExpectVersion: {"expect version", HasN, FlagNX, ModeWrite, AccessAdmin},
 

@@ -59,3 +59,6 @@ func (c Command) MayBeOvertaken() bool {
 
 // AppendNeedsRunner appends the reply that NeedsRunner recognises.
 func AppendNeedsRunner(dst []byte) Reply { return append(dst, byte(TypeNeedsRunner)) }
+
+// FlagLife makes the TTLMs of a KindPut a duration. It needs format 9.
+const FlagLife = FlagKeepTTL

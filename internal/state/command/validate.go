@@ -391,7 +391,7 @@ func (op *Op) validateExpire() error {
 }
 
 func (op *Op) validatePut() error {
-	if op.Flags != 0 || op.N < OpaqueString || op.N > OpaquePage || op.TTLMs < 0 || len(op.Hold) > MaxValueBytes {
+	if op.Flags&^FlagLife != 0 || op.N < OpaqueString || op.N > OpaquePage || op.TTLMs < 0 || len(op.Hold) > MaxValueBytes {
 		return errMalformed
 	}
 	return nil

@@ -30,6 +30,8 @@ const (
 
 // Feed is a part of the replicated state. It is for one goroutine.
 type Feed struct {
+	// InFormat8 means that events are ordered by their times alone.
+	InFormat8 bool
 	// leastBytes is its size at first, and wantedBytes what capacity will be after the next barrier.
 	leastBytes, capacity, wantedBytes int64
 	bytes                             int64
@@ -42,7 +44,9 @@ type Feed struct {
 	drained map[string]drain
 	// latest is derived: for each topic it has each key's last refusal or exhaustion, unless that is too old to matter. Its keys point into pages.
 	latest [topics]map[string]report
-	saving saving
+	// earlyLapses is derived too, and has encoded events.
+	earlyLapses map[string]bool
+	saving      saving
 }
 
 type lane struct {
@@ -110,14 +114,30 @@ func (f *Feed) Size() Size { return Size{f.bytes, max(f.capacity, f.wantedBytes)
 func (f *Feed) WantsBarrier() bool { return len(f.drained)+len(f.saving.loose) > manyDrained }
 
 // Note takes an event of a command that is ordered with all others on its key, or of a barrier. It keeps no slice of it.
-func (f *Feed) Note(e *Event) {
-	if e.Kind >= Refused {
-		if last := f.latest[e.Kind.topic()][string(e.Key)]; last.kind == e.Kind && e.Time-last.time < Quiet {
-			return
-		}
+// A refusal comes with the other keys that could have paid.
+func (f *Feed) Note(e *Event, otherKeys ...[]byte) {
+	if e.Kind >= Refused && f.isRepeatedRefusal(e, otherKeys) {
+		return
 	}
 	if f.waiting.add(e, f.mostWaiting(e.Kind.topic())) {
 		f.saving.due = true
+	}
+}
+
+// isRepeatedRefusal reports that the key has refused lately, and none of the keys has run out again since.
+func (f *Feed) isRepeatedRefusal(e *Event, otherKeys [][]byte) bool {
+	latest := f.latest[e.Kind.topic()]
+	last := latest[string(e.Key)]
+	return last.kind == e.Kind && e.Time-last.time < Quiet && !slices.ContainsFunc(otherKeys, func(key []byte) bool {
+		other := latest[string(key)]
+		return other.kind == Exhausted && other.time > last.time
+	})
+}
+
+// Overdrawn takes a negative add that has left a budget with nothing, whether or not that had anything before.
+func (f *Feed) Overdrawn(key []byte, left int64, at command.Time) {
+	if last := f.latest[Exhausted.topic()][string(key)]; !last.empty || at-last.time >= Quiet {
+		f.Note(&Event{Kind: Exhausted, Time: at, Key: key, Left: left})
 	}
 }
 
@@ -162,11 +182,13 @@ func (f *Feed) noteAdd(key []byte, n, left int64, at command.Time) {
 
 // Barrier numbers the events that have waited for it, and drops old ones to make room. The clock is the agreed one, after it.
 func (f *Feed) Barrier(clock command.Time, save Saver) {
+	var refusals map[string]command.Time
+	if len(f.drained) > 0 && !f.InFormat8 {
+		refusals = f.waiting.refusedWhenEmpty()
+	}
 	for key, d := range f.drained {
-		d.time = max(d.time, clock-command.Second) // the last barrier may be long ago
-		if last := f.latest[Exhausted.topic()][key]; !last.empty || d.time-last.time >= Quiet {
-			f.Note(&Event{Kind: Exhausted, Time: d.time, Key: []byte(key), Left: d.left})
-		}
+		recently := min(clock-command.Second, cmp.Or(refusals[key], clock)) // the last barrier may be long ago
+		f.Overdrawn([]byte(key), d.left, max(d.time, recently))
 		f.saving.due = true
 	}
 	f.drained, f.saving.loose = map[string]drain{}, map[string]struct{}{}
@@ -191,6 +213,7 @@ func (f *Feed) Barrier(clock command.Time, save Saver) {
 			f.unindex(&l.pages[l.stale])
 		}
 	}
+	f.listEarlyLapses(clock)
 }
 
 // seal turns a lane's waiting events into pages, in the order of their times.
@@ -206,6 +229,9 @@ func (f *Feed) seal(lane int) {
 		r := command.NewReader(encoded)
 		e.read(&r)
 		list[i] = dated{e.Time, i, encoded}
+		if !f.InFormat8 {
+			list[i].place += e.place() * len(list)
+		}
 	}
 	slices.SortFunc(list, func(a, b dated) int { return cmp.Or(cmp.Compare(a.time, b.time), a.place-b.place) })
 	data, first := f.waiting.scratch[:0], f.next

@@ -149,6 +149,7 @@ func (f *Feed) Load(name, value []byte) {
 
 // Loaded follows the last Load.
 func (f *Feed) Loaded(clock command.Time) {
+	defer f.listEarlyLapses(clock)
 	for topic := range topics { // an earlier cut may have left some that have given way since
 		for ; f.waiting.counts[topic] > f.mostWaiting(topic); f.waiting.counts[topic]-- {
 			f.waiting.shortenLongest(topic * lanesOfTopic)

@@ -322,6 +322,9 @@ func (a *Admission) unlessRepeat(inner command.Parts, refused Decision) Decision
 	if inner[0].Kind == command.KindCommit || !a.finding.hasRepeat() {
 		return refused
 	}
+	if refused.NeedsClaim && inner[0].Kind == command.KindSettle {
+		return refused // its share has room for the tombstone, which is worth the wait
+	}
 	return Decision{Refusal: command.AppendNeedsRunner(nil)}
 }
 

@@ -72,6 +72,16 @@ func (ks *keyspace) removeAdvances(record remembered) {
 	}
 }
 
+// gatherAdvances moves a record's nodes down in the pool, for the sweeper.
+func (ks *keyspace) gatherAdvances(record remembered) {
+	for b := range record.openBudgets {
+		if b.advanced() > 0 {
+			key := b.advanceKey()
+			ks.advances.set(key, ks.deadlines.gather(ks.advances.roots[key], record.end()))
+		}
+	}
+}
+
 // advancesOn returns a key's tree.
 func (ks *keyspace) advancesOn(key []byte) nodeID {
 	if len(ks.advances.roots) == 0 {

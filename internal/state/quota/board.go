@@ -130,6 +130,7 @@ func (m *Machine) meetsConditions(wrapped command.Command, j *job) bool {
 		return true
 	}
 	m.finding = m.find(m.finding[:0], j.Parts, m.timeOfJob(j), needNothing) // a need would be granted room in a crowded chunk
+	m.finding = slices.DeleteFunc(m.finding, func(f found) bool { return f.unnumbered })
 	for record, paidBytes := range conditions.Paid() {
 		if record >= len(m.finding) || uint64(m.finding[record].paidBytes) < paidBytes {
 			return false

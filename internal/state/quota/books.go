@@ -227,6 +227,12 @@ func booksChangeBytes(op *command.Op) int {
 // A full store must go on serving its customers, though their promotions have expired and their allowances need no
 // counter. So a missing key is small growth: only a debt or a hold makes it, or for a moment the start of a period.
 func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most need) found {
+	if op.N == 0 && !op.UsesBooks() { // it makes its key only to record the lapse of an advance
+		f = found{need: f.need, prepaidBytes: f.paidBytes, unnumbered: true}
+		if ks.advancesOn(op.Key) == 0 {
+			f.need, f.prepaidBytes = needNothing, int32(opGrowth(op).MemoryBytes)
+		}
+	}
 	if !op.Flags.Any(command.FlagHeld) {
 		f.need = min(f.need, needSmallGrowth)
 	}

@@ -10,7 +10,9 @@ import (
 // still be on its way, and must not open the hold again. So settling does not remove a hold's record,
 // but turns it into a tombstone, and a reserve that finds one is refused.
 //
-// A tombstone takes the room that its hold had, so settling never needs any. It belongs to no set
+// A settle that finds no hold leaves one too, since the caller may have given up on its reserve: see findSettle.
+//
+// A tombstone takes the room that its hold had, so settling that never needs any. It belongs to no set
 // of holds, so it stays when its counter is deleted or expires. It ends by the agreed clock alone,
 // which also tells when a try is too late to run (see isHeldUp). So however long that clock stands
 // still in an outage, a stranded try either finds the tombstone or does not run.
@@ -35,4 +37,34 @@ const textClosedHold = "the hold was settled already; give each hold a new name"
 
 func appendClosedHold(dst []byte) command.Reply {
 	return command.AppendError(dst, command.CodeErr, textClosedHold)
+}
+
+// findSettle is for a Finding. A tombstone without a hold needs room, and leaves the margin for small growth to others.
+// Where there is none, the settle goes to a runner as a repeat would, and is answered without one.
+func (ks *keyspace) findSettle(op *command.Op) found {
+	record := ks.holdKeyOf(op)
+	if b := ks.table.Get(record); ks.leavesUnknownHoldsOpen() || b != nil && ks.takesRoom(op.Key, decodeHold(b)) {
+		return found{prepaidBytes: int32(opGrowth(op).MemoryBytes), unnumbered: true}
+	}
+	return found{need: ks.orCrowded(needLargeGrowth, record, op.Key, holdBytes), repeat: true, unnumbered: true}
+}
+
+// takesRoom reports that no replica can have swept a hold's record.
+func (ks *keyspace) takesRoom(key []byte, h hold) bool {
+	owner := ks.valueOf(key)
+	return h.isClosed(ks.clock) || owner.owns(h, ks.clock)
+}
+
+// undoTombstoneWithoutRoom is for a lone settle that has found its name free. A runner gets one only if its tombstone has no room.
+func (d *Draft) undoTombstoneWithoutRoom(c command.Command) {
+	if _, inner, _ := c.Numbering(); inner.Kind() != command.KindSettle {
+		return
+	}
+	for _, read := range d.expected {
+		if read.Kind == command.KindExpectHold && len(read.Facts) == 0 {
+			record := d.m.holdKey(read.Key, read.Hold)
+			d.m.discard(spaceHolds, &record)
+			d.writes = d.writes[:0]
+		}
+	}
 }

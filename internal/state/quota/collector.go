@@ -97,6 +97,7 @@ func (s *collector) noteGarbage(space table.Space, name, b []byte) {
 	}
 	if space == spaceOnce && s.wastesNodes() {
 		record := decodeRemembered(b)
+		s.gatherAdvances(record)
 		for part := range record.heldBudgets {
 			s.holds = append(s.holds, sweptHold{key: s.keyOfDraw(part), hold: part.hold(record.end())})
 		}

@@ -61,11 +61,20 @@ func (cm *committer) beginContests(h *command.CommitHead, parts command.Parts) {
 	byKey := slices.DeleteFunc(slices.Clone(cm.contests.byKey), func(c contest) bool { return c.rested <= h.Stamp })
 	ends, rested := h.Stamp.PlusMs(h.Insists.Ms()), h.Stamp.PlusMs(2*h.Insists.Ms())
 	for op := range parts.Ops {
-		if i, found := searchContests(byKey, op.Key); !found && len(byKey) < maxContests && cm.wasOvertaken(h, op) {
-			byKey = slices.Insert(byKey, i, contest{bytes.Clone(op.Key), ends, rested})
+		key, overtaken := cm.overtakenKey(h, op)
+		if i, found := searchContests(byKey, key); overtaken && !found && len(byKey) < maxContests {
+			byKey = slices.Insert(byKey, i, contest{bytes.Clone(key), ends, rested})
 		}
 	}
 	cm.setContests(byKey)
+}
+
+// overtakenKey is wasOvertaken, but also takes changed books for a write to their key, which may be missing and so have no time.
+func (cm *committer) overtakenKey(h *command.CommitHead, op *command.Op) (key []byte, overtaken bool) {
+	if key, isBooks := command.BooksOf(op.Key); isBooks && op.Kind == command.KindExpectID {
+		return key, !cm.allows(op)
+	}
+	return op.Key, cm.wasOvertaken(h, op)
 }
 
 // wasOvertaken reports whether a part of a commit expects something of a key that another write has undone.

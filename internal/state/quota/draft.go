@@ -38,6 +38,7 @@ type Draft struct {
 	facts    []byte // theirs
 	writes   []write
 	usedTime bool
+	lives    draftLives
 	// repeated means that the part which was applied last was a repeat.
 	repeated bool
 	insists  command.Insistence
@@ -111,6 +112,7 @@ func (reads Reads) With(c command.Command) (all Reads, grew bool) {
 func NewDraft() *Draft {
 	d := &Draft{m: NewMachine(Config{Chunks: 1}), standIns: standIns{map[string]command.Time{}, map[[2]string]bool{}, map[advanceKey]advancesSeen{}}}
 	d.m.draft, d.pages.byKey = d, map[string][]*collection.Page{}
+	d.lives.begun = map[string]bool{}
 	return d
 }
 
@@ -225,7 +227,8 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	m.stamp, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, d.lead
 	m.endHolds()
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
-	d.facts, d.pages.putBytes = d.facts[:0], 0
+	d.facts, d.pages.putBytes, d.lives.endMs = d.facts[:0], 0, 0
+	clear(d.lives.begun)
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.spellFacts(d.facts, op)
@@ -344,7 +347,13 @@ func (d *Draft) IsPastGrace(date command.Time) bool { return !idKept(date, max(d
 func (d *Draft) noteDependence(c command.Command) {
 	d.usedTime = d.usedTime || c.Kind() == command.KindOnce
 	for op := range c.Ops() {
-		if d.usedTime = d.usedTime || usesTime(&op); op.Kind == command.KindWatch {
+		d.noteUse(op.Key)
+		if d.onlyBeginsLife(&op) {
+			d.noteExpiry(op.Key, d.EndOfLife(op.TTLMs))
+		} else {
+			d.usedTime = d.usedTime || usesTime(&op)
+		}
+		if op.Kind == command.KindWatch {
 			d.expectVersion(op.Key)
 		}
 	}
@@ -411,6 +420,7 @@ func (d *Draft) peek(key []byte) (c cell) {
 // Get returns a key's value. A counter is the string that spells it, and a bucket or a window has no data.
 // For the contents of a collection, use Pages.
 func (d *Draft) Get(key []byte) (kind EntryKind, data []byte, expiresMs int64) {
+	d.noteUse(key)
 	switch c := d.peek(key); {
 	case c.kind == EntryCounter:
 		return EntryString, c.balance.AppendDecimal(nil), c.expiresMs
@@ -459,17 +469,23 @@ func (d *Draft) runPut(put command.Op) {
 	if c.kind.IsOpaque() {
 		d.contents[le.Uint32(c.data)] = nil
 	}
-	d.usedTime = d.usedTime || put.TTLMs != 0 && put.TTLMs != c.expiresMs // a new expiry may have passed
+	if put.TTLMs != 0 && put.TTLMs != c.expiresMs {
+		d.noteExpiry(put.Key, put.TTLMs)
+	}
 	put.Hold = d.keep(put.Hold)
 	d.m.putOpaque(&put, d.key(put.Key))
 }
 
 // putCounter keeps a counter for its last millisecond, in which SET with that expiry would delete it.
 func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
-	d.usedTime = d.usedTime || expiresMs != 0
+	if expiresMs != 0 {
+		d.noteExpiry(key, expiresMs)
+	}
 	set := command.Op{Kind: command.KindSet, Key: key, N: n}
 	switch c := d.peek(key); {
 	case expiresMs == 0:
+	case !d.usedTime:
+		set.TTLMs = expiresMs - d.nowMs()
 	case expiresMs != c.nowMs():
 		set.Flags, set.TTLMs = command.FlagAt, expiresMs
 	default:
@@ -522,6 +538,7 @@ func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (comm
 		// Its reply rests on the id alone, so the writers of a busy key cannot keep it failing.
 		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID || command.IsMarkedID(op.Key) })
 	}
+	d.undoTombstoneWithoutRoom(c)
 	return d.appendCommit(dst, c, reply, reads, d.writes)
 }
 
@@ -582,6 +599,7 @@ func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, 
 			break
 		}
 		if w.command == nil {
+			w.put = d.withLife(w.put)
 			dst, ops = w.appendPuts(dst), ops+1
 		} else {
 			r := command.NewReader(w.command)

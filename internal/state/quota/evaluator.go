@@ -73,6 +73,9 @@ func (e *evaluator) writeOp(op *command.Op) {
 		c := &e.alone
 		e.openForWrite(c, key)
 		e.execute(op, c)
+		if op.Kind == command.KindAdd && c.kind == EntryCounter && !c.hadFunds {
+			e.noteAddWithoutFunds(op, c.now, e.balanceWithHolds(&c.value).clamped())
+		}
 		e.store(c)
 	}
 }

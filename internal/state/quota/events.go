@@ -14,7 +14,7 @@ import (
 // A budget has run out when it would have nothing even if all its holds came back. So an estimate raises no alarm.
 
 // noteRefusal is for a check that had no room.
-func (e *evaluator) noteRefusal(op *command.Op, now command.Time, balance Int128) {
+func (e *evaluator) noteRefusal(op *command.Op, now command.Time, balance Int128, otherKeys ...[]byte) {
 	if !e.hasFeed() || op.N == 0 || !asksForQuota(op) {
 		return
 	}
@@ -22,7 +22,7 @@ func (e *evaluator) noteRefusal(op *command.Op, now command.Time, balance Int128
 	if needs[op.Kind] != EntryCounter {
 		event.Kind, event.Limit, event.PeriodMs = events.Limited, op.Limit, op.PeriodMs
 	}
-	e.feed.Note(&event)
+	e.feed.Note(&event, otherKeys...)
 }
 
 // noteRefusals blames only the keys that had no room.
@@ -38,14 +38,20 @@ func (e *evaluator) noteRefusals(all *checks) {
 	}
 }
 
-// noteRefusal tells of the SPEND that begins at an index under its first key, with what all its keys had together.
+// noteRefusal tells of the SPEND that begins at an index under its first key. It shows only
+// what that key has left, since a reader of the event may have no right to the others.
 func (s *spending) noteRefusal(first int) {
-	whole, available := s.all.ops[first], int64(0)
-	for i := first; i < s.sources[first].end; i++ {
-		available = sumOrMost(available, s.sources[i].room(s.cell(i)))
+	whole, left := s.all.ops[first], s.sources[first].room(s.cell(first))
+	otherKeys := make([][]byte, 0, command.MaxSources)
+	for i := first + 1; i < s.sources[first].end; i++ {
+		if s.e.hasEventsOfFormat8() {
+			left = sumOrMost(left, s.sources[i].room(s.cell(i)))
+		} else {
+			otherKeys = append(otherKeys, s.all.ops[i].Key)
+		}
 	}
 	whole.N = s.sources[first].asked
-	s.e.noteRefusal(&whole, s.cell(first).now, wide(available))
+	s.e.noteRefusal(&whole, s.cell(first).now, wide(left), otherKeys...)
 }
 
 func (src *source) hasFunds(owned Int128) bool {
@@ -119,6 +125,15 @@ func (e *evaluator) notePlainAdd(op *command.Op, mode command.Mode, last command
 		e.noteBlindAdd(op, last, left)
 	} else if left <= 0 && left-op.N > 0 {
 		e.noteExhaustion(op.Key, max(e.stamp, e.clock, last), wide(left))
+	} else {
+		e.noteAddWithoutFunds(op, max(e.stamp, e.clock, last), left)
+	}
+}
+
+// noteAddWithoutFunds gives an add that runs as a write the event that a blind one would have.
+func (ks *keyspace) noteAddWithoutFunds(op *command.Op, now command.Time, left int64) {
+	if op.N < 0 && left <= 0 && ks.hasFeed() && !ks.hasEventsOfFormat8() {
+		ks.feed.Overdrawn(op.Key, left, now)
 	}
 }
 

@@ -57,6 +57,11 @@ func TestWhatIsAnEvent(t *testing.T) {
 		"plan set p 0 3 1000; set k 2; spend 4 k=p; @1; spend 2 k=p; @2; spend 1 k=p":                                                    "1 refused k 2 1; 2 exhausted k 0 -3",
 		"plan set p 100 0 1000; hold h 50 spend 100 k=p; @1; close h 30000 spend 85 k=p":                                                 "1 threshold k 80 15",
 		"set k 5; debit k 6; barrier; add k -9":                                                                                          "0 refused k 6 5; 0 exhausted k 0 -4",
+		"set j 70; set k 1; spend 99 k j":                                                                                                "0 refused k 99 1",
+		"set k 9; @1; debit k 50; @2; add k -9":                                                                                          "1 refused k 50 9; 1 exhausted k 0 0",
+		"set k 9; add k -9; @1; debit k 5; @1500":                                                                                        "1 exhausted k 0 0; 1 refused k 5 0",
+		"set k 0; multi add k -5; @1; multi add j -5; barrier; multi add k -1":                                                           "0 exhausted k 0 -5; 1 exhausted j 0 -5",
+		"spend 1 k j; barrier; @1; add j 1; spend 1 k j; barrier; @2; spend 1 k j; barrier; @3; spend 1 k j":                             "0 refused k 1 0; 1 exhausted j 0 0; 2 refused k 1 0",
 	} {
 		m, now := NewMachine(feedConfig), epoch
 		for line := range strings.SplitSeq("barrier; "+story+"; barrier", "; ") {
@@ -235,5 +240,22 @@ func TestALargerFeedHoldsNoCommandUpForALap(t *testing.T) {
 	apply(m, command.ResizeFeed(1<<20), at(2000))
 	if swept := before - m.table.Records(); swept > 0 || m.feedSize().Bytes != 1<<20 {
 		t.Errorf("a feed of %d bytes has cost a sweep of %d records", m.feedSize().Bytes, swept)
+	}
+}
+
+func TestALapseComesOnceAndBeforeItsKeysLaterEventsThoughBarriersLag(t *testing.T) {
+	m := NewMachine(feedConfig)
+	for _, line := range []string{"set k 9", "hold g 10 debit k 1", "hold h 12 debit k 2", "hold i 25 debit k 3"} {
+		apply(m, parse(line), epoch)
+	}
+	apply(m, parse("debit k 99"), at(20))
+	m.Barrier(at(5))
+	m = restore(t, feedConfig, stateOf(m))
+	apply(m, parse("close h 30000 debit k 0"), at(21))
+	m.Barrier(at(6))
+	m.Barrier(at(30))
+	const want = "10 lapsed kg 1 0; 12 lapsed kh 2 0; 20 refused k 99 6; 25 lapsed ki 3 0"
+	if got, _ := feedOf(t, m); strings.Join(got, "; ") != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -40,7 +40,12 @@ type found struct {
 	repeat bool
 	// paidBytes is how much of the most that the record could add is counted already, since it exists.
 	// It goes by the agreed clock, so it is the same on every replica, whatever each has swept.
+	//
+	// A command's conditions name it by its place in the Finding, so both are a part of the format.
 	paidBytes int32
+	// prepaidBytes is counted already too, but no condition relies on it. An unnumbered record has no place for one.
+	prepaidBytes int32
+	unnumbered   bool
 }
 
 // Bytes is the memory that it takes.
@@ -87,6 +92,8 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 		}
 	case op.Kind == command.KindPlan && mayCreate(op):
 		dst = append(dst, ks.findPlan(op))
+	case op.Kind == command.KindSettle:
+		dst = append(dst, ks.findSettle(op))
 	case op.PutsPage():
 		dst = append(dst, ks.findPage(op, ks.keyOf(op)))
 	case mayCreate(op):
@@ -124,7 +131,8 @@ func (ks *keyspace) findID(p command.Parts, now command.Time, most need) (f foun
 	}
 	f.need = ks.orCrowded(min(most, need), key, key.Name, rememberedBytes+maxReplyBytes(p[1:])+int(drawsGrowth(p[1:]).SnapshotBytes))
 	if need == needRenewal {
-		f.paidBytes = int32(onceGrowth(p).MemoryBytes)
+		f.prepaidBytes = int32(drawsExcess(p[1:]).MemoryBytes)
+		f.paidBytes = int32(onceGrowth(p).MemoryBytes) - f.prepaidBytes
 	}
 	return f, ofBody
 }

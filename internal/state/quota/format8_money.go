@@ -16,6 +16,13 @@ func (ks *keyspace) booksLeaveKeyAlone() bool { return ks.format < format.Nine }
 // chargesPartialRepeats reports that a TH.ALL is new if any of its reserves is.
 func (ks *keyspace) chargesPartialRepeats() bool { return ks.format < format.Nine }
 
+// hasEventsOfFormat8 reports that a refused SPEND shows what all its keys have, that an add which runs as a
+// write exhausts only a budget with funds, and that only the agreed clock finds the lapse of a joint hold.
+func (ks *keyspace) hasEventsOfFormat8() bool { return ks.format < format.Nine }
+
+// leavesUnknownHoldsOpen reports that a settle which finds no hold leaves no tombstone.
+func (ks *keyspace) leavesUnknownHoldsOpen() bool { return ks.format < format.Nine }
+
 // isOfFormat8 is for the record of an open hold.
 func (first remembered) isOfFormat8() bool {
 	b := first.contents(command.TypeDraws)

@@ -23,7 +23,7 @@ func MaxAddedBytes(d *command.Decoded) int {
 // mayCreate reports whether the op can make a record where there was none.
 func mayCreate(op *command.Op) bool {
 	switch op.Kind {
-	case command.KindAdd, command.KindIncrBy, command.KindSetNX, command.KindReserve, command.KindPut:
+	case command.KindAdd, command.KindIncrBy, command.KindSetNX, command.KindReserve, command.KindSettle, command.KindPut:
 		return true
 	case command.KindSet:
 		return !op.Flags.Any(command.FlagXX)
@@ -46,7 +46,7 @@ func named(memoryBytes, entryBytes int64, contentBytes int) Footprint {
 
 // recordsGrowth bounds what a command adds to the keys, holds and ids.
 func recordsGrowth(p command.Parts) (growth Footprint) {
-	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve && kind != command.KindSlide && kind != command.KindPlan {
+	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve && kind != command.KindSettle && kind != command.KindSlide && kind != command.KindPlan {
 		return named(keyMemoryBytes, keyEntryBytes, len(p[0].Bytes))
 	}
 	for i := range p {
@@ -83,10 +83,16 @@ func opGrowth(op *command.Op) Footprint {
 		}
 		return key.plus(opaqueFootprint(len(op.Key), len(op.Hold)))
 	case command.KindReserve:
-		const lengthBytes = 2 // of the key, in the hold's name
-		return key.plus(recordFootprint(spaceHolds, lengthBytes+len(op.Key)+len(op.Hold), holdBytes))
+		return key.plus(holdFootprint(op))
+	case command.KindSettle:
+		return holdFootprint(op)
 	}
 	return key
+}
+
+func holdFootprint(op *command.Op) Footprint {
+	const lengthBytes = 2 // of the key, in the hold's name
+	return recordFootprint(spaceHolds, lengthBytes+len(op.Key)+len(op.Hold), holdBytes)
 }
 
 // onceGrowth bounds the record of a TH.ONCE's id.

@@ -256,11 +256,19 @@ func drawsGrowth(body command.Parts) (growth Footprint) {
 	for op := range body.Ops {
 		if op.Kind == command.KindDebit {
 			growth = growth.plus(named(budgetDrawFootprint.MemoryBytes, budgetDrawFootprint.SnapshotBytes, len(op.Key)))
-		} else {
-			growth = growth.plus(Footprint{drawExcessBytes, drawExcessBytes})
 		}
 	}
-	return growth
+	return growth.plus(drawsExcess(body))
+}
+
+// drawsExcess is the part of that for its limits.
+func drawsExcess(body command.Parts) (excess Footprint) {
+	for op := range body.Ops {
+		if op.Kind.IsLimit() && body[0].Kind == command.KindHold {
+			excess = excess.plus(Footprint{drawExcessBytes, drawExcessBytes})
+		}
+	}
+	return excess
 }
 
 // HeldPart is what a joint hold has held of one counter. It counts only while the counter has that Generation.

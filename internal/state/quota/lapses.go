@@ -10,7 +10,7 @@ import (
 
 // Each replica sweeps when it likes, so the sweeper cannot report a lapse. Whichever passes a
 // hold's end first does: the agreed clock at a barrier, or the time of its key at a write.
-// For a joint hold, that write is one that replaces its record.
+// For a joint hold, that write is one that replaces its record. Any other leaves it to the next barrier.
 
 // mostLapsesAtAWrite keeps a command from waiting for the lapses of a gateway that has died.
 const mostLapsesAtAWrite = 256
@@ -91,11 +91,15 @@ func (ks *keyspace) noteLapsesThrough(clock command.Time) {
 		ks.noteLapsesAt(at, &count, func(name []byte) *value { owner = ks.owner(name); return &owner })
 	}
 	count.last = ending{}
-	for at := range ks.fetchedThrough(&ks.jointHolds, clock) {
+	horizon := clock
+	if !ks.hasEventsOfFormat8() {
+		horizon = max(clock, ks.feed.Horizon())
+	}
+	for at := range ks.fetchedThrough(&ks.jointHolds, horizon) {
 		if count.left <= 0 {
 			break
 		}
-		ks.noteJointLapsesAt(at, &count)
+		ks.noteJointLapsesAt(at, clock, &count)
 	}
 	if count.left <= 0 {
 		ks.feed.LoseAny()
@@ -115,26 +119,33 @@ func (ks *keyspace) relistJointHold(name *table.Key, old, next remembered) {
 	}
 }
 
-func (ks *keyspace) noteJointLapsesAt(at ending, count *lapseCount) {
+func (ks *keyspace) noteJointLapsesAt(at ending, clock command.Time, count *lapseCount) {
 	if at == count.last {
 		return
 	}
 	count.last = at
 	ks.table.VisitAt(at.position(), spaceOnce, func(name, b []byte) {
 		if record := decodeRemembered(b); record.end() == at.time {
-			count.left -= ks.noteJointLapse(name, record, at.time)
+			count.left -= ks.noteLapsedBudgets(name, record, clock)
 		}
 	})
 }
 
-// noteJointLapse reports each budget of a hold that has lapsed between the agreed clock and now, and returns how many.
-func (ks *keyspace) noteJointLapse(name []byte, record remembered, now command.Time) (noted int) {
-	if end := record.end(); end > now || end <= ks.clock || !ks.hasFeed() {
+// noteJointLapse reports each budget of a hold that has lapsed between the agreed clock and now.
+func (ks *keyspace) noteJointLapse(name []byte, record remembered, now command.Time) {
+	if record.end() <= now {
+		ks.noteLapsedBudgets(name, record, now)
+	}
+}
+
+// noteLapsedBudgets reports those for which the hold has ended, by now or by their own times, and returns how many.
+func (ks *keyspace) noteLapsedBudgets(name []byte, record remembered, now command.Time) (noted int) {
+	if record.end() <= ks.clock || !ks.hasFeed() {
 		return 0
 	}
 	for b := range record.openBudgets {
-		if key := ks.keyOfDraw(b); key != nil && ks.serves(key) {
-			ks.feed.Note(&events.Event{Kind: events.Lapsed, Time: record.end(), Key: key, Hold: name, Amount: b.held() + b.advanced()})
+		if key := ks.keyOfDraw(b); key != nil && ks.serves(key) && (record.end() <= now || record.end() <= ks.timeOfKey(key)) {
+			ks.feed.NoteJointLapse(&events.Event{Kind: events.Lapsed, Time: record.end(), Key: key, Hold: name, Amount: b.held() + b.advanced()})
 			noted++
 		}
 	}

@@ -93,6 +93,9 @@ func (m *Machine) SetFormat(f format.Number) {
 		m.rebuildSpoiledSets()
 	}
 	m.format, m.spareVitals.format = f, f
+	if m.feed != nil {
+		m.feed.InFormat8 = m.hasEventsOfFormat8()
+	}
 }
 
 // Format is that of the machine which the draft follows.

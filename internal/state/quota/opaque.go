@@ -85,12 +85,16 @@ func (e *evaluator) putOpaque(op *command.Op, key *table.Key) {
 	var c cell
 	e.openForWrite(&c, key)
 	e.clear(&c)
-	if op.TTLMs != 0 && op.TTLMs < c.nowMs() { // a value may be changed in its last millisecond
+	expiresMs := op.TTLMs
+	if op.Flags.Any(command.FlagLife) {
+		expiresMs = sumOrMost(c.nowMs(), op.TTLMs)
+	}
+	if expiresMs != 0 && expiresMs < c.nowMs() { // a value may be changed in its last millisecond
 		e.store(&c)
 		return
 	}
 	c.become(EntryKind(op.N))
-	c.expiresMs, c.data = op.TTLMs, op.Hold
+	c.expiresMs, c.data = expiresMs, op.Hold
 	e.changedKey(key, &c.value)
 	e.put(&c)
 }

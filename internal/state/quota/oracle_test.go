@@ -34,10 +34,12 @@ func (p *plainPool) reserve(name int, h hold) (granted bool) {
 	return true
 }
 
-func (p *plainPool) settle(name int, actual int64, now command.Time) (found bool) {
+func (p *plainPool) settle(name int, actual int64, now, clock command.Time) (found bool) {
 	h, found := p.holds[name]
 	if delete(p.holds, name); found {
 		p.balance, p.settled[name] = p.balance+h.amount-actual, now+10*command.Second
+	} else if p.settled[name] <= clock {
+		p.settled[name] = now + 10*command.Second
 	}
 	return found
 }
@@ -60,7 +62,7 @@ func TestHoldsAgainstAPlainMap(t *testing.T) {
 			line, closed = fmt.Sprint("reserve k ", name, n, ttlMs), pool.settled[name] > m.clock
 			yes = !closed && pool.reserve(name, hold{deadline: now.PlusMs(ttlMs), amount: n})
 		} else {
-			line, yes = fmt.Sprint("settle k ", name, n%3), pool.settle(name, n%3, now)
+			line, yes = fmt.Sprint("settle k ", name, n%3), pool.settle(name, n%3, now, m.clock)
 		}
 		want := fmt.Sprint([]int64{oneIf(yes), pool.balance})
 		if closed {

@@ -139,10 +139,12 @@ func (s *tenantShares) gatherRecord(name []byte, f found, growth Footprint) {
 	if i != tenant.None && f.paidBytes > 0 {
 		s.conditions.Rely(s.records, int64(f.paidBytes))
 	}
-	if bytes := growth.MemoryBytes - int64(f.paidBytes); limited && bytes > 0 {
+	if bytes := growth.MemoryBytes - int64(f.paidBytes+f.prepaidBytes); limited && bytes > 0 {
 		s.add(demand{i, f.need, bytes})
 	}
-	s.records++
+	if !f.unnumbered {
+		s.records++
+	}
 }
 
 // roomOf returns the tenant in whose share a key or an id lives, or tenant.None for

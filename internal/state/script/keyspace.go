@@ -90,11 +90,11 @@ func (k *keyspace) Put(name []byte, v values.Value) {
 	}
 }
 
-func (k *keyspace) Delete(name []byte)      { k.draft.Delete(k.stored(name)) }
-func (k *keyspace) NowMs() int64            { return int64(k.draft.Now()) / 1e6 }
-func (k *keyspace) MaxValueBytes() int      { return k.draft.MaxValueBytes() }
-func (k *keyspace) MaxCollectionBytes() int { return k.draft.MaxCollectionBytes() }
-func (k *keyspace) Spend(steps int)         { k.work += steps * bytesPerStep }
+func (k *keyspace) Delete(name []byte)       { k.draft.Delete(k.stored(name)) }
+func (k *keyspace) EndOfLife(ms int64) int64 { return k.draft.EndOfLife(ms) }
+func (k *keyspace) MaxValueBytes() int       { return k.draft.MaxValueBytes() }
+func (k *keyspace) MaxCollectionBytes() int  { return k.draft.MaxCollectionBytes() }
+func (k *keyspace) Spend(steps int)          { k.work += steps * bytesPerStep }
 
 // Items takes an opaque value apart, as the command that reads all of it would.
 func Items(kind quota.EntryKind, data []byte) (items []string) {

@@ -101,7 +101,7 @@ func TestTimeStandsStillInAScriptThatDropsHolds(t *testing.T) {
 }
 
 func TestAWriteOfAValueSurvivesABarrier(t *testing.T) {
-	for line, survives := range map[string]bool{"set k text": true, "hset k f 1": true, "set k text px 5": false} {
+	for line, survives := range map[string]bool{"set k text": true, "hset k f 1": true, "set k text px 5": true, "set k text pxat 1900000000000": false} {
 		m := quota.NewMachine(quota.Config{Chunks: 1})
 		task := draft(newWorker(), m, epoch, onValues(line))[0]
 		m.Barrier(epoch + command.Second)
@@ -183,5 +183,22 @@ func TestAPanicInARunFailsItsCommand(t *testing.T) {
 	}
 	if next := draft(w, m, epoch, onValues("set k text"))[0]; next.reply.String() != "OK" {
 		t.Errorf("the next command gave %v", next.reply)
+	}
+}
+
+func TestALifeBeginsWhenItsCommitRuns(t *testing.T) {
+	expire, pttl := command.Op{Kind: command.KindExpire, Key: []byte("k"), TTLMs: 5000}, command.Op{Kind: command.KindPTTL, Key: []byte("k")}
+	for before, c := range map[string]command.Command{
+		"strlen k": onValues("set k text nx px 5000"), "set k text": onValues("getex k px 5000"), "set k 1": onValues("increx k px 5000"), "hset k f 1": expire.Append(nil),
+	} {
+		m, late := quota.NewMachine(quota.Config{Chunks: 1}), epoch.PlusMs(75)
+		new(Local).Run(m, onValues(before), epoch)
+		commit := draft(newWorker(), m, epoch, c)[0].commit
+		if reply := apply(m, commit, late); reply.NeedsRunner() {
+			t.Fatalf("after %s, the commit failed", before)
+		}
+		if left := apply(m, pttl.Append(nil), late).String(); left != "5000" {
+			t.Errorf("after %s, a life of 5000 ms begins with %s", before, left)
+		}
 	}
 }

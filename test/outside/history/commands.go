@@ -252,6 +252,8 @@ func settle(m moment, key string, args []string) string {
 	found := m.state[hold].kind == "hold"
 	if found {
 		m.add(key, m.number(hold)-Int(args[1]))
+	}
+	if found || !m.format8 && !m.has(hold) {
 		m.state[hold] = entry{kind: "settled hold", end: span{m.after("10000").from, never}}
 	}
 	return m.decision(found, key)

@@ -68,6 +68,7 @@ type Request struct {
 	Restored  []*Request `json:",omitempty"` // for a backup, what a cluster that was restored from it answered
 	Format7   bool       `json:",omitempty"` // the cluster was in that format, as beside version 0.1
 	OrFormat8 bool       `json:",omitempty"` // unless it ran after an activation
+	Format8   bool       `json:",omitempty"` // it stayed in that one, where a settle of nothing leaves no trace
 
 	Process    int
 	Sent, Done time.Duration

@@ -74,7 +74,7 @@ func (ru rules) outcomes(s state, r *Request) []state {
 		at.to = never
 	}
 	in := func(format7 bool) []state {
-		return slices.DeleteFunc(s.aged(r, at), func(next state) bool { return !moment{next, at, format7}.apply(r, ru.watchMayMiss) })
+		return slices.DeleteFunc(s.aged(r, at), func(next state) bool { return !moment{next, at, format7, r.Format8}.apply(r, ru.watchMayMiss) })
 	}
 	if r.OrFormat8 {
 		return append(in(true), in(false)...)

@@ -52,6 +52,8 @@ type Load struct {
 	format7 atomic.Bool // it may still be in force
 	// activatedFrom is when format 8 may first have replaced it, or zero.
 	activatedFrom time.Duration
+	// format8 means that the cluster began in that format, which no round leaves.
+	format8 bool
 
 	stop    context.CancelFunc
 	clients sync.WaitGroup
@@ -64,6 +66,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 		return nil, err
 	}
 	ld.format7.Store(slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "7" }))
+	ld.format8 = slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "8" })
 	var err error
 	if ld.fronts, err = openFronts(c); err != nil {
 		return nil, err

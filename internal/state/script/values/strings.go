@@ -74,14 +74,14 @@ func (c *call) expiresMs(o stringOptions) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var from int64
+	ms := n * o.expiry.unitMs
 	if o.expiry.relative {
-		from = c.ks.NowMs()
+		ms = c.ks.EndOfLife(ms)
 	}
-	if n <= 0 || n > (math.MaxInt64-from)/o.expiry.unitMs {
+	if n <= 0 || n > math.MaxInt64/o.expiry.unitMs || ms < 0 {
 		return 0, errors.New("invalid expire time in '" + c.name + "' command")
 	}
-	return from + n*o.expiry.unitMs, nil
+	return ms, nil
 }
 
 // store is SET, whatever its spelling. It leaves the old value in c.value.

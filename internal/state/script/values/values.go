@@ -68,7 +68,8 @@ type Keyspace interface {
 	// Put keeps v.Data. A value that has already expired deletes the key.
 	Put(key []byte, v Value)
 	Delete(key []byte)
-	NowMs() int64
+	// EndOfLife is the Unix time after so many milliseconds. It is negative if that overflows.
+	EndOfLife(ms int64) int64
 	// MaxValueBytes limits a string, and one entry of a collection.
 	MaxValueBytes() int
 	MaxCollectionBytes() int

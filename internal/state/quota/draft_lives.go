@@ -1,0 +1,51 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// A key must live its whole life from when it can first be seen, and a commit may be held up. So a command that needs
+// the time only to begin lives stays timeless, and commits their lengths. It then runs as late as it has to.
+
+// draftLives is what a Draft knows of those, for the command in hand.
+type draftLives struct {
+	// endMs is the last answer of EndOfLife.
+	endMs int64
+	// begun has the keys that have been given such an end.
+	begun map[string]bool
+}
+
+// EndOfLife is the expiry of a key that is to live so long. The caller may only put it, and not show it.
+func (d *Draft) EndOfLife(lifeMs int64) (unixMs int64) {
+	d.usedTime = d.usedTime || d.m.format < format.Nine || lifeMs > command.MaxPeriodMs
+	d.lives.endMs = d.nowMs() + lifeMs
+	return d.lives.endMs
+}
+
+func (d *Draft) nowMs() int64 { return int64(d.m.stamp / command.Millisecond) }
+
+// noteExpiry is for a key that gets a new one. Any but the end of a life may have passed when the commit runs.
+func (d *Draft) noteExpiry(key []byte, unixMs int64) {
+	d.usedTime = d.usedTime || unixMs != d.lives.endMs
+	if !d.usedTime {
+		d.lives.begun[string(key)] = true
+	}
+}
+
+// noteUse is for a key whose expiry the command may learn.
+func (d *Draft) noteUse(key []byte) { d.usedTime = d.usedTime || d.lives.begun[string(key)] }
+
+// onlyBeginsLife reports an op that does the same at any time, but for the end that it gives its key.
+func (d *Draft) onlyBeginsLife(op *command.Op) bool {
+	return d.m.format >= format.Nine && (op.Kind == command.KindExpire || op.Kind == command.KindSet) &&
+		op.TTLMs > 0 && !op.Flags.Any(command.FlagAt|command.FlagGT|command.FlagLT)
+}
+
+// withLife returns a KindPut as the commit is to have it.
+func (d *Draft) withLife(put command.Op) command.Op {
+	if !d.usedTime && put.TTLMs != 0 && d.lives.begun[string(put.Key)] {
+		put.Flags, put.TTLMs = command.FlagLife, put.TTLMs-d.nowMs()
+	}
+	return put
+}
