@@ -649,8 +649,12 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3008: [An invoiced row came back](3008-an-invoiced-row-came-back.md)
 - 3009: [A purge of books crossed databases](3009-a-purge-of-books-crossed-databases.md)
 - 3010: [WATCH missed a spend](3010-watch-missed-a-spend.md)
+- 3011: [A reserve opened after its settle](3011-a-reserve-opened-after-its-settle.md)
 - 3012: [A partial repeat charged its limits again](3012-a-partial-repeat-charged-again.md)
 - 3013: [Windows refused what fitted](3013-windows-refused-what-fitted.md)
+- 3014: [Events were missing or out of order](3014-events-were-missing-or-out-of-order.md)
+- 3015: [A lock lost the length of a pause](3015-a-lock-lost-a-pause.md)
+- 3016: [Scripts starved on an allowance](3016-scripts-starved-on-an-allowance.md)
 - 3021: [Two purges wrote more than they claimed](3021-two-purges-wrote-more-than-they-claimed.md)
 - 3030: [A held allowance is an advance](3030-a-held-allowance-is-an-advance.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
@@ -722,6 +726,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3403: [Half of a users file gave a tenant every key](3403-half-a-users-file-gave-every-key.md)
 - 3408: [A body was run as the next request](3408-a-body-was-run-as-a-request.md)
 - 3430: [The gate let a user test guesses with no audit line](3430-the-gate-let-a-user-test-guesses-unaudited.md)
+- 3431: [A refusal showed another's balance](3431-a-refusal-showed-anothers-balance.md)
 - 3501: [3501: An import copied a third of a cluster](3501-an-import-copied-a-third-of-a-cluster.md)
 - 3502: [3502: A verified backup was called malformed](3502-a-verified-backup-was-called-malformed.md)
 - 3503: [3503: A salvage forgot the lag](3503-a-salvage-forgot-the-lag.md)
