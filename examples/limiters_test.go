@@ -190,6 +190,8 @@ func (l library) story(addr string) (said []string) {
 		said = append(said, fmt.Sprint(oddity.Load()))
 	}
 
+	// A window that follows the clock admits every request that outlasts it, in Redis too. So the crowd comes as one begins.
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 	if _, no := admitted("brief", short); no > 0 {
 		said = append(said, "no")
 	}
