@@ -157,6 +157,20 @@ func TestHotKeysStayInsideTheViewersPrefix(t *testing.T) {
 	}
 }
 
+func TestAGroupNamesOnlyTheViewersPrefixes(t *testing.T) {
+	voter := newVoter(0)
+	voter.status.Group = &replica.Group{Store: "eu", Slots: "0-16383", Prefixes: []string{"acme:", "globex:"}}
+	addr := listen(t, Config{Replica: voter, Users: testUsers(t)})
+	for _, user := range []string{"acme", "root"} {
+		for _, route := range []string{"GET /status", "GET /status/self"} {
+			_, body := ask(t, addr, route, http.Header{"Authorization": {"Bearer " + user + ":" + user}})
+			if !strings.Contains(body, `"acme:"`) || strings.Contains(body, "globex") != (user == "root") {
+				t.Errorf("%s gives %s: %s", route, user, body)
+			}
+		}
+	}
+}
+
 func TestAFailedBackupNeverLooksWhole(t *testing.T) {
 	for _, sent := range []int{-1, 0, 1 << 20} {
 		addr := listen(t, Config{Replica: &fakeReplica{backupBytes: sent, backupErr: errors.New("disk on fire")}})

@@ -50,6 +50,11 @@ func (s *server) report(seconds int, user *auth.User) *status.Report {
 		return !user.Sees([]byte(hot.Key))
 	})
 	report.TenantRoom = s.roomSeenBy(user, report.TenantRoom)
+	if report.Group != nil {
+		group := *report.Group
+		group.Prefixes = slices.DeleteFunc(slices.Clone(group.Prefixes), func(prefix string) bool { return !user.Sees([]byte(prefix)) })
+		report.Group = &group
+	}
 	report.Usage = s.Usage.Report(user.SeesTenant)
 	if s.Callers != nil {
 		report.Callers = slices.DeleteFunc(s.Callers(), func(c native.Caller) bool { return !user.IsAdmin() && c.User != user.Name() })
