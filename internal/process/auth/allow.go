@@ -34,7 +34,7 @@ func (u *User) Allow(cmd command.Command) error {
 		return &Denied{command.CodeNoAuth, "Authentication required."}
 	case r.over(nil) == Admin:
 		return nil
-	case cmd.Kind() == command.KindNumbered && !r.mayNumberFor(cmd.Owner()):
+	case cmd.Kind() == command.KindNumbered && !r.mayNumberFor(cmd.Owner()) && !r.mayLookFor(cmd):
 		return u.denied(command.TextForeignSession)
 	}
 	if op, single := cmd.Op(); single {
@@ -73,8 +73,7 @@ func (r *rights) wouldUnnumber(cmd command.Command) bool {
 // Unlike a session, a read may also be that of a user who only reads.
 func (u *User) ActFor(claimed command.Owner) command.Owner {
 	r := u.current()
-	mayStandFor := func(other *rights) bool { return r.role >= Spend && r.hasAllOf(other) }
-	if u.IsAdmin() || slices.ContainsFunc(r.owners[claimed], mayStandFor) {
+	if u.IsAdmin() || slices.ContainsFunc(r.owners[claimed], r.mayStandFor) {
 		return claimed
 	}
 	if payer := r.actFor(claimed); payer != claimed {

@@ -29,7 +29,7 @@ const minSecretBytes = form.MinSecretBytes
 // retry, or as none for a loader. max_connections keeps a user from taking connections from one that needs most of them. It is
 // off because users share them fairly without it; turn it on for those that are not trusted. That gain was not measured
 // (journal/77).
-var userFields = []string{"name", "role", "prefixes", "owns", "plans", "deadline", "max_connections", "secret_file", "secret_sha256"}
+var userFields = []string{"name", "role", "prefixes", "owns", "plans", "plan_databases", "deadline", "max_connections", "secret_file", "secret_sha256"}
 
 // entry is a user that has been checked.
 type entry struct {
@@ -44,7 +44,7 @@ type entry struct {
 // digest changes whenever the user's rights, limits or secrets do.
 func (e entry) digest() digest {
 	r := e.rights
-	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %q %v %t %d %x", r.role, r.prefixes, r.owns, r.plans, r.deadline, r.patient, r.maxConnections, e.secrets))
+	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %v %v %t %d %x", r.role, r.prefixes, r.owns, r.plans, r.deadline, r.patient, r.maxConnections, e.secrets))
 }
 
 func readUsersFile(path string) ([]entry, *tenant.Set, error) {
@@ -82,7 +82,7 @@ func checkLastUser(file, user form.Field) error {
 	case !user.States("role") && !strings.EqualFold(role, "read"):
 		return user.Errorf("must state its own role, or the file looks cut short")
 	}
-	for _, list := range []string{"prefixes", "owns", "plans"} {
+	for _, list := range []string{"prefixes", "owns", "plans", "plan_databases"} {
 		if items, _ := fields[list].Items("the last of " + list); len(items) > 0 && file.EndsIn(items[len(items)-1]) {
 			return items[len(items)-1].Errorf("looks cut short: end its line, or put it in quotes")
 		}
@@ -148,7 +148,7 @@ func readRights(fields map[string]form.Field) (r *rights, err error) {
 	if r.owns, err = readPrefixes(fields["owns"]); err != nil {
 		return nil, err
 	}
-	if r.plans, err = readPlans(fields["plans"]); err != nil {
+	if r.plans, err = readPlanLeave(fields["plans"], fields["plan_databases"]); err != nil {
 		return nil, err
 	}
 	if field := fields["deadline"]; field.Given() {

@@ -17,6 +17,18 @@ func (r *rights) mayNumberFor(owner command.Owner) bool {
 	return owner == r.owner || slices.ContainsFunc(r.owners[owner], r.covers)
 }
 
+// mayLookFor is for a numbered command that any reader may send, such as a SPEND of nothing. Its owner may be a user who only reads.
+func (r *rights) mayLookFor(cmd command.Command) bool {
+	for op := range cmd.Ops() {
+		if op.Access() != command.AccessRead {
+			return false
+		}
+	}
+	return !cmd.HasCall() && slices.ContainsFunc(r.owners[cmd.Owner()], r.mayStandFor)
+}
+
+func (r *rights) mayStandFor(other *rights) bool { return r.role >= Spend && r.hasAllOf(other) }
+
 // covers reports whether other may write, and r may do all that it may.
 func (r *rights) covers(other *rights) bool { return len(other.spendsUnder()) > 0 && r.hasAllOf(other) }
 

@@ -38,6 +38,10 @@ func TestASessionIsForItsOwnerAndThoseWithAllItsRights(t *testing.T) {
 			if claimed := command.OwnerOf(other); (user.ActFor(claimed) == claimed) != slices.Contains(named, other) {
 				t.Errorf("a read that %s sends for %s takes the wrong turn", name, other)
 			}
+			look := command.Spend{Sources: []command.Source{{Key: []byte("a:k"), Plan: []byte("pro")}}}.Append(nil)
+			if err := user.Allow(command.AppendNumbered(nil, look, command.OwnerOf(other).NewSessionID(1e18, 7), 1, 0)); name != "b" && (err == nil) != slices.Contains(named, other) {
+				t.Errorf("a look that %s sends for %s: %v", name, other, err)
+			}
 		}
 	}
 	for name, allowed := range map[string][]string{

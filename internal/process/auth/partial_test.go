@@ -57,7 +57,7 @@ func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
 			for i, e := range entries {
 				due := meant[i].rights
 				for _, key := range []string{"globex:", "acme:", "tenant-1/", "usage/other/"} {
-					if e.rights.over([]byte(key)) > due.over([]byte(key)) || e.rights.listsPlan([]byte("pro")) {
+					if e.rights.over([]byte(key)) > due.over([]byte(key)) || e.rights.plans.names.Lacks([]byte("pro")) == nil {
 						t.Fatalf("%s has too much of %q, or of the plans, by:\n%s", e.name, key, whole[:end])
 					}
 				}

@@ -1,8 +1,8 @@
 package auth
 
 import (
-	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
@@ -11,35 +11,88 @@ import (
 
 // To spend under a plan is to draw on its allowance and its overdraft. So a spender needs leave for each
 // plan, and has none by default. That goes for the keys that it owns too, since the overdraft is that of a SPEND's last key.
+// Each database has books of its own, so the leave holds only in those whose books the operator reads.
+
+// planLeave is where a spender may name which plans.
+type planLeave struct {
+	names     command.PlanList
+	databases []int
+}
+
+// plansIn returns the plans under which a user may spend in a database.
+func (r *rights) plansIn(database int) command.PlanList {
+	switch {
+	case r.role != Spend: // any other role spends only where it could top up
+		return command.EveryPlan
+	case slices.Contains(r.plans.databases, database):
+		return r.plans.names
+	}
+	return nil
+}
 
 // AllowPlan returns a *Denied if the user may spend from the source's key, but not under its plan.
 func (u *User) AllowPlan(source command.Source) error { return u.allowPlan(u.current(), source) }
 
 func (u *User) allowPlan(r *rights, source command.Source) error {
-	if source.Plan == nil || r.role != Spend { // any other role spends only where it could top up
+	database, _ := command.SplitKey(source.Key)
+	switch name := r.plansIn(database).Lacks(source.Plan); {
+	case name == nil || r.over(source.Key) < Spend:
 		return nil
+	case r.plans.names.Lacks(source.Plan) == nil:
+		return u.denied("has no permissions to spend under a plan in database %d: add that to the user's plan_databases in the users file", database)
+	default:
+		return u.denied("has no permissions to spend under the plan '%s': add it to the user's plans in the users file", string(name))
 	}
-	for name := range bytes.SplitSeq(source.Plan, []byte("@")) {
-		if !r.listsPlan(name) && r.over(source.Key) >= Spend {
-			return u.denied("has no permissions to spend under the plan '%s': add it to the user's plans in the users file", string(name))
-		}
-	}
-	return nil
 }
 
-func (r *rights) listsPlan(name []byte) bool {
-	return slices.ContainsFunc(r.plans, func(listed string) bool {
-		start, isPattern := strings.CutSuffix(listed, "*")
-		return string(name) == listed || isPattern && hasAnyPrefix(name, []string{start})
+// PlansOfScripts returns the list that the user's calls must carry, if they need one. A script spends under a plan only on keys that its user owns.
+func (u *User) PlansOfScripts(database int) (plans command.PlanList, needed bool) {
+	r := u.current()
+	return r.plansIn(database), r.role == Spend && len(r.owns) > 0
+}
+
+// ConfinePlans is for calls that came ready made. One that claims a plan which the user lacks is left with none.
+func (u *User) ConfinePlans(cmd command.Command) {
+	r := u.current()
+	if r.role != Spend || !cmd.HasCall() {
+		return
+	}
+	cmd.TakePlansFrom(func(call command.Call) bool {
+		for key := range call.Keys() {
+			if database, _ := command.SplitKey(key); r.plansIn(database).Lacks(call.UsablePlans()) != nil {
+				return true
+			}
+		}
+		return false
 	})
 }
 
-func readPlans(field form.Field) ([]string, error) {
-	plans, err := field.Texts()
-	for _, name := range plans {
+func readPlanLeave(plans, databases form.Field) (leave planLeave, err error) {
+	names, err := plans.Texts()
+	if err != nil {
+		return leave, err
+	}
+	for _, name := range names {
 		if name == "" || strings.ContainsAny(strings.TrimSuffix(name, "*"), "*@") {
-			return nil, field.Errorf(`takes names of plans, which may end in *: write "*" for every plan, and list a calendar as a plan of its own`)
+			return leave, plans.Errorf(`takes names of plans, which may end in *: write "*" for every plan, and list a calendar as a plan of its own`)
 		}
 	}
-	return plans, err
+	leave.names = command.NewPlanList(names...)
+	leave.databases, err = readDatabases(databases)
+	return leave, err
+}
+
+func readDatabases(field form.Field) (databases []int, err error) {
+	if !field.Given() {
+		return []int{0}, nil
+	}
+	numbers, err := field.Texts()
+	for _, text := range numbers {
+		database, err := strconv.Atoi(text)
+		if err != nil || database < 0 || database >= command.Databases {
+			return nil, field.Errorf("takes numbers from 0 to %d", command.Databases-1)
+		}
+		databases = append(databases, database)
+	}
+	return databases, err
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -38,5 +39,24 @@ func TestAListOfPlansThatCannotMatchIsRefused(t *testing.T) {
 		if _, err := LoadUsers(usersFile(t, "{name: a, role: spend, plans: ['"+plan+"'], secret_file: s}")); err == nil || !strings.Contains(err.Error(), "names of plans") {
 			t.Errorf("%q: %v", plan, err)
 		}
+	}
+}
+
+func TestASpenderHasItsPlansOnlyInTheDatabasesThatAreListedForIt(t *testing.T) {
+	for field, want := range map[string]string{"": "[0]", "plan_databases: [3, 15],": "[3 15]"} {
+		user := must(must(LoadUsers(usersFile(t, "{name: a, role: spend, prefixes: [''], plans: ['*'], "+field+" secret_file: s}"))).Authenticate("a", secret))
+		var allowed []int
+		for database := range command.Databases {
+			source := command.Source{Key: append(command.DatabasePrefix(database), 'k'), Plan: []byte("pro")}
+			if user.Allow(command.Spend{N: 1, Sources: []command.Source{source}}.Append(nil)) == nil {
+				allowed = append(allowed, database)
+			}
+		}
+		if fmt.Sprint(allowed) != want {
+			t.Errorf("with %q it may spend in %v", field, allowed)
+		}
+	}
+	if _, err := LoadUsers(usersFile(t, "{name: a, role: spend, prefixes: [''], plan_databases: [16], secret_file: s}")); err == nil || !strings.Contains(err.Error(), "0 to 15") {
+		t.Errorf("database 16: %v", err)
 	}
 }

@@ -39,9 +39,8 @@ type rights struct {
 	prefixes []string
 	// owns are prefixes under which the user is an admin whatever its role:
 	// a gateway's own usage counters, which it raises and expires.
-	owns []string
-	// plans are those that a spender may name. One that ends in * stands for all that begin so.
-	plans []string
+	owns  []string
+	plans planLeave
 	// deadline is how long the user's callers wait, or zero.
 	deadline time.Duration
 	// patient means that they wait for as long as it takes.

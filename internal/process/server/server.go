@@ -64,6 +64,7 @@ type backend struct {
 	notReady   func() health.Reason
 	presence   func() *submit.Presence
 	format     func() format.Number
+	beforeFormat9 func() bool // nil on a replica, which runs its own scripts
 	info       func() []resp.Field
 	replica    admin.Replica // nil on an edge
 	votersHTTP func() []string
@@ -172,6 +173,7 @@ func (n *node) serve(b backend) {
 		Backend:          b.Backend,
 		Browser:          b.Browser,
 		Store:            b.store,
+		BeforeFormat9: b.beforeFormat9,
 		Fence:            b.fence,
 		Browsing:         browsing,
 		Scripts:          &n.scripts,

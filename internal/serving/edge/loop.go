@@ -98,6 +98,7 @@ func (e *Edge) publish(now time.Duration) {
 		e.clockOffset.Store(clock.UnixNano())
 	}
 	e.ready.Store(ready)
+	e.hasOldGroup.Store(slices.ContainsFunc(e.groupsInUse(), (*group).isOld))
 	e.chains.Store(!slices.ContainsFunc(e.groupsInUse(), func(g *group) bool { return g.Client().Format() < format.Eight }))
 	if view.Stage == route.Whole {
 		e.format.Store(uint32(speaker.Client().Format()))

@@ -20,20 +20,34 @@ type Call struct {
 	ReadOnly bool
 	// Program means nothing in this package.
 	Program []byte
+	// ListsPlans means that it may spend only under Plans. That needs format 9.
+	ListsPlans bool
+	Plans      PlanList
 
+	lostPlans    bool
 	declarations []byte
 }
 
 // Append encodes the call, as a whole command or as the next part of a transaction.
 // It claims every right to the keys.
 func (c Call) Append(dst []byte, keys [][]byte) Command {
-	var readOnly byte
+	var flags byte
 	if c.ReadOnly {
-		readOnly = 1
+		flags |= callReadOnly
 	}
-	dst = append(le.AppendUint32(append(dst, byte(KindCall)), uint32(c.Owner)), readOnly)
+	if c.ListsPlans {
+		flags |= callListsPlans
+	}
+	if c.lostPlans {
+		flags |= callLostPlans
+	}
+	dst = append(le.AppendUint32(append(dst, byte(KindCall)), uint32(c.Owner)), flags)
 	dst = le.AppendUint64(append(dst, make([]byte, arrivalBytes)...), c.Trail) // no arrival yet
-	dst = binary.AppendUvarint(AppendBytes(dst, c.Program), uint64(len(keys)))
+	dst = AppendBytes(dst, c.Program)
+	if c.ListsPlans {
+		dst = AppendBytes(dst, c.Plans)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(keys)))
 	for _, key := range keys {
 		dst = Op{Kind: KindDeclare, Key: key, N: int64(AccessAdmin)}.Append(dst)
 	}
@@ -78,9 +92,13 @@ func (c Call) MayWrite() bool {
 // callHead reads what lies between a call's kind and its count.
 func (r *Reader) callHead() (c Call) {
 	if head := r.Take(4 + 1 + arrivalBytes + trailBytes); head != nil {
-		c.Owner, c.ReadOnly, c.Trail = Owner(le.Uint32(head)), head[4] != 0, le.Uint64(head[len(head)-trailBytes:])
+		c.Owner, c.Trail = Owner(le.Uint32(head)), le.Uint64(head[len(head)-trailBytes:])
+		c.ReadOnly, c.ListsPlans, c.lostPlans = head[4]&callReadOnly != 0, head[4]&callListsPlans != 0, head[4]&callLostPlans != 0
 	}
 	c.Program = r.Bytes()
+	if c.ListsPlans {
+		c.Plans = r.Bytes()
+	}
 	return c
 }
 

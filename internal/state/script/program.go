@@ -23,6 +23,9 @@ type Builder struct {
 	Owner command.Owner
 	// Prefix is that of the client's database.
 	Prefix []byte
+	// ListsPlans and Plans are for scripts, as in command.Call.
+	ListsPlans bool
+	Plans      command.PlanList
 
 	out     command.Command
 	program []byte
@@ -65,7 +68,8 @@ func IsGuarded(transaction command.Command) bool {
 }
 
 func (b *Builder) call(keys [][]byte, readOnly bool) command.Command {
-	b.out = command.Call{Owner: b.Owner, ReadOnly: readOnly, Program: b.program}.Append(b.out[:0], keys)
+	call := command.Call{Owner: b.Owner, ReadOnly: readOnly, Program: b.program, ListsPlans: b.ListsPlans && b.program[0] == programScript, Plans: b.Plans}
+	b.out = call.Append(b.out[:0], keys)
 	return b.out
 }
 

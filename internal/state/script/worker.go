@@ -39,6 +39,7 @@ type worker struct {
 	abortion command.Reply
 	unread   bool
 	readOnly bool
+	plans    command.PlanList
 	arrival  command.Time
 	doubt    time.Duration
 	// wants are the keys that it lacks, part is which of its parts is running, and guesses means that the redis.call in hand lacks one.
@@ -223,6 +224,7 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 		return w.apply(dst, part) // its sender's rights were checked on the way
 	}
 	w.keys.open(call)
+	w.plans = call.UsablePlans()
 	var kind byte
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
@@ -349,10 +351,15 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 		if w.steps += stepsPerOp; !w.allows(&dst, name, op.Access(), op.Kind.String()) {
 			return dst
 		}
-		// A call does not carry its user's plans. So only a key's admin may draw on an allowance or an overdraft there.
+		// A call from an earlier release lists no plans. So only a key's admin may draw on an allowance or an overdraft.
 		underPlan = op.UsesBooks() || underPlan && op.Kind == command.KindDebit && op.Flags.Any(command.FlagThen)
 		if underPlan && op.Access() == command.AccessSpend && !w.allows(&dst, name, command.AccessAdmin, "th.spend") {
 			return dst
+		}
+		if op.UsesBooks() && op.Access() == command.AccessSpend {
+			if plan := w.plans.Lacks(op.Facts); plan != nil {
+				return failure(dst, "NOPERM this user has no permissions to spend under the plan '%s': see its plans and plan_databases in the users file, and those of its edge", plan)
+			}
 		}
 	}
 	if cmd.Kind() == command.KindOnce {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,5 +72,15 @@ func TestASpenderCannotHelpItselfToAPlan(t *testing.T) {
 	w := g.login("gateway")
 	w.send("EVAL "+relay+" 1 a:k TH.SPEND a:k 1 PLAN max", "EVAL "+relay+" 1 usage:k TH.SPEND usage:k 1 PLAN max")
 	w.send("EVAL " + relay + " 2 usage:k a:k TH.SPEND usage:k 1 PLAN max THEN a:k")
-	w.expect("-NOPERM…", "[1 8 1 …", "-NOPERM…")
+	w.expect("-NOPERM…", "-NOPERM…under the plan 'max'…", "-NOPERM…")
+}
+
+func TestASpenderHasOneAllowanceWhateverItSelects(t *testing.T) {
+	g := startGuarded(t, Config{})
+	g.login("default").play(`TH.PLAN SET p ALLOWANCE 9 → OK`)
+	w := g.login("gateway")
+	for database, want := range []string{"[1 …", "-NOPERM…plan_databases…"} {
+		w.send(fmt.Sprint("SELECT ", database), "TH.SPEND a:k 1 PLAN p", "EVAL "+relay+" 1 usage:k TH.SPEND usage:k 1 PLAN p")
+		w.expect("OK", want, want)
+	}
 }

@@ -28,6 +28,16 @@ func (r *request) builder() *script.Builder {
 	return &r.calls
 }
 
+// scriptBuilder is builder for a script, which carries its user's plans once every runner can read them.
+func (r *request) scriptBuilder() *script.Builder {
+	b := r.builder()
+	b.Plans, b.ListsPlans = r.user.PlansOfScripts(r.database)
+	if isOld := r.server.config.BeforeFormat9; isOld != nil && isOld() {
+		b.ListsPlans = false
+	}
+	return b
+}
+
 // callOn encodes a command of package values.
 func callOn(cmd *values.Command) encoder {
 	return func(r *request, args [][]byte) (command.Command, error) { return valid(r.builder().Command(cmd, args)) }
@@ -60,7 +70,7 @@ func eval(byHash, readOnly bool) encoder {
 				return nil, errNoScript
 			}
 		}
-		call, err := valid(r.builder().Eval(source, rest[:keys], rest[keys:], readOnly))
+		call, err := valid(r.scriptBuilder().Eval(source, rest[:keys], rest[keys:], readOnly))
 		if err != nil {
 			return nil, err
 		}
@@ -157,7 +167,7 @@ func isFlushMode(args [][]byte) bool {
 }
 
 func loadScript(r *request, source []byte) error {
-	if _, err := valid(r.builder().Eval(source, nil, nil, false)); err != nil {
+	if _, err := valid(r.scriptBuilder().Eval(source, nil, nil, false)); err != nil {
 		return err
 	}
 	var mistake command.Reply
