@@ -24,7 +24,7 @@ func running(id int, inForce, newest format.Number, peers ...replica.PeerStatus)
 func TestHowFarAnUpgradeHasGot(t *testing.T) {
 	const (
 		partly = "format 5 is in force; 2 of 3 replicas are seen to have format 6"
-		ready  = `the upgrade is not finished: format 5 is in force, so commands behave as in the release before, and a roll back is still possible; to finish it, run "tallyhouse activate 6"`
+		ready  = `the upgrade is not finished: format 5 is in force, so commands behave as in the release before, with its known wrong answers, and a roll back is still possible; to finish it, run "tallyhouse activate 6"`
 	)
 	silent := Answer{Err: errors.New("refused")}
 	for _, c := range []struct {
