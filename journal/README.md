@@ -720,10 +720,15 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3315: [The gate overstated the wait for a token](3315-the-gate-overstated-the-wait.md)
 - 3316: [A stopping edge dropped commands that it had read](3316-a-stopping-edge-dropped-commands-that-it-had-read.md)
 - 3317: [Needless errors of scripts](3317-needless-errors-of-scripts.md)
+- 3318: [An edge refused a reader's look](3318-an-edge-refused-a-readers-look.md)
 - 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
 - 3401: [One byte in a plan's name lifted every limit](3401-one-byte-lifted-every-limit.md)
 - 3402: [A comment in a secret file was a password](3402-a-comment-was-a-password.md)
 - 3403: [Half of a users file gave a tenant every key](3403-half-a-users-file-gave-every-key.md)
+- 3404: [A script spent under any plan](3404-a-script-spent-under-any-plan.md)
+- 3405: [SELECT gave sixteen allowances](3405-select-gave-sixteen-allowances.md)
+- 3406: [The status named every tenant](3406-the-status-named-every-tenant.md)
+- 3407: [A Go client's change of a plan was not audited](3407-a-go-clients-change-of-a-plan-was-not-audited.md)
 - 3408: [A body was run as the next request](3408-a-body-was-run-as-a-request.md)
 - 3430: [The gate let a user test guesses with no audit line](3430-the-gate-let-a-user-test-guesses-unaudited.md)
 - 3431: [A refusal showed another's balance](3431-a-refusal-showed-anothers-balance.md)
