@@ -246,6 +246,11 @@ const (
 	// A report of usage that could not be charged is tried again after FirstResendOfUsage, in which others can be added to it.
 	// The pause doubles while nothing is charged, up to LongestResendOfUsage, which is how late a budget can be after an outage.
 	FirstResendOfUsage, LongestResendOfUsage = 10 * time.Millisecond, 500 * time.Millisecond
+	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
+	CopyOfUsageRetry = 10 * time.Second
+	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.
+	// It is longer than the wait for a group that is down. After it the cause is an outage, whose reports the edge must keep.
+	EnvoyPort = time.Second
 	// GRPCDrain is how long open calls may go on in a shutdown. It ends within a ShutdownStep.
 	GRPCDrain = 5 * time.Second
 	// GRPCAcceptRetry follows a failed accept. The process is short of files or memory, which passes.

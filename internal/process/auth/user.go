@@ -63,6 +63,14 @@ var everyone = func() *User {
 	return u
 }()
 
+// AlreadyVetted stands for a user in a command that it was allowed earlier, and that
+// must run whatever has become of its secret or its rights. It may do anything.
+func AlreadyVetted(name string) *User {
+	u := &User{name: name}
+	u.rights.Store(everyone.current())
+	return u
+}
+
 func (u *User) current() *rights {
 	if u == nil {
 		return &rights{}

@@ -6,8 +6,10 @@ import (
 	"net"
 	"os"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
@@ -111,14 +113,17 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop f
 	if err != nil {
 		return nil, err
 	}
+	learning, cancel := context.WithTimeout(n.life, timeouts.EnvoyPort)
+	defer cancel()
+	_, _ = e.AwaitStore(learning)
 	listener, err := n.listen("--grpc", addr)
 	if err != nil {
 		return nil, err
 	}
-	counted := &limit.Listener{Listener: limit.Door(listener), Places: n.connections, AdmitsWhenFull: n.guard.Users != nil}
+	counted := &limit.Listener{Listener: limit.ReadingDoor(listener), Places: n.connections, AdmitsWhenFull: n.guard.Users != nil}
 	n.countConnections("grpc", counted.Stats)
 	server := envoy.New(envoy.Config{
-		Backend:          envoy.ByDomain{Backend: e, Store: e.Store},
+		Backend:          envoy.ByDomain{Backend: e, Store: e.Store, AwaitStore: e.AwaitStore},
 		Rules:            folder,
 		Users:            n.guard.Users,
 		Audit:            n.audit,
@@ -130,9 +135,17 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop f
 		StrangersBuffers: n.strangersBuffers,
 		IdleTimeout:      n.Limits.IdleTimeout,
 		Now:              b.Now,
+		Cluster:          func() uint64 { return e.Presence().Cluster },
 		Metrics:          n.metrics,
 		Log:              n.Log,
 	})
+	path, err := marker.PathInMemory("reports " + listener.Addr().String())
+	if err == nil {
+		err = server.Inherit(path)
+	}
+	if err != nil {
+		n.Log.Error("there is no place for the reports of usage that wait; they are lost if the edge is killed", "error", err)
+	}
 	n.metricsFor = server.MetricsFor
 	ctx, cancel := context.WithCancel(n.life)
 	stopped := make(chan struct{})

@@ -147,6 +147,15 @@ func (c *check) isReport() bool {
 	return c.limited() && c.Rule.Charge == rules.Always && c.hits > 0 && !c.refund && (c.namesHits || c.Rule.StatesCharge)
 }
 
+func countReports(checks []*check) (reports int64) {
+	for _, c := range checks {
+		if c.isReport() {
+			reports++
+		}
+	}
+	return reports
+}
+
 // looksAtBudget reports whether the check asks if a budget has anything left.
 func (c *check) looksAtBudget() bool {
 	return c.Rule.Algorithm == rules.Budget && c.hits == 0 && !c.refund

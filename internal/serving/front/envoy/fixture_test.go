@@ -83,6 +83,9 @@ type faulty struct {
 	new []string
 	// shed are keys whose commands are refused as in a flood.
 	shed []string
+	// stalled are keys whose charges wait until the backend is mended.
+	stalled []string
+	resume  []func()
 	// noRoom, if set, is the refusal of a new key in place of OOM.
 	noRoom command.Reply
 	// observe, if set, sees the terms of each submission.
@@ -96,7 +99,20 @@ func (b *faulty) change(faults func(*faulty)) {
 	faults(b)
 }
 
-func (b *faulty) mend() { b.broken, b.new, b.shed = map[string]command.Code{}, nil, nil }
+func (b *faulty) mend() {
+	for _, run := range b.resume {
+		run()
+	}
+	b.broken, b.new, b.shed, b.stalled, b.resume = map[string]command.Code{}, nil, nil, nil, nil
+}
+
+func (b *faulty) awaitStall(t *testing.T) {
+	t.Helper()
+	eventually(t, "a charge stalls", func() (stalls bool) {
+		b.change(func(b *faulty) { stalls = len(b.resume) > 0 })
+		return stalls
+	})
+}
 
 type faultySource struct {
 	submit.Source
@@ -117,15 +133,19 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 	var sound submit.Pack
 	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
 		var code command.Code
-		var shed bool
+		var shed, stalled bool
 		for op := range command.Command(cmd).Ops() {
 			shed = shed || slices.Contains(p.backend.shed, string(op.Key))
+			stalled = stalled || op.N > 0 && slices.Contains(p.backend.stalled, string(op.Key))
 			code = max(code, p.backend.broken[string(op.Key)])
 			if op.N > 0 && slices.Contains(p.backend.new, string(op.Key)) {
 				code = command.CodeOOM
 			}
 		}
-		if shed {
+		if stalled {
+			late := submit.Pack(nil).Append(tag, cmd)
+			p.backend.resume = append(p.backend.resume, func() { p.Source.Submit(late, terms) })
+		} else if shed {
 			p.deliver(submit.Pack(nil).Append(tag, admit.Overloaded))
 		} else if code == 0 {
 			sound = sound.Append(tag, cmd)

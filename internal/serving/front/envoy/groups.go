@@ -1,9 +1,14 @@
 package envoy
 
 import (
-	"bytes"
+	"cmp"
+	"context"
+	"slices"
 	"sync"
+	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -17,35 +22,73 @@ type ByDomain struct {
 	submit.Backend
 	// Store is nil for a cluster that is no group.
 	Store func() (store *slot.Store, known bool)
+	// AwaitStore waits until that is known.
+	AwaitStore func(context.Context) (*slot.Store, error)
 }
 
 // Open implements submit.Backend.
 func (b ByDomain) Open(deliver func(replies submit.Pack)) submit.Source {
 	var delivering sync.Mutex
-	s := &domainSource{store: b.Store, deliver: func(replies submit.Pack) {
+	s := &domainSource{backend: b, deliver: func(replies submit.Pack) {
 		delivering.Lock()
 		defer delivering.Unlock()
 		deliver(replies)
 	}}
+	s.life, s.end = context.WithCancel(context.Background())
 	s.Source = b.Backend.Open(s.deliver)
 	return s
 }
 
 type domainSource struct {
 	submit.Source
-	store   func() (*slot.Store, bool)
+	backend ByDomain
 	deliver func(submit.Pack)
+	life    context.Context
+	end     context.CancelFunc
+	// mu keeps the calls on Source from overlapping.
+	mu sync.Mutex
 }
 
 func (s *domainSource) Submit(commands submit.Pack, terms submit.Terms) {
-	switch store, known := s.store(); {
-	case !known:
-		s.deliver(commands.Rewritten(func(uint64, []byte) []byte { return command.GroupDown }))
-	case store == nil, store.Origin != 0:
-		s.Source.Submit(commands, terms)
-	default:
-		s.Source.Submit(commands.Rewritten(func(_ uint64, cmd []byte) []byte { return inOneSlot(store, cmd) }), terms)
+	if store, known := s.backend.Store(); known {
+		s.submitTo(store, commands, terms)
+	} else {
+		go s.submitOnceKnown(slices.Clone(commands), terms, time.Now())
 	}
+}
+
+// submitOnceKnown is for an edge that has just started, and cannot yet tell what the keys are called.
+func (s *domainSource) submitOnceKnown(commands submit.Pack, terms submit.Terms, began time.Time) {
+	patience := admit.MayWait(cmp.Or(terms.Timeout, timeouts.DefaultDeadline)) - terms.Age
+	ctx, cancel := context.WithDeadline(s.life, began.Add(min(patience, timeouts.LongestDeadline)))
+	defer cancel()
+	store, err := s.backend.AwaitStore(ctx)
+	if err != nil {
+		s.deliver(commands.Rewritten(func(uint64, []byte) []byte { return command.GroupDown }))
+		return
+	}
+	if terms.Timeout > 0 { // the backend would take a greater Age for a backlog
+		terms.Timeout = max(terms.Timeout-time.Since(began), time.Nanosecond)
+	}
+	s.submitTo(store, commands, terms)
+}
+
+func (s *domainSource) submitTo(store *slot.Store, commands submit.Pack, terms submit.Terms) {
+	if store != nil && store.Origin == 0 {
+		commands = commands.Rewritten(func(_ uint64, cmd []byte) []byte { return inOneSlot(store, cmd) })
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() == nil {
+		s.Source.Submit(commands, terms)
+	}
+}
+
+func (s *domainSource) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end()
+	s.Source.Close()
 }
 
 // inOneSlot takes an op, a TH.SPEND or a TH.ALL.
@@ -55,10 +98,10 @@ func inOneSlot(store *slot.Store, cmd command.Command) (out command.Command) {
 		out = command.AppendGroup(nil, kind, parts)
 	}
 	for op := range cmd.Ops() {
-		if store.KeepsTogether(op.Key[:bytes.IndexByte(op.Key, ':')+1]) {
+		if store.KeepsTogether(domainPrefix(op.Key)) {
 			return cmd
 		}
-		if op.UsesBooks() {
+		if op.UsesBooks() || op.Flags.Any(command.FlagRefund) && cmd.Kind() == command.KindAll { // see topsUpAccount
 			op.Key = rules.TaggedWithin(op.Key, command.MaxAccountBytes)
 		} else {
 			op.Key = rules.Tagged(op.Key)

@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +39,7 @@ type handler struct {
 	conn   *rpc.Conn
 	// user is the last whose credential was shown. The connection counts as that one's.
 	user *auth.User
-	// reporting counts the calls in progress that have reports of usage. woken tells Close of their replies.
+	// reporting counts the reports of usage in the calls in progress. woken tells Close of their replies.
 	reporting atomic.Int64
 	woken     chan struct{}
 }
@@ -67,9 +66,9 @@ func (h *handler) Close() {
 	}()
 }
 
-func (h *handler) countReporting(calls int64) {
-	h.reporting.Add(calls)
-	h.server.reports.inCalls.Add(calls)
+func (h *handler) countReporting(reports int64) {
+	h.reporting.Add(reports)
+	h.server.reports.countInCalls(reports)
 }
 
 // Screen checks every call's credential, so a revoked one stops working at once.
@@ -79,7 +78,11 @@ func (h *handler) Screen(call *rpc.Call, authorization string) error {
 	if err == nil && user != h.user {
 		if refusal := h.conn.Trust(user); refusal != nil {
 			h.server.config.Audit.LoginFailed(h.caller(user.Name()), status.Convert(refusal).Message())
-			return refusal
+			if call.Method != rls.RateLimitService_ShouldRateLimit_FullMethodName {
+				return refusal
+			}
+			h.server.reports.unread(refusal) // unless Envoy tries another edge
+			return rpc.ErrNotTaken
 		}
 		h.user = user
 	}
@@ -137,19 +140,23 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	if barredFor != "" {
 		h.server.config.Audit.Denied(h.caller(user.Name()), barredFor)
 	}
-	hasReports := slices.ContainsFunc(checks, (*check).isReport)
+	reports := countReports(checks)
+	hasReports := reports > 0
 	if hasReports {
-		h.countReporting(+1)
+		h.countReporting(reports)
 	}
 	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout, Persistent: hasReports}
 	c := &charging{line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
 	c.done = func(err error) {
 		if hasReports {
+			sender := user
 			if err != nil {
 				forgo(checks, err)
+			} else if !user.Valid() { // its secret has been withdrawn since
+				sender = auth.AlreadyVetted(user.Name())
 			}
-			h.server.reports.keep(domain, user, call.Arrived, checks)
-			h.countReporting(-1)
+			h.server.reports.keep(domain, sender, call.Arrived, checks)
+			h.countReporting(-reports)
 		}
 		if reason, denied := ask.Denial(err); denied {
 			h.server.config.Audit.Denied(h.caller(user.Name()), reason)

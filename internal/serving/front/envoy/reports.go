@@ -3,7 +3,6 @@ package envoy
 import (
 	"context"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,16 +15,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-const (
-	// sumsAtOnce is few enough to get through a flood, and to leave few in doubt in an outage.
-	sumsAtOnce = 256
-	// lossesLogged in a second. The metric counts them all.
-	lossesLogged = 10
-)
+// lossesLogged in a second. The metric counts them all.
+const lossesLogged = 10
 
 // keptAfter is the error of a report that is kept. It must not look safe to repeat, so it has the code of a command that may yet run.
 func keptAfter(cause error) error {
@@ -49,15 +43,17 @@ const (
 // session (submit.Terms.Persistent). The same two rules hold for each sum that is sent from here.
 type reports struct {
 	backlog *backlog
-	added   chan struct{}
+	senders senders
+	config  Config
 	now     func() time.Time
 	log     *slog.Logger
 	lost    *prometheus.CounterVec
-	// inCalls counts the calls with reports that have yet to end. seen says that there has been one.
+	// inCalls counts the reports whose calls have yet to end. seen says that there has been one.
 	inCalls atomic.Int64
 	seen    atomic.Bool
-	// stopping lifts the limit on the log, which is then the only record of what budgets owe.
-	stopping atomic.Bool
+	// stopping lifts the limit on the log, which may then be the only record of what budgets owe.
+	stopping    atomic.Bool
+	lastCluster atomic.Uint64
 
 	mu sync.Mutex
 	// So many losses have been logged in that second.
@@ -66,7 +62,7 @@ type reports struct {
 }
 
 func newReports(config Config, m *metrics) *reports {
-	r := &reports{backlog: newBacklog(), added: make(chan struct{}, 1), now: config.Now, log: config.Log, lost: m.reportsLost}
+	r := &reports{backlog: newBacklog(), senders: senders{added: map[string]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
 	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped} {
 		r.lost.WithLabelValues(reason) // an alert cannot see the first step of a series that is new
 	}
@@ -86,26 +82,26 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, arrived time.Time,
 		if r.seen.Store(true); c.err == nil {
 			continue
 		}
-		s := newSum(domain.Name, user, c.op(), r.now().Add(-time.Since(arrived)))
-		s.sources, s.id.sources = c.Sources, len(c.Sources)
-		if reason, err := vetReport(c, s); reason != "" {
+		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.now().Add(-time.Since(arrived)))
+		s.ID.Cluster = r.cluster()
+		if reason, err := vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if !r.backlog.add(s) {
 			r.lose(s, lostNoRoom, c.err)
 		} else {
 			c.err, kept = keptAfter(c.err), true
-			signal(r.added)
+			r.senders.wake(domain.Name)
 		}
 	}
 	return kept
 }
 
 // vetReport says why a report that failed must not be sent again, or nothing if it may be.
-func vetReport(c *check, s *sum) (reason string, cause error) {
+func vetReport(user *auth.User, c *check, s *sum) (reason string, cause error) {
 	if c.keyIsLost {
 		return lostUnread, c.err
 	}
-	if err := ask.Vet(s.user, s.command()); err != nil {
+	if err := ask.Vet(user, s.command()); err != nil {
 		return lostRefused, err
 	}
 	return whyLost(c.err), c.err
@@ -124,7 +120,7 @@ func whyLost(err error) string {
 
 // unread notes a call that ends before it is known what it asks for. That matters only where reports come.
 func (r *reports) unread(cause error) {
-	if !r.seen.Load() {
+	if !r.seen.Load() && !r.config.Rules.Rules().TakesReports() {
 		return
 	}
 	if r.lost.WithLabelValues(lostUnread).Inc(); r.mayLog() {
@@ -133,17 +129,17 @@ func (r *reports) unread(cause error) {
 }
 
 func (r *reports) lose(s *sum, reason string, cause error) {
-	r.lost.WithLabelValues(reason).Add(float64(s.reports))
-	isBudget := s.op.Kind == command.KindDebit
-	if !(isBudget && r.stopping.Load()) && !r.mayLog() {
-		return
+	if s.isBudget() && r.stopping.Load() || r.mayLog() {
+		r.loseLoudly(s, reason, cause)
+	} else {
+		r.lost.WithLabelValues(reason).Add(float64(s.Reports))
 	}
-	// An operator can charge a budget by hand. The key of a rate limit is of no such use, and may hold a visitor's secret.
-	key := "(a rate limit)"
-	if isBudget {
-		key = s.id.key
-	}
-	r.log.Error("reported usage is lost", "reason", reason, "domain", s.domain, "key", key, "hits", s.op.N, "error", cause)
+}
+
+// loseLoudly is for losses that no visitor can bring about.
+func (r *reports) loseLoudly(s *sum, reason string, cause error) {
+	r.lost.WithLabelValues(reason).Add(float64(s.Reports))
+	r.log.Error("reported usage is lost", "reason", reason, "domain", s.Domain, "key", s.shownKey(), "hits", s.Op.N, "error", cause)
 }
 
 func (r *reports) mayLog() bool {
@@ -156,77 +152,44 @@ func (r *reports) mayLog() bool {
 	return r.logged <= lossesLogged
 }
 
-// start sends the backlog until stop is called. That waits a little for what is left, and then logs it as lost.
-func (r *reports) start(backend submit.Backend) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var sending sync.WaitGroup
-	sending.Go(func() { r.send(ctx, backend) })
+// start sends the backlog until stop is called. That waits a little for what is left, and then logs it.
+func (r *reports) start() (stop func()) {
+	stopSending := r.senders.start(r, r.config.Backend)
 	return func() {
 		r.stopping.Store(true)
 		for end := time.Now().Add(timeouts.ShutdownStep); r.unfinished() && time.Now().Before(end); {
 			time.Sleep(timeouts.FirstResendOfUsage)
 		}
-		cancel()
-		sending.Wait()
-		for _, s := range r.backlog.take(math.MaxInt, r.now()) {
-			r.lose(s, lostStopped, context.Canceled)
-			r.backlog.drop(s)
+		stopSending()
+		left, passedOn := r.backlog.close()
+		for _, s := range left {
+			switch {
+			case s.Sent:
+				r.lose(&s, lostUnknown, context.Canceled)
+			case !passedOn:
+				r.lose(&s, lostStopped, context.Canceled)
+			case s.isBudget():
+				r.log.Error("reported usage is left to the edge's next process, and is lost if this machine has none", "domain", s.Domain, "key", s.shownKey(), "hits", s.Op.N)
+			}
 		}
 	}
+}
+
+// cluster returns the last that the edge has known, or zero.
+func (r *reports) cluster() uint64 {
+	if name := r.config.Cluster(); name != 0 {
+		r.lastCluster.Store(name)
+	}
+	return r.lastCluster.Load()
+}
+
+func (r *reports) countInCalls(reports int64) {
+	r.backlog.copy.unfinished.Add(reports)
+	r.inCalls.Add(reports)
 }
 
 // unfinished looks at the calls first, since a report moves from them to the backlog.
 func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || r.backlog.waiting() > 0 }
-
-func (r *reports) send(ctx context.Context, backend submit.Backend) {
-	woken := make(chan struct{}, 1)
-	line := ask.NewLine(backend, func() { signal(woken) })
-	defer line.Close()
-	for pause := timeouts.FirstResendOfUsage; ; {
-		wake := r.added
-		var paused <-chan time.Time
-		if r.backlog.waiting() > 0 {
-			wake, paused = nil, time.After(pause)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-wake:
-		case <-paused:
-			if pause = min(2*pause, timeouts.LongestResendOfUsage); r.sendSome(ctx, line, woken) {
-				pause = timeouts.FirstResendOfUsage
-			}
-		}
-	}
-}
-
-// sendSome sends the oldest sums, waits for their replies, and reports whether any was charged.
-func (r *reports) sendSome(ctx context.Context, line *ask.Line, woken <-chan struct{}) (charged bool) {
-	sums, now := r.backlog.take(sumsAtOnce, r.now()), time.Now()
-	left := len(sums)
-	for i, s := range sums {
-		caller := ask.Caller{User: s.user, Arrived: now, Persistent: true}
-		line.Ask(caller, []command.Command{s.command()}, func(replies []command.Reply, err error) {
-			if err == nil {
-				err = ask.Failure(replies[0])
-			}
-			r.settle(s, err)
-			sums[i], left, charged = nil, left-1, charged || err == nil
-		})
-	}
-	for line.Flush(); left > 0 && ctx.Err() == nil; line.Collect() {
-		select {
-		case <-woken:
-		case <-ctx.Done():
-		}
-	}
-	for _, s := range sums {
-		if s != nil {
-			r.settle(s, ctx.Err())
-		}
-	}
-	return charged
-}
 
 func (r *reports) settle(s *sum, err error) {
 	if err == nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"google.golang.org/grpc"
 
-	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
@@ -173,12 +172,12 @@ func TestAnEdgeThatStopsChargesWhatItCanAndLogsTheRest(t *testing.T) {
 	}
 }
 
-var anyone = (*auth.Users)(nil).Anonymous()
+const anyone = "envoy"
 
 func TestTheBacklogIsBoundedAndOneDomainLeavesRoomForAnother(t *testing.T) {
 	b := newBacklog()
 	report := func(domain string, key int, hits int64) bool {
-		return b.add(newSum(domain, anyone, command.Op{Kind: command.KindDebit, Key: fmt.Append(nil, domain, key), N: hits}, time.Time{}))
+		return b.add(newSum(domain, anyone, command.Op{Kind: command.KindDebit, Key: fmt.Append(nil, domain, key), N: hits}, nil, time.Time{}))
 	}
 	keys := 0
 	for ; keys < maxBacklogBytes/sumBytes && report("shop", keys, 1); keys++ {
@@ -189,11 +188,11 @@ func TestTheBacklogIsBoundedAndOneDomainLeavesRoomForAnother(t *testing.T) {
 	if !report("shop", 0, 1) || !report("bank", 0, math.MaxInt64) || !report("bank", 0, 1) {
 		t.Error("a known key, or another domain, had no room")
 	}
-	first := b.take(1, time.Time{})[0]
+	first := b.take("shop", 1, time.Time{})[0]
 	b.putBack(first)
-	for _, s := range b.take(math.MaxInt, time.Time{}) {
-		if b.drop(s); s.op.N <= 0 || s == first && s.op.N != 2 {
-			t.Errorf("%s has %d hits", s.id.key, s.op.N)
+	for _, s := range append(b.take("shop", math.MaxInt, time.Time{}), b.take("bank", math.MaxInt, time.Time{})...) {
+		if b.drop(s); s.Op.N <= 0 || s == first && s.Op.N != 2 {
+			t.Errorf("%s has %d hits", s.Op.Key, s.Op.N)
 		}
 	}
 	if b.bytes != 0 || b.waiting() != 0 || len(b.byID) != 0 {
@@ -211,11 +210,11 @@ func TestUsageThatWouldHaveLapsedIsNotChargedLate(t *testing.T) {
 		now, want int64
 	}{{window, 65, 100}, {window, 120, 0}, {sliding, 110, 200}, {sliding, 115, 100}, {sliding, 124, 0}, {bucket, 60, 200}, {bucket, 160, 100}, {bucket, 260, 0}} {
 		b := newBacklog()
-		b.add(newSum("shop", anyone, c.op, at(50)))
-		b.add(newSum("shop", anyone, c.op, at(60)))
+		b.add(newSum("shop", anyone, c.op, nil, at(50)))
+		b.add(newSum("shop", anyone, c.op, nil, at(60)))
 		var got int64
-		for _, s := range b.take(2, at(c.now)) {
-			got += s.op.N
+		for _, s := range b.take("shop", 2, at(c.now)) {
+			got += s.Op.N
 		}
 		if got != c.want {
 			t.Errorf("a %v is charged %d at %d s, not %d", c.op.Kind, got, c.now, c.want)

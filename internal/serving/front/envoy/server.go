@@ -13,7 +13,8 @@
 // failure mode decides (submit.Progress).
 //
 // Usage that Envoy reports after a response is real whatever we answer. So a report that
-// cannot be charged at once is kept, and charged later (reports.go, backlog.go).
+// cannot be charged at once is kept, and charged later (reports.go, backlog.go, sender.go),
+// if need be by the edge's next process (inherit.go).
 //
 // Package rpc carries the calls, and handler.go takes them from it.
 //
@@ -66,7 +67,9 @@ type Config struct {
 	StrangersBuffers *share.Room
 	IdleTimeout      time.Duration // zero means never
 	// Now is the cluster's clock, or by default the machine's.
-	Now     func() time.Time
+	Now func() time.Time
+	// Cluster names the backend's, or is zero while that is not known.
+	Cluster func() uint64
 	Metrics prometheus.Registerer
 	Log     *slog.Logger
 }
@@ -101,6 +104,9 @@ func New(config Config) *Server {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.Cluster == nil {
+		config.Cluster = func() uint64 { return 0 }
+	}
 	metrics := newMetrics(config.Metrics)
 	return &Server{config: config, metrics: metrics, reports: newReports(config, metrics), progress: progress{backend: config.Progress}}
 }
@@ -111,9 +117,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := rpc.Server{
 		NewHandler: s.newHandler, NewSkimmer: s.newSkimmer, TLS: s.config.TLS, Users: s.config.Users,
 		Buffers: s.config.Buffers, StrangersBuffers: s.config.StrangersBuffers, IdleTimeout: s.config.IdleTimeout,
-		Refused: func(err error) { s.metrics.countCall(nil, err) },
+		Refused: func(err error) { s.metrics.countCall(nil, err) }, Unread: s.reports.unread,
 	}
-	defer s.reports.start(s.config.Backend)()
+	defer s.reports.start()()
 	s.metrics.begin(s.config.Rules.Rules())
 	s.warnOfRules()
 	s.health.report(s.ready())
@@ -125,6 +131,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		case <-polls:
 			s.health.report(s.ready())
 			s.reload()
+			s.reports.cluster() // so that it is known in an outage
 		case err := <-served:
 			return err
 		case <-ctx.Done():

@@ -49,6 +49,10 @@ func (f *fixture) listen(t testing.TB) string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return f.serve(t, listener)
+}
+
+func (f *fixture) serve(t testing.TB, listener net.Listener) string {
 	served := make(chan error)
 	go func() { served <- f.server.Serve(t.Context(), listener) }()
 	t.Cleanup(func() {

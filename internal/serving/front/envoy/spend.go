@@ -19,6 +19,12 @@ func appendAlone(dst []byte, op command.Op, sources []command.Source) command.Co
 	return op.Append(dst)
 }
 
+// topsUpAccount reports whether the check refunds to a counter with a plan. That op goes in a
+// TH.ALL of its own, by which ByDomain knows to shorten the key as it does in a SPEND.
+func (c *check) topsUpAccount() bool {
+	return c.Sources != nil && c.Sources[len(c.Sources)-1].Plan != nil && c.op().Flags.Any(command.FlagRefund)
+}
+
 // appendInAll appends the parts of a TH.ALL that stand for the check.
 func (c *check) appendInAll(dst []byte) command.Command {
 	s, isSpend := spendFor(c.op(), c.Sources)

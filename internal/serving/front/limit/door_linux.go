@@ -37,6 +37,14 @@ func Door(port net.Listener) net.Listener {
 	return port
 }
 
+// ReadingDoor is a Door that lets in the connections that were given up too. It is for requests that count though nobody waits for them.
+func ReadingDoor(port net.Listener) net.Listener {
+	if tcp, ok := port.(kernelPort); ok {
+		return &door{kernelPort: tcp, readsAll: true}
+	}
+	return port
+}
+
 // kernelPort is a TCP listener, or one around it. Its connections must be syscall.Conns as well.
 type kernelPort interface {
 	net.Listener
@@ -45,6 +53,7 @@ type kernelPort interface {
 
 type door struct {
 	kernelPort
+	readsAll bool
 
 	mu sync.Mutex
 	// width is the queue's limit, or zero for the system's.
@@ -92,8 +101,10 @@ func (d *door) Accept() (net.Conn, error) {
 		if d.queued() <= narrowest || !givenUp(infoOf(conn.(syscall.Conn))) {
 			return conn, nil
 		}
+		if d.narrow(); d.readsAll {
+			return conn, nil
+		}
 		conn.Close()
-		d.narrow()
 	}
 }
 

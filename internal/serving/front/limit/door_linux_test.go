@@ -84,6 +84,20 @@ func TestCallersThatHaveGivenUpShortenTheQueueUntilItEmpties(t *testing.T) {
 	await(t, "the queue is as long as it was", func() bool { return backlog(d) == usual })
 }
 
+func TestAReadingDoorLetsInThoseWhoHaveGivenUp(t *testing.T) {
+	d := ReadingDoor(newDoor(t).kernelPort).(*door)
+	gone := call(t, d, "a report")
+	for range crowd {
+		call(t, d, "waiting")
+	}
+	time.Sleep(4 * leastPatienceMs * time.Millisecond)
+	gone.Close()
+	time.Sleep(leastPatienceMs * time.Millisecond)
+	if request := next(t, d); request != "a report" {
+		t.Errorf("%q got in first", request)
+	}
+}
+
 // Such as `echo PING | nc`. A busy host can part its write from its close, so it has a few tries.
 func TestAClientThatHasOnlyFinishedWritingGetsIn(t *testing.T) {
 	for range 20 {

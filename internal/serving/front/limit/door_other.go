@@ -12,6 +12,9 @@ import (
 // Door needs Linux, which tells of a port's queue.
 func Door(port net.Listener) net.Listener { return port }
 
+// ReadingDoor does too.
+func ReadingDoor(port net.Listener) net.Listener { return port }
+
 // Lobby does too.
 func Lobby(port net.Listener, _ int, _ *poll.Loop) net.Listener { return port }
 

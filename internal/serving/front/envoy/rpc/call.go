@@ -17,7 +17,11 @@ import (
 // A message follows a byte that says whether it is compressed, and its length.
 const prefixBytes = 5
 
+// ErrNotTaken is for Screen. It tells the client that it may safely make the call elsewhere.
+var ErrNotTaken = status.Error(codes.Unavailable, "the call was not taken")
+
 var (
+	errUnread        = status.Error(codes.Canceled, "the call ended before its request had come")
 	errLargeRequest  = status.Errorf(codes.ResourceExhausted, "a request may have %d bytes", MaxRequestBytes)
 	errSlowRequest   = status.Errorf(codes.DeadlineExceeded, "a request must arrive within %v; nothing was charged", timeouts.GRPCRequest)
 	errCompressed    = status.Error(codes.Unimplemented, "compression is not offered")
@@ -307,9 +311,16 @@ func (call *Call) cancel() {
 
 func (call *Call) silenced() bool { return call.cancelled || call.conn.phase == closed }
 
+func (call *Call) noteIfUnread() {
+	if call.stage == receiving && call.LargeBytes > 0 {
+		call.conn.unread(errUnread)
+	}
+}
+
 // end forgets the call. Its charge stays until the next write is done.
 func (call *Call) end() {
 	c := call.conn
+	call.noteIfUnread()
 	call.stage, call.partial, call.unsent, call.skimming = ended, nil, nil, nil
 	c.calls.Delete(call.stream)
 	c.out.stalled.Delete(call)

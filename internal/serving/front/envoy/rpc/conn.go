@@ -36,6 +36,7 @@ type Conn struct {
 	place   *share.Claim
 	wake    chan struct{}
 	refused func(error)
+	unread  func(error)
 	// newSkimmer may be nil.
 	newSkimmer func() Skimmer
 
@@ -49,6 +50,7 @@ type Conn struct {
 	// heard is when bytes last came, and busy when a call was last seen.
 	heard, busy time.Time
 	pinged      bool
+	owesWarning bool
 	out         output
 	account     account
 }
@@ -61,6 +63,9 @@ func newConn(s *Server, socket net.Conn) *Conn {
 	c := &Conn{socket: socket, place: limit.Place(socket), wake: make(chan struct{}, 1), newSkimmer: s.NewSkimmer, heard: now, busy: now}
 	if c.refused = s.Refused; c.refused == nil {
 		c.refused = func(error) {}
+	}
+	if c.unread = s.Unread; c.unread == nil {
+		c.unread = func(error) {}
 	}
 	c.out.init(&c.mu)
 	c.account = account{pool: s.Buffers, portion: s.Buffers.For(nil), reserves: s.reserve, reserve: s.reserve.For(nil)}
@@ -116,9 +121,7 @@ func (c *Conn) serve(secure *tls.Config, newHandler func(*Conn) Handler) {
 func (c *Conn) greet(stream net.Conn) bool {
 	c.socket.SetDeadline(time.Now().Add(timeouts.GRPCHandshake))
 	var preface [len(http2.ClientPreface)]byte
-	if _, err := stream.Write(serverPreface); err != nil {
-		return false
-	}
+	_, _ = stream.Write(serverPreface) // a client that has gone may have left calls to read
 	if _, err := io.ReadFull(stream, preface[:]); err != nil || string(preface[:]) != http2.ClientPreface {
 		return false
 	}
@@ -129,14 +132,17 @@ func (c *Conn) greet(stream net.Conn) bool {
 		return false
 	}
 	c.phase = open
+	if c.owesWarning {
+		c.warn()
+	}
 	return true
 }
 
 // warn begins a polite end.
 func (c *Conn) warn() {
 	switch c.phase {
-	case greeting:
-		c.hangUp()
+	case greeting: // its first calls may be on their way
+		c.owesWarning = true
 	case open:
 		c.phase = warned
 		c.out.frames.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)

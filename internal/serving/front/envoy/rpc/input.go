@@ -224,7 +224,7 @@ func (in *input) open(call *Call, h *headers, refusal error) error {
 	case h.malformed():
 		c.reset(h.stream, http2.ErrCodeProtocol)
 		return nil
-	case c.phase >= draining, c.calls.Len() >= maxCalls && !call.shed():
+	case c.phase >= draining, refusal == ErrNotTaken, c.calls.Len() >= maxCalls && !call.shed():
 		c.reset(h.stream, http2.ErrCodeRefusedStream)
 		return nil
 	}

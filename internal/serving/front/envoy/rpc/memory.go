@@ -110,6 +110,7 @@ func (c *Conn) release() {
 	c.repay(c.out.charges)
 	for stream := range c.calls.Keys() {
 		call := c.calls.Get(stream)
+		call.noteIfUnread()
 		c.book(debt{call.payer, -call.charge})
 	}
 	c.phase, c.account.released = closed, true

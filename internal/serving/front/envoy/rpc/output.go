@@ -186,9 +186,10 @@ func (c *Conn) writeLoop(stream io.Writer, handler Handler) {
 		<-c.wake
 		handler.Collect()
 		frames, charges, phase, idle := c.takeOutput()
-		var err error
 		if frames != nil {
-			_, err = stream.Write(frames.Bytes())
+			if _, err := stream.Write(frames.Bytes()); err != nil {
+				stream = io.Discard // the reader goes on to the end of what has come, which may report usage
+			}
 			if frames.Reset(); frames.Cap() <= 2*maxOutputBytes {
 				spareBuffers.Put(frames)
 			}
@@ -198,7 +199,7 @@ func (c *Conn) writeLoop(stream io.Writer, handler Handler) {
 		c.account.inWrite = 0
 		c.repay(charges)
 		c.settle()
-		done := err != nil || phase == closed
+		done := phase == closed
 		if done {
 			c.hangUp()
 		} else if phase == draining && idle && !lingering && c.phase != closed {

@@ -80,6 +80,8 @@ type Server struct {
 	// Refused, unless it is nil, is told of each call that ends before it reaches Handle, and
 	// of each connection that breaks the protocol. The error is from grpc/status. It must not block.
 	Refused func(error)
+	// Unread, likewise, is told of each call with LargeBytes that ends before its request has come.
+	Unread func(error)
 
 	reserve *share.Pool
 

@@ -86,7 +86,11 @@ type Set struct {
 	domains  map[string]*Domain
 	// These say whether it has a limit in shadow mode, and one that is not.
 	shadows, enforces bool
+	takesReports      bool
 }
+
+// TakesReports reports whether a rule says `charge: always`, as one for reports of usage does.
+func (s *Set) TakesReports() bool { return s.takesReports }
 
 // IsTrial reports that it has limits, and that all are in shadow mode. A request
 // then has nothing to get past, even if it is not known which limits it names.
@@ -95,6 +99,7 @@ func (s *Set) IsTrial() bool { return s.shadows && !s.enforces }
 func (s *Set) noteRules(n *node) {
 	if r := n.rule; r != nil && !r.Unlimited {
 		s.shadows, s.enforces = s.shadows || r.Shadow, s.enforces || !r.Shadow
+		s.takesReports = s.takesReports || r.StatesCharge && r.Charge == Always
 	}
 	for _, child := range n.children {
 		s.noteRules(child)

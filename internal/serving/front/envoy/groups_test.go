@@ -1,0 +1,50 @@
+package envoy
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+func TestACallWaitsUntilTheEdgeKnowsItsStore(t *testing.T) {
+	for learnsIn, want := range map[time.Duration]string{400 * time.Millisecond: `"-5"`, time.Minute: "nil"} {
+		synctest.Test(t, func(t *testing.T) {
+			store := submittest.New(submittest.Options{})
+			backend := ByDomain{Backend: store, Store: func() (*slot.Store, bool) { return nil, false }}
+			backend.AwaitStore = func(ctx context.Context) (*slot.Store, error) {
+				select {
+				case <-time.After(learnsIn):
+					return new(slot.Store), nil
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+			report := command.Op{Kind: command.KindDebit, Flags: command.FlagForce, Key: []byte(annsAccount), N: 5}
+			replies, err := ask.Run(t.Context(), backend, (*auth.Users)(nil).Anonymous(), report.Append(nil))
+			time.Sleep(learnsIn)
+			got := store.Do(command.Op{Kind: command.KindGet, Key: []byte(annsAccount + "{shop}")}.Append(nil)).String()
+			if err != nil || got != want || (replies[0].Code() == command.CodeTryAgain) != (want == "nil") {
+				t.Errorf("with the store known after %v, the reply is %v, %v, and the balance %s", learnsIn, replies, err, got)
+			}
+		})
+	}
+}
+
+func TestATopUpReachesALongAccountThatHasAPlanAndATag(t *testing.T) {
+	f := start(t, "{domain: shop, descriptors: [{key: account, rate_limit: {algorithm: budget, charge: admitted, plan: free}}]}", Config{})
+	f.server.config.Backend = ByDomain{Backend: f.backend, Store: func() (*slot.Store, bool) { return new(slot.Store), true }}
+	f.backend.Do(command.SetPlan([]byte("free"), &command.Plan{Calendar: command.Calendar{Unit: command.Daily}, Allowance: 1}).Append(nil))
+	conn, account := dial(t, f.listen(t), nil), "account="+strings.Repeat("x", 600)
+	callAs(conn, "", "shop", account+" hits=50 refund")
+	if got := callAs(conn, "", "shop", account+" hits=11"); got != "OK\n  OK left=40" {
+		t.Errorf("got %s", got)
+	}
+}

@@ -1,0 +1,104 @@
+package envoy
+
+import (
+	"net"
+	"os"
+	"strings"
+	"testing"
+
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestKeptReportsAreChargedToTheirOwnCountersUnderTheirOwnPlans(t *testing.T) {
+	f := start(t, `
+domain: shop
+descriptors:
+  - key: account
+    descriptors:
+      - {key: chat, rate_limit: {algorithm: budget, charge: always, sources: [{name: chat, plan_from: chat}]}}
+      - {key: images, rate_limit: {algorithm: budget, charge: always, sources: [{name: images, plan_from: images}]}}
+`, Config{})
+	const chat, images = annsAccount + ":chat", annsAccount + ":images"
+	for name, allowance := range map[string]int64{"free": 1, "pro": 10_000} {
+		f.backend.Do(command.SetPlan([]byte(name), &command.Plan{Calendar: command.Calendar{Unit: command.Daily}, Allowance: allowance}).Append(nil))
+	}
+	conn := dial(t, f.listen(t), nil)
+	callAs(conn, "", "shop", "account=ann,chat=free hits=1")
+	f.backend.change(func(b *faulty) { b.shed = []string{chat, images} })
+	for _, report := range []string{"chat=pro hits=3000", "chat=free hits=5", "images=free hits=8", "chat=unset hits=70"} {
+		callAs(conn, "", "shop", "account=ann,"+report)
+	}
+	f.backend.change((*faulty).mend)
+	if f.awaitReports(t); f.balance(chat) != `"-5"` || f.balance(images) != `"-7"` || f.lost(lostRefused) != 1 {
+		t.Errorf("chat has %s, images %s, and %d reports are lost", f.balance(chat), f.balance(images), f.lost(lostRefused))
+	}
+	if log := f.log.String(); !strings.Contains(log, chat+" PLAN unset") {
+		t.Errorf("the log does not say what to charge:\n%s", log)
+	}
+}
+
+func TestKeptReportsOutliveTheSecretThatSentThem(t *testing.T) {
+	users, secretFile := envoyWith(t, "prefixes: ['shop:']")
+	f := start(t, metered, Config{Users: users})
+	f.backend.new = []string{annsAccount}
+	callAs(dial(t, f.listen(t), nil), envoysCredential, "shop", "account=ann hits=10")
+	os.WriteFile(secretFile, []byte("the-next-secret-of-envoy"), 0o600)
+	if err := users.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	f.backend.change((*faulty).mend)
+	if f.awaitReports(t); f.balance(annsAccount) != `"-10"` {
+		t.Errorf("the balance is %s", f.balance(annsAccount))
+	}
+}
+
+func TestACallOnAConnectionTooManyIsLeftToAnotherEdgeAndCounted(t *testing.T) {
+	users, _ := envoyWith(t, "prefixes: ['shop:'], max_connections: 1")
+	f := start(t, metered, Config{Users: users})
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addr := f.serve(t, &limit.Listener{Listener: port, Places: share.NewRoom(10, 10), AdmitsWhenFull: true})
+	callAs(dial(t, addr, nil), envoysCredential, "shop", "other=ann")
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", envoysCredential)
+	_, err = rls.NewRateLimitServiceClient(dial(t, addr, nil)).ShouldRateLimit(ctx, makeRequest("shop", "account=ann hits=10"))
+	if err == nil || !strings.Contains(err.Error(), "REFUSED_STREAM") || f.lost(lostUnread) == 0 {
+		t.Errorf("it got %v, and %d calls were counted", err, f.lost(lostUnread))
+	}
+}
+
+func TestACallThatEndsBeforeItsRequestIsCounted(t *testing.T) {
+	f := start(t, metered, Config{})
+	c := dialRaw(t, f)
+	c.read()
+	writeHeaders(c.frames, 0, shouldRateLimit)
+	writeHeaders(c.frames, 1, shouldRateLimit)
+	c.frames.WriteRSTStream(1, http2.ErrCodeCancel)
+	eventually(t, "the call that was reset is counted", func() bool { return f.lost(lostUnread) == 1 })
+	c.Close()
+	eventually(t, "the other is", func() bool { return f.lost(lostUnread) == 2 })
+}
+
+func TestReportsThatGetNoAnswerHoldUpNoOthers(t *testing.T) {
+	f := start(t, metered+"---"+strings.Replace(metered, "shop", "bank", 1), Config{})
+	const bobsAccount, annsAtTheBank = "shop:account=bob", "bank:account=ann"
+	f.backend.new = []string{annsAccount, bobsAccount, annsAtTheBank}
+	conn := dial(t, f.listen(t), nil)
+	callAs(conn, "", "shop", "account=ann hits=1", "account=bob hits=2")
+	callAs(conn, "", "bank", "account=ann hits=3")
+	f.backend.change(func(b *faulty) { b.stalled = []string{annsAccount} })
+	f.backend.awaitStall(t)
+	f.backend.change(func(b *faulty) { b.new = nil })
+	eventually(t, "the others are charged", func() bool { return f.balance(bobsAccount) == `"-2"` && f.balance(annsAtTheBank) == `"-3"` })
+	f.backend.change((*faulty).mend)
+	if f.awaitReports(t); f.balance(annsAccount) != `"-1"` {
+		t.Errorf("the balance is %s", f.balance(annsAccount))
+	}
+}

@@ -1,0 +1,156 @@
+package envoy
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// sumsAtOnce is few enough to get through a flood, and to leave few in doubt in an outage.
+const sumsAtOnce = 256
+
+// senders has a goroutine for each domain that has had a backlog, so that a group which is down holds up no other's.
+type senders struct {
+	mu sync.Mutex
+	// added tells each of new sums.
+	added map[string]chan struct{}
+	// run is nil before start and after stop.
+	run     func(domain string, added <-chan struct{})
+	running sync.WaitGroup
+}
+
+func (all *senders) wake(domain string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.added[domain] == nil {
+		all.added[domain] = make(chan struct{}, 1)
+		all.launch(domain)
+	}
+	signal(all.added[domain])
+}
+
+func (all *senders) launch(domain string) {
+	if run, added := all.run, all.added[domain]; run != nil {
+		all.running.Go(func() { run(domain, added) })
+	}
+}
+
+func (all *senders) start(r *reports, backend submit.Backend) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.run = func(domain string, added <-chan struct{}) {
+		(&sender{reports: r, domain: domain}).run(ctx, backend, added)
+	}
+	for domain := range all.added {
+		all.launch(domain)
+	}
+	return func() {
+		all.mu.Lock()
+		all.run = nil
+		all.mu.Unlock()
+		cancel()
+		all.running.Wait()
+	}
+}
+
+// sender sends one domain's sums, in rounds.
+type sender struct {
+	reports *reports
+	domain  string
+	line    *ask.Line
+	// charged says that a sum has been since the latest round began.
+	charged bool
+}
+
+// resend is one round.
+type resend struct{ unanswered int }
+
+func (s *sender) run(ctx context.Context, backend submit.Backend, added <-chan struct{}) {
+	answered := make(chan struct{}, 1)
+	s.line = ask.NewLine(backend, func() { signal(answered) })
+	defer s.line.Close()
+	var round *resend // nil between rounds
+	var due, overdue <-chan time.Time
+	for pause := timeouts.FirstResendOfUsage; ; {
+		if round != nil && round.unanswered <= 0 {
+			round, overdue, pause = nil, nil, min(2*pause, timeouts.LongestResendOfUsage)
+			if s.charged {
+				pause = timeouts.FirstResendOfUsage
+			}
+		}
+		if round == nil && due == nil && s.reports.backlog.hasQueued(s.domain) {
+			due = time.After(pause)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-added:
+		case <-answered:
+			s.line.Collect()
+		case <-due:
+			round, due, overdue = s.sendSome(), nil, time.After(timeouts.LongestResendOfUsage)
+		case <-overdue: // a sum that is in doubt can take minutes
+			round.unanswered = 0
+		}
+	}
+}
+
+// sendSome sends the oldest sums.
+func (s *sender) sendSome() *resend {
+	sums := s.reports.backlog.take(s.domain, sumsAtOnce, s.reports.now())
+	round := &resend{unanswered: len(sums)}
+	s.charged = false
+	caller := ask.Caller{Arrived: time.Now(), Persistent: true}
+	for _, one := range sums {
+		if caller.User == nil || caller.User.Name() != one.ID.User {
+			caller.User = auth.AlreadyVetted(one.ID.User)
+		}
+		s.send(caller, one, func() { round.unanswered-- })
+	}
+	s.line.Flush()
+	return round
+}
+
+// send looks first whether the sum's group answers. In an outage the sum then stays one
+// that surely has not run, and so outlasts both the outage and this process.
+func (s *sender) send(caller ask.Caller, one *sum, done func()) {
+	r := s.reports
+	s.ask(caller, one.look(), func(err error) {
+		cluster := r.cluster()
+		mayBeAnothers := one.ID.inherited && one.ID.Cluster != 0 && one.ID.Cluster != cluster
+		switch {
+		case grpcCode(err) == codes.Unavailable, mayBeAnothers && cluster == 0:
+			r.backlog.putBack(one)
+			done()
+		case mayBeAnothers:
+			r.loseLoudly(one, lostRefused, errOtherCluster)
+			r.backlog.drop(one)
+			done()
+		default:
+			r.backlog.markSent(one)
+			s.ask(caller.FromNow(), one.command(), func(err error) {
+				r.settle(one, err)
+				s.charged = s.charged || err == nil
+				done()
+			})
+		}
+	})
+}
+
+func (s *sender) ask(caller ask.Caller, cmd command.Command, done func(error)) {
+	s.line.Ask(caller, []command.Command{cmd}, func(replies []command.Reply, err error) {
+		if err == nil {
+			err = ask.Failure(replies[0])
+		}
+		done(err)
+	})
+}
