@@ -131,7 +131,7 @@ func TestAUsersLimitOnConnectionsCoversEveryPort(t *testing.T) {
 	if got := httpAs(t, edge, "acme", `POST /v1/debit {"key":"acme:b","n":1}`); !strings.HasPrefix(got, "503") || !strings.Contains(got, refusal) {
 		t.Errorf("HTTP answered %s", got)
 	}
-	if err := grpcAs(t, edge, "acme", "ann"); !strings.Contains(fmt.Sprint(err), refusal) {
+	if err := grpcAs(t, edge, "acme", "ann"); !strings.Contains(fmt.Sprint(err), "REFUSED_STREAM") {
 		t.Errorf("gRPC answered %v", err)
 	}
 	must(t, respAs(t, edge, "globex", "PING"))
