@@ -13,7 +13,7 @@
 | way | now |
 |---|---|
 | Envoy's user has only some of a domain's keys, and a value picks another. | That limit refuses. A user with none of the domain's keys still gets an error, since no visitor chose that. |
-| The edge's own user lacks the plan that a value picks. | It refuses (`TestAPlanThatTheEdgesOwnUserLacksLiftsNoBan`). |
+| The edge's own user lacks the plan or the key that a value picks. We missed the key, and an independent check of this mend found it. | It refuses (`TestAPlanOrKeyThatTheEdgesOwnUserLacksLiftsNoBan`). |
 | A descriptor's own limit has no unit, or a multiplier of 0. It can come from a token's claims. | It refuses. Three stories required `INVALID_ARGUMENT`. |
 | A refund would overflow, or is of nothing and names no plan. | It is noted under `uncounted`. |
 

@@ -12,11 +12,13 @@
 | Refuse a reload in which a user loses `prefixes` | It covers neither a new user nor a start. |
 | Require `prefixes` of everybody, or a mark at the end | Every file would have to change. |
 
-**The mend.** Only the end of a file can be cut, and braces or quotes show that it was not. So a file is refused if it ends with a user outside braces that does not state its own `prefixes` and `role`, or in the middle of an unquoted prefix or plan. That needs no memory of earlier readings.
+**The mend.** Braces or quotes show that a value was not cut. So a file is refused if a user outside braces does not state its own `prefixes` and `role`, or if it ends in the middle of an unquoted prefix or plan. That needs no memory of earlier readings.
+
+At first this held only for the last user, to spare more files. An independent check of the mend then removed a last user: the one before it made the file bad, so the removed user stayed in, and the next start failed (`TestAFileThatLoadsStillDoesWithoutItsLastUser`).
 
 Users, secrets and certificates also change only when two readings agree, a tenth of a second apart, and a PEM file with half a block is refused.
 What is left grants no key: a writer that stalls for longer can cut off later users, drop a `share` or a `max_connections`, or make a secret of its first 16 or more characters. Each of those halves is also a file that people write.
 
 **The tests** are `auth.TestNoPartOfAUsersFileGrantsMoreThanTheWhole`, `TestAFileThatIsBeingWrittenChangesNothing` and `TestAnAuthorityThatIsCutOrCommentedOutIsNotTrusted`.
 
-**The cost.** A file whose last user is written line by line without `prefixes` needs `prefixes: [""]` before the upgrade. No example in the documents has that form. A change takes 0.1 s longer.
+**The cost.** A user that is written line by line without `prefixes` needs `prefixes: [""]` before the upgrade. No example in the documents has that form. A change takes 0.1 s longer.

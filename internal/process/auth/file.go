@@ -4,15 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
@@ -39,6 +35,8 @@ type entry struct {
 	// unscoped is set if the user has every key only because prefixes was left
 	// out, and is no admin.
 	unscoped bool
+	// warnings are about its secret file.
+	warnings []string
 }
 
 // digest changes whenever the user's rights, limits or secrets do.
@@ -61,29 +59,23 @@ func readUsersFile(path string) ([]entry, *tenant.Set, error) {
 		return nil, nil, err
 	}
 	tenants, err := readTenants(lists["tenants"], users)
-	if err == nil {
-		items, _ := lists["users"].Items("the last user")
-		err = checkLastUser(file, items[len(items)-1])
-	}
 	return users, tenants, err
 }
 
-// checkLastUser refuses a file that would grant less if it went on. Half of a file is often
-// lawful YAML, and nothing tells how long its writer has stalled, or whether it has died.
-func checkLastUser(file, user form.Field) error {
-	if !file.EndsIn(user) {
-		return nil
-	}
-	fields, _ := user.Known(userFields...)
-	role, _ := fields["role"].Text()
+// checkWhole refuses a user that would have less if its text went on. Half of a file is often lawful YAML, and nothing tells
+// whether its writer has stalled or died. Any user may become the last, and the file must not then turn bad.
+func checkWhole(user form.Field, fields map[string]form.Field, role Role) error {
 	switch {
+	case !user.MayGoOn():
+		return nil
 	case !user.States("prefixes"):
-		return user.Errorf(`must state its own prefixes, or the file looks cut short: write prefixes: [""] for every key`)
-	case !user.States("role") && !strings.EqualFold(role, "read"):
-		return user.Errorf("must state its own role, or the file looks cut short")
+		return user.Errorf(`that is not in braces must state its own prefixes, or it looks cut short: write prefixes: [""] for every key`)
+	case !user.States("role") && role != Read:
+		return user.Errorf("that is not in braces must state its own role, or it looks cut short")
 	}
-	for _, list := range []string{"prefixes", "owns", "plans", "plan_databases"} {
-		if items, _ := fields[list].Items("the last of " + list); len(items) > 0 && file.EndsIn(items[len(items)-1]) {
+	for _, list := range []string{"prefixes", "owns", "plans"} {
+		items, _ := fields[list].Items("the last of " + list)
+		if len(items) > 0 && fields[list].MayGoOn() && items[len(items)-1].MayGoOn() {
 			return items[len(items)-1].Errorf("looks cut short: end its line, or put it in quotes")
 		}
 	}
@@ -122,8 +114,13 @@ func readUser(item form.Field, dir string) (e entry, err error) {
 	if !fields["prefixes"].Given() {
 		e.rights.prefixes, e.unscoped = []string{""}, e.rights.role != Admin
 	}
-	e.secrets, err = readDigests(fields["secret_sha256"], fields["secret_file"], dir)
-	return e, err
+	if e.secrets, err = readDigests(fields["secret_sha256"]); err != nil {
+		return e, err
+	}
+	if err := e.addSecretFile(fields["secret_file"], dir); err != nil {
+		return e, err
+	}
+	return e, checkWhole(item, fields, e.rights.role)
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
@@ -175,7 +172,7 @@ func readPrefixes(field form.Field) ([]string, error) {
 	return prefixes, err
 }
 
-func readDigests(sums, file form.Field, dir string) (all []digest, err error) {
+func readDigests(sums form.Field) (all []digest, err error) {
 	texts, err := sums.Texts()
 	if err != nil {
 		return nil, err
@@ -190,63 +187,5 @@ func readDigests(sums, file form.Field, dir string) (all []digest, err error) {
 		}
 		all = append(all, digest(sum))
 	}
-	path, err := file.Text()
-	if err != nil {
-		return nil, err
-	}
-	if path != "" {
-		if !filepath.IsAbs(path) {
-			path = filepath.Join(dir, path)
-		}
-		secrets, err := readSecrets(path)
-		if err != nil {
-			return nil, file.Errorf("cannot be used: %w", err)
-		}
-		for _, secret := range secrets {
-			all = append(all, sha256.Sum256([]byte(secret)))
-		}
-	}
-	if len(all) == 0 {
-		return nil, file.Errorf("is missing: give secret_file or secret_sha256")
-	}
 	return all, nil
-}
-
-// ReadSecret returns the secret that a process should present: the first in
-// the file. Servers accept every line, which is how a secret is rotated.
-func ReadSecret(path string) (string, error) {
-	secrets, err := readSecrets(path)
-	if err != nil {
-		return "", err
-	}
-	return secrets[0], nil
-}
-
-// remark fits a comment behind a secret, and one in another format's style, such as "// old" or "; old".
-var remark = regexp.MustCompile(`\s#|^[[:punct:]].*\s`)
-
-func readSecrets(path string) ([]string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("secret file: %w", err)
-	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	var secrets []string
-	for i, line := range strings.Split(string(text), "\n") {
-		switch secret := strings.TrimSpace(line); {
-		case secret == "" || secret[0] == '#':
-		case remark.MatchString(secret):
-			return nil, fmt.Errorf("%s:%d: this looks like a comment, which needs a line of its own that begins with #", path, i+1)
-		case len(secret) < minSecretBytes:
-			return nil, fmt.Errorf("%s:%d: a secret needs at least %d characters", path, i+1, minSecretBytes)
-		default:
-			secrets = append(secrets, secret)
-		}
-	}
-	if len(secrets) == 0 {
-		return nil, fmt.Errorf("%s holds no secret; a line that begins with # is a comment", path)
-	}
-	return secrets, nil
 }

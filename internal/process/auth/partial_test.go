@@ -30,9 +30,9 @@ func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
     role: spend
     name: gate
     owns:
-    - usage/gate/
     - |-
       usage/door/
+    - usage/gate/
     plans:
     - pro-trial
   - <<: *ops
@@ -90,18 +90,12 @@ func TestAFileThatIsBeingWrittenChangesNothing(t *testing.T) {
 func TestACommentIsNoSecret(t *testing.T) {
 	path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
 	secretFile := filepath.Join(filepath.Dir(path), "s")
-	for comment, loads := range map[string]bool{
-		"# rotated every quarter": true, "#" + otherSecret: true, "  # " + otherSecret: true, "#": true,
-		"// rotated every quarter": false, "; rotated every quarter": false, "<<<<<<< Updated upstream": false, "none # rotated every quarter": false,
+	for _, comment := range []string{
+		"# rotated every quarter", "#" + otherSecret, "  # " + otherSecret, "#",
+		"// rotated every quarter", "; rotated every quarter", "<<<<<<< Updated upstream", "none # rotated every quarter",
 	} {
 		write(t, secretFile, comment+"\n"+secret+"\n")
-		users, err := LoadUsers(path)
-		if (err == nil) != loads {
-			t.Errorf("%q: %v", comment, err)
-		}
-		if err != nil {
-			continue
-		}
+		users := must(LoadUsers(path))
 		if _, err := users.Authenticate("ann", strings.TrimSpace(comment)); err == nil || must(ReadSecret(secretFile)) != secret {
 			t.Errorf("%q is taken for a secret", comment)
 		}
@@ -119,6 +113,28 @@ func TestAnAuthorityThatIsCutOrCommentedOutIsNotTrusted(t *testing.T) {
 		write(t, ours.CA, commented+first)
 		if _, ok := handshake(must(LoadCerts(theirs)).Server(), must(LoadCerts(ours)).Client()); ok {
 			t.Error("an authority that was commented out is trusted")
+		}
+	}
+}
+
+func TestCommentingOutASecretRevokesIt(t *testing.T) {
+	for _, text := range []string{"#" + secret, otherSecret + "\n// " + secret, secret + " # leaked"} {
+		path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
+		users := must(LoadUsers(path))
+		ann := must(users.Authenticate("ann", secret))
+		write(t, filepath.Join(filepath.Dir(path), "s"), text)
+		if err := users.Reload(); err != nil || ann.Valid() || users.Warning() == "" || strings.Contains(users.Warning(), secret) {
+			t.Errorf("%q: the error is %v, the warning %q, and the login is valid: %v", text, err, users.Warning(), ann.Valid())
+		}
+	}
+}
+
+func TestAFileThatLoadsStillDoesWithoutItsLastUser(t *testing.T) {
+	for _, prefixes := range []string{"", "\n  prefixes: ['']"} {
+		ops := "name: ops\n  role: admin\n  secret_file: s" + prefixes
+		_, with := LoadUsers(usersFile(t, ops, "{name: guest, role: read, secret_file: s}"))
+		if _, without := LoadUsers(usersFile(t, ops)); (with == nil) != (without == nil) {
+			t.Errorf("with the guest: %v; without: %v", with, without)
 		}
 	}
 }

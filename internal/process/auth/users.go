@@ -183,6 +183,7 @@ func (u *Users) Warning() string {
 func warn(users []entry, tenants *tenant.Set) string {
 	var unscoped, escaping, warnings []string
 	for _, user := range users {
+		warnings = append(warnings, user.warnings...)
 		if user.unscoped {
 			unscoped = append(unscoped, user.name)
 		}

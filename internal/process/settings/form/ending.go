@@ -2,19 +2,13 @@ package form
 
 import "go.yaml.in/yaml/v3"
 
-// EndsIn reports whether more text at the end of the file f could add to a part of it, which may then have been cut short.
-// Brackets and quotes close a part, and so does the end of a plain value's line.
-func (f Field) EndsIn(part Field) bool {
-	const closed = yaml.FlowStyle | yaml.SingleQuotedStyle | yaml.DoubleQuotedStyle
-	for n := f.node; n != nil && n.Style&closed == 0; n = n.Content[len(n.Content)-1] {
-		if n == part.node {
-			return n.Kind != yaml.ScalarNode || n.Style&(yaml.LiteralStyle|yaml.FoldedStyle) != 0 || n.Line >= f.unended
-		}
-		if len(n.Content) == 0 {
-			break
-		}
+// MayGoOn reports whether nothing marks the end of a value, so that it would look the same if the file had been cut short there.
+// Brackets and quotes are such marks, and so is the end of a plain value's line.
+func (f Field) MayGoOn() bool {
+	if f.node.Kind == yaml.ScalarNode && f.node.Style&^yaml.TaggedStyle == 0 {
+		return f.node.Line >= f.unended
 	}
-	return false
+	return f.node.Style&(yaml.FlowStyle|yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
 }
 
 // States reports whether a mapping has a field of its own, and not only through `<<`.

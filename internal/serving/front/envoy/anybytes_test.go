@@ -119,15 +119,19 @@ func TestAnyBytesInAnyFieldGetAVerdictAndLiftNoBan(t *testing.T) {
 	}
 }
 
-func TestAPlanThatTheEdgesOwnUserLacksLiftsNoBan(t *testing.T) {
+func TestAPlanOrKeyThatTheEdgesOwnUserLacksLiftsNoBan(t *testing.T) {
 	f := start(t, `
 domain: shop
 descriptors:
   - {key: banned, rate_limit: {unit: day, requests_per_unit: 0}}
   - {key: account, descriptors: [{key: tier, rate_limit: {algorithm: budget, charge: admitted, plan_from: tier}}]}
+  - {key: user, rate_limit: {unit: day, requests_per_unit: 5, charge: admitted}}
 `, Config{})
-	f.backend.broken[annsAccount] = command.CodeNoPerm
-	if got := callAs(dial(t, f.listen(t), nil), "", "shop", "account=ann,tier=gold", "banned=ann"); !strings.HasPrefix(got, "OVER_LIMIT") {
-		t.Errorf("got %s", got)
+	f.backend.broken[annsAccount], f.backend.broken["shop:user=ann#w86400000"] = command.CodeNoPerm, command.CodeNoPerm
+	conn := dial(t, f.listen(t), nil)
+	for _, denied := range []string{"account=ann,tier=gold", "user=ann"} {
+		if got := callAs(conn, "", "shop", denied, "banned=ann"); !strings.HasPrefix(got, "OVER_LIMIT") {
+			t.Errorf("%s got %s", denied, got)
+		}
 	}
 }

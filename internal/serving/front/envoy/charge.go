@@ -107,10 +107,10 @@ func (c *charging) ask(r round, done func(error)) {
 func (c *charging) blame(checks []*check) {
 	now := c.caller.Arrived
 	for _, one := range checks {
-		if one.err == nil || c.lasts(one.err) {
+		if one.err == nil || lasts(one.err) {
 			c.progress.Answered(now)
 		}
-		one.crowdedOut = c.lasts(one.err) || wasShed(one.err) && c.progress.steady(c.arrived, now)
+		one.crowdedOut = lasts(one.err) || wasShed(one.err) && c.progress.steady(c.arrived, now)
 	}
 }
 
@@ -118,7 +118,7 @@ func (c *charging) blame(checks []*check) {
 // store. That refuses the request, but the checks that count every hit are still due theirs.
 func (c *charging) salvage(checks []*check) {
 	failure := checks[0].err
-	if len(checks) == 1 || !c.lasts(failure) {
+	if len(checks) == 1 || !lasts(failure) {
 		c.done(nil)
 		return
 	}
@@ -157,7 +157,7 @@ func (c *charging) probe(next func()) {
 	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) { // who may not spend will not report
 		c.caller = c.caller.FromNow()
 		for i, reply := range replies {
-			if err := ask.Failure(reply); c.lasts(err) && !probed[i].over {
+			if err := ask.Failure(reply); lasts(err) && !probed[i].over {
 				probed[i].err, probed[i].crowdedOut = err, true
 			}
 		}
@@ -177,7 +177,7 @@ func wasShed(err error) bool {
 
 // lasts reports whether a command did not run because of what it names, and not because
 // of the moment. A tenant that is near its share is refused new keys with TRYAGAIN.
-func (c *charging) lasts(err error) bool {
+func lasts(err error) bool {
 	failed, ok := errors.AsType[*ask.Error](err)
 	if !ok {
 		return false
@@ -185,8 +185,8 @@ func (c *charging) lasts(err error) bool {
 	switch failed.Code {
 	case command.CodeOOM, command.CodeWrongType, command.CodeErr:
 		return true
-	case command.CodeNoPerm: // the edge's own user may lack a plan that a visitor has picked
-		return slices.ContainsFunc(c.checks, func(one *check) bool { return one.Sources != nil })
+	case command.CodeNoPerm: // the edge's own user may lack a key or a plan that a visitor has picked
+		return true
 	}
 	return command.AppendError(nil, failed.Code, failed.Text).IsHurried()
 }
