@@ -11,6 +11,7 @@ description: |
   Envoy's rate limit protocol and HTTP.
 depends: [passwd]
 scripts:
+  preinstall: deploy/debian/preinst
   postinstall: deploy/debian/postinst
   preremove: deploy/debian/prerm
 contents:
