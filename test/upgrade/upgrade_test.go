@@ -24,6 +24,7 @@ func TestUpgrades(t *testing.T) {
 		t.Run("from "+earlier.Version, func(t *testing.T) {
 			previous, this := buildReleases(t, earlier)
 			t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, previous, this) })
+			t.Run("of full stores", func(t *testing.T) { upgradeOfFullStores(t, previous, this) })
 			t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
 		})
 	}

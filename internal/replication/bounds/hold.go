@@ -3,17 +3,35 @@ package bounds
 import (
 	"fmt"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // Hold fails if a bound has been lowered beneath what a machine holds already.
 // What has ended does not count. Sessions count at the most that they may take, or a start that
 // was let through could serve until they had grown, and the next one would fail.
-func (b Bounds) Hold(m *quota.Machine) error {
-	if b.RoomFor(m.FootprintWithFullSessions()) != nil {
+func (b Bounds) Hold(m *quota.Machine) error { return b.holdWithout(m, m.FeedFootprint()) }
+
+// HoldWithFeed is Hold for a follower that runs. Nobody makes the feed smaller for its sake.
+func (b Bounds) HoldWithFeed(m *quota.Machine) error { return b.holdWithout(m, quota.Footprint{}) }
+
+func (b Bounds) holdWithout(m *quota.Machine, feed quota.Footprint) error {
+	weigh := func() error { return b.RoomFor(m.FootprintWithFullSessions().Without(feed, b.addedSinceFormat7(m))) }
+	if weigh() != nil {
 		m.SweepAll()
 	}
-	return b.RoomFor(m.FootprintWithFullSessions())
+	return weigh()
+}
+
+// addedSinceFormat7 is how much fuller these bounds are with a state than they were in version 0.1. Whatever
+// fitted under one release must open under the next with the same flags, so any new cost of old records belongs here.
+func (b Bounds) addedSinceFormat7(m *quota.Machine) quota.Footprint {
+	added := m.LapseListFootprint()
+	if b.ArePlanned() { // in a small memory, the events took their room from the keys
+		takenFromKeys := shareOut(b.DiskBytes, b.MemoryBytes, 1).Machine.MaxMemoryBytes - b.Machine.MaxMemoryBytes
+		added.MemoryBytes += min(takenFromKeys, feedBytes+events.WaitingBytes)
+	}
+	return added
 }
 
 func (b Bounds) RoomFor(size quota.Footprint) error {
@@ -29,7 +47,7 @@ func (b Bounds) RoomFor(size quota.Footprint) error {
 // HoldAtLoad fails long before a state that is far too large has been loaded. The log may yet make
 // the keys fewer, so they may borrow the front ends' memory, which nobody uses until then.
 func (b Bounds) HoldAtLoad(m *quota.Machine) error {
-	if bytes := m.Footprint().MemoryBytes; bytes > b.Machine.MaxFootprint().MemoryBytes+b.FrontBytes {
+	if bytes := m.Footprint().Without(m.FeedFootprint(), b.addedSinceFormat7(m)).MemoryBytes; bytes > b.Machine.MaxFootprint().MemoryBytes+b.FrontBytes {
 		return fmt.Errorf("the keys take more than %d bytes of memory, and --max-memory leaves room for %d: raise it", bytes, b.Machine.MaxMemoryBytes)
 	}
 	return nil

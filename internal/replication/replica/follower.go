@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -81,7 +82,7 @@ func (f *follower) chores() {
 		f.rememberTime()
 	}
 	if !f.scout.watch.Fits(f.Bounds.Machine.Room()) {
-		f.applier.stopIfBeyondBounds()
+		f.applier.stopIfBeyondBounds(bounds.Bounds.HoldWithFeed)
 	}
 	f.compare()
 }

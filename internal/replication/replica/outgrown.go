@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -32,18 +33,18 @@ func (n *Node) followRooms() {
 // it never does: any excess there is small and alike on all, and stopping would stop them all.
 func (a *applier) stopIfOutgrown() {
 	if a.beacons.Rooms.AnyLarger(a.Bounds.Machine.Room()) {
-		a.stopIfBeyondBounds()
+		a.stopIfBeyondBounds(bounds.Bounds.Hold)
 	}
 }
 
-func (a *applier) stopIfBeyondBounds() {
+func (a *applier) stopIfBeyondBounds(hold func(bounds.Bounds, *quota.Machine) error) {
 	size := a.executor.Summary().Footprint()
 	if a.weighing || size.AtMost(a.Bounds.Machine.MaxFootprint()) == size {
 		return
 	}
 	var err error
 	a.weighing = true
-	a.executor.Do(func(m *quota.Machine) { err = a.Bounds.Hold(m) }, func() {
+	a.executor.Do(func(m *quota.Machine) { err = hold(a.Bounds, m) }, func() {
 		if a.weighing = false; err != nil {
 			a.stop(err)
 		}

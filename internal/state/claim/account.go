@@ -17,8 +17,11 @@ func Ceiling(shareBytes int64) int64 {
 // SharesWithin is the most that shares may add up to, if their ceilings are to fit in some room.
 func SharesWithin(roomBytes int64) int64 { return roomBytes / (marginPart + 1) * marginPart }
 
-// HighestLimit is the most that a [Demand]'s limit may be. The other half of the margin is the proposers' standing parts.
-func HighestLimit(shareBytes int64) int64 { return (shareBytes + Ceiling(shareBytes)) / 2 }
+// StandingBytes is the proposers' standing parts together. Commands that arrive together may pass their limit by so much.
+func StandingBytes(shareBytes int64) int64 { return (Ceiling(shareBytes) - shareBytes) / 4 }
+
+// HighestLimit is the most that a [Demand]'s limit may be.
+func HighestLimit(shareBytes int64) int64 { return Ceiling(shareBytes) - StandingBytes(shareBytes) }
 
 // Demand is what a command may add to one tenant.
 type Demand struct {

@@ -84,7 +84,7 @@ func (b *Book) openAccounts(tenants *tenant.Set) {
 		a := b.account(idOf(t))
 		if t.ShareBytes > 0 {
 			a.index, a.share = i, t.ShareBytes
-			a.standing = (Ceiling(a.share) - HighestLimit(a.share)) / int64(b.proposers)
+			a.standing = StandingBytes(a.share) / int64(b.proposers)
 		}
 		b.byIndex = append(b.byIndex, a)
 	}

@@ -25,10 +25,11 @@ func TestEditsDoWhatTheyWouldToASlice(t *testing.T) {
 				}
 				edits, want = append(edits, edit), slices.Replace(want, edit.From, edit.To, edit.With...)
 			}
+			before := Bytes(c.Pages())
 			c.Apply(edits...)
 			expectEntries(t, c, want)
 
-			next, fresh := head.Next(1, c.Pages())
+			next, fresh := head.Next(1, c.Pages(), before)
 			for slot := range head.Without(next) {
 				delete(slots, slot)
 			}
@@ -91,9 +92,9 @@ func TestALogThatSlidesNeedsNoNewSlot(t *testing.T) {
 	for entries := 400; entries < 1500; entries += 70 {
 		c, head := Open(Names, nil), Head(nil)
 		for i := range entries + 300 {
-			slides := min(i/entries, 1)
+			slides, before := min(i/entries, 1), Bytes(c.Pages())
 			c.Apply(Edit{To: slides}, Edit{From: c.Len(), To: c.Len(), With: []Entry{{Name: fmt.Appendf(nil, "%033d", i)}}})
-			next, _ := head.Next(1, c.Pages())
+			next, _ := head.Next(1, c.Pages(), before)
 			if slides == 1 && (len(next) > len(head) || slices.Collect(next.Without(head)) != nil) {
 				t.Fatalf("a log of %d took more room at entry %d", entries, i)
 			}

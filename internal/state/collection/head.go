@@ -37,6 +37,14 @@ func (h Head) Type() byte { return h[0] }
 // Len counts its pages and its spare slots.
 func (h Head) Len() int { return len(h) / listingBytes }
 
+// Records counts its slots, each once.
+func (h Head) Records() (count int) {
+	for range h.Without(nil) {
+		count++
+	}
+	return count
+}
+
 // Pages yields them in order.
 func (h Head) Pages() iter.Seq2[Slot, Digest] {
 	return func(yield func(Slot, Digest) bool) {
@@ -92,21 +100,23 @@ type Placed struct {
 
 // Next returns the head of a collection that takes this one's place, and the pages that this one lacks.
 // Those get the slots of the pages that they replace, so a change that adds no page needs no new record.
-func (h Head) Next(valueType byte, pages []*Page) (next Head, fresh []Placed) {
+// ownBytes is the size of this one's collection.
+func (h Head) Next(valueType byte, pages []*Page, ownBytes int) (next Head, fresh []Placed) {
 	slots := make(map[Digest]Slot, len(pages))
 	for slot, digest := range h.listings() {
 		slots[digest] = slot
 	}
 	var taken [Slots]bool
-	lacking := 0
+	lacking, distinct := 0, make(map[Digest]struct{}, len(pages))
 	for _, p := range pages {
 		if slot, stays := slots[p.sum()]; stays {
 			taken[slot] = true
 		} else {
 			lacking++
 		}
+		distinct[p.digest] = struct{}{}
 	}
-	spares := h.spares(pages)
+	spares := max(h.recordsFor(pages, ownBytes)-len(distinct), 0)
 	free := h.freeSlots(&taken, lacking+spares)
 	next = append(make(Head, 0, 1+(len(pages)+spares)*listingBytes), valueType)
 	for _, p := range pages {
@@ -131,11 +141,22 @@ func (h Head) with(slot Slot, digest Digest) Head {
 
 const mostSpares = 2
 
-// spares is how many slots the next head keeps without using them. A log that slides begins a page
-// at one end before it has emptied one at the other, and must be able to in a store that is full.
-func (h Head) spares(pages []*Page) int {
-	forSize := (Bytes(pages)+PageBytes-1)/PageBytes + mostSpares
-	return min(max(forSize, h.Len(), len(pages))-len(pages), mostSpares)
+// recordsFor is how many slots the next head has, unless its pages need more. Those that it does not use let a log
+// slide in a store that is full. Such a log begins a page at one end before it has emptied one at the other. And pages that
+// share a slot come to differ, so each has a spare. Only a collection that grows asks for new spares.
+func (h Head) recordsFor(pages []*Page, ownBytes int) int {
+	records, bytes := h.Records(), Bytes(pages)
+	forSize := (bytes+PageBytes-1)/PageBytes + mostSpares
+	wanted := min(max(forSize, records, len(pages)), len(pages)+mostSpares)
+	if bytes <= ownBytes {
+		return min(wanted, records)
+	}
+	// A head of version 0.2 may lack hundreds. It gets a few with each write, so that those stay small.
+	addedPages := len(pages)
+	for range h.Pages() {
+		addedPages--
+	}
+	return min(wanted, records+max(addedPages, 0)+mostSpares)
 }
 
 // freeSlots returns at least so many that are not taken, beginning with those that the head lists.

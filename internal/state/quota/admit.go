@@ -145,6 +145,7 @@ func (a *Admission) Begin(batch *Allotment, stamp command.Time, summary Summary)
 	}
 	if a.shares.begin(&a.summary.ledger, commonRefuses); summary.Format >= format.Eight {
 		a.rule, a.claims.takesKeptRoom = &a.claims, a.bids.bequest(&a.summary, stamp)
+		a.claims.format = summary.Format
 		a.Book(&a.summary, stamp)
 	} else {
 		a.rule = &a.bids

@@ -3,6 +3,7 @@ package quota
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
@@ -11,7 +12,8 @@ import (
 // claimingRule is the shareRule of format 8. It puts a command's demands to a claim.Book.
 type claimingRule struct {
 	*tenantShares
-	book *claim.Book
+	book   *claim.Book
+	format format.Number
 	// takesKeptRoom is nil, except just after the format has changed.
 	takesKeptRoom func(demand) bool
 
@@ -59,17 +61,25 @@ func (a *Admission) WaitFound(c command.Command, f Finding) *claim.Wait {
 	return a.Wait()
 }
 
-// ask gives a demand its limit. A few large values must not take the margin from all the small ones.
 func (s *claimingRule) ask(d demand) claim.Demand {
-	share := s.ledger.shareBytes(d.tenant)
-	limit := claim.HighestLimit(share)
-	switch d.need {
-	case needNew:
-		limit = share
-	case needLargeGrowth:
-		limit = (share + limit) / 2
+	return claim.Demand{Tenant: d.tenant, Bytes: d.bytes, LimitBytes: s.limitFor(d.need, s.ledger.shareBytes(d.tenant))}
+}
+
+// limitFor keeps the limits more than the standing parts apart. So new records cannot take the
+// margin from values that grow, nor a few large values from all the small ones.
+func (s *claimingRule) limitFor(n need, share int64) int64 {
+	standing := claim.StandingBytes(share)
+	large, small := share+standing*3/2, claim.HighestLimit(share)
+	if s.format < format.Nine { // a proposer of version 0.2 has twice the standing part
+		large, small = share+standing, share+2*standing
 	}
-	return claim.Demand{Tenant: d.tenant, Bytes: d.bytes, LimitBytes: limit}
+	switch n {
+	case needNew:
+		return share
+	case needLargeGrowth:
+		return large
+	}
+	return small
 }
 
 func (s *claimingRule) isKept(d demand) bool { return s.takesKeptRoom != nil && s.takesKeptRoom(d) }

@@ -57,6 +57,8 @@ type write struct {
 	// A put of a head is followed by the pages that replacedHead lacks.
 	replacedHead collection.Head
 	pages        []collection.Placed
+	// replacedBytes is the size of the collection that had that head.
+	replacedBytes int
 }
 
 // Reads names the records that a command may use, as expectations.

@@ -25,6 +25,15 @@ func (d *Draft) needsPages(collectionBytes int) bool {
 	return collectionBytes > d.maxValueBytes/4 && !d.lacksPages()
 }
 
+// staysWhole reports that a collection which replaces a value gets no pages. One that format 7 has stored whole
+// stays so for as long as it can. Pages take more room, which a full store would not give it even to shrink.
+func (d *Draft) staysWhole(old *value, kind EntryKind, collectionBytes int) bool {
+	if old.kind == kind && d.needsPages(len(d.contentsOf(old))) {
+		return collectionBytes <= d.maxValueBytes
+	}
+	return old.kind != EntryPaged && !d.needsPages(collectionBytes)
+}
+
 // draftPages is a draft's large collections.
 type draftPages struct {
 	// byKey has the pages of each key that has a head, and may have others.
@@ -83,14 +92,14 @@ func (d *Draft) Pages(key []byte) []*collection.Page {
 // PutCollection is Put for a hash, a list, a set or a sorted set.
 func (d *Draft) PutCollection(key []byte, kind EntryKind, pages []*collection.Page, expiresMs int64) {
 	c := d.peek(key)
-	if c.kind != EntryPaged && !d.needsPages(collection.Bytes(pages)) {
+	if d.staysWhole(&c.value, kind, collection.Bytes(pages)) {
 		data := collection.Join(pages)
 		d.Put(key, kind, data, expiresMs)
 		d.pages.putBytes += len(data)
 		return
 	}
 	w := d.writeOfHead(key, &c.value)
-	head, fresh := w.replacedHead.Next(byte(kind), pages)
+	head, fresh := w.replacedHead.Next(byte(kind), pages, w.replacedBytes)
 	w.put.Hold, w.put.TTLMs, w.pages = head, expiresMs, fresh
 	d.pages.byKey[string(key)] = pages
 	d.runPut(w.put)
@@ -116,7 +125,11 @@ func (d *Draft) writeOfHead(key []byte, v *value) *write {
 		d.emptyEarlierPuts(key)
 	}
 	put := command.Op{Kind: command.KindPut, Key: slices.Clone(key), N: command.OpaquePaged}
-	d.writes = append(d.writes, write{put: put, replacedHead: d.headOf(v)})
+	w := write{put: put, replacedHead: d.headOf(v)}
+	if v.kind == EntryPaged {
+		w.replacedBytes = collection.Bytes(d.pages.byKey[string(key)])
+	}
+	d.writes = append(d.writes, w)
 	return &d.writes[len(d.writes)-1]
 }
 

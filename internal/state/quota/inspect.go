@@ -31,7 +31,7 @@ func (e *evaluator) inspect(op *command.Op, c *cell) {
 		reply.number("balance", c.balance)
 		e.inspectHolds(reply, c)
 	case c.kind.IsOpaque():
-		reply.number("bytes", wide(int64(shownBytes(c))))
+		reply.number("bytes", wide(int64(e.shownBytes(c))))
 	case c.kind == EntryWindow:
 		reply.use(windowUse(op, c), op.Limit)
 	case c.kind == EntrySliding:

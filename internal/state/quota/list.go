@@ -74,6 +74,11 @@ func holdItem(key, name []byte, h hold, now command.Time) command.Reply {
 func (ks *keyspace) listDraws(items [][]byte, name []byte, record remembered, prefix []byte, now command.Time) [][]byte {
 	for b := range record.openBudgets {
 		key, h := ks.keyOfDraw(b), b.hold(record.end())
+		if key == nil && h.deadline > now && bytes.HasPrefix(name, prefix) {
+			if standIn := ks.standInFor(b); standIn != nil {
+				items = append(items, holdItem(standIn, name, hold{}, now))
+			}
+		}
 		if key == nil || h.deadline <= now || !ks.serves(key) {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -226,8 +227,11 @@ func (e *evaluator) shownKind(c *cell) EntryKind {
 }
 
 // shownBytes is the size of an opaque value. Pages count as full.
-func shownBytes(c *cell) int {
-	if c.kind == EntryPaged {
+func (e *evaluator) shownBytes(c *cell) int {
+	if c.kind == EntryPaged && e.format >= format.Nine {
+		e.table.CheckWhole(c.key)
+		return collection.Head(e.contents(&c.value)).Records() * collection.PageBytes
+	} else if c.kind == EntryPaged {
 		return collection.Head(c.data).Len() * collection.PageBytes
 	}
 	return len(c.data)

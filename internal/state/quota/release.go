@@ -13,7 +13,11 @@ import (
 // release gives back what a hold has of one budget, as if it had never drawn on it. It is for TH.PURGE.
 func (e *evaluator) release(name *table.Key, op *command.Op) {
 	record, b := e.copyOfDraw(name, op.Key)
-	found := b != nil && record.end() > max(e.stamp, e.clock)
+	if b == nil {
+		e.out = command.AppendInts(e.out, oneIf(e.releaseGone(name, op.Key)))
+		return
+	}
+	found := record.end() > max(e.stamp, e.clock)
 	if e.out = command.AppendInts(e.out, oneIf(found)); !found {
 		return
 	}

@@ -1,0 +1,98 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// slideList takes some entries off the front of a list and adds equal ones at its end. It returns the room that this needed.
+func slideList(t *testing.T, m *Machine, dropped, added, serial int) need {
+	t.Helper()
+	key := []byte("log")
+	d := startOn(NewDraft(), m, epoch, key)
+	list, _ := listIn(d, key)
+	list.Apply(collection.Edit{To: dropped})
+	list.Apply(collection.Edit{From: list.Len(), To: list.Len(), With: slices.Repeat([]collection.Entry{{Name: fmt.Appendf(nil, "%015d", serial)}}, added)})
+	d.PutCollection(key, EntryList, list.Pages(), 0)
+	commit, fits := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
+	needed := m.Find(nil, commit, epoch).greatest()
+	if !fits || apply(m, commit, epoch).NeedsRunner() {
+		t.Fatalf("a commit of %d bytes failed", len(commit))
+	}
+	return needed
+}
+
+func TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom(t *testing.T) {
+	m := NewMachine(Config{Chunks: 2, OffHeap: true})
+	defer m.Close()
+	for serial := range 4 {
+		slideList(t, m, 0, 2000, serial)
+	}
+	for step := range 319 {
+		if slideList(t, m, 50, 50*int(oneIf(step < 160)), 10+step) != needNothing {
+			t.Fatalf("step %d needs room", step)
+		}
+	}
+}
+
+func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {
+	m := NewMachine(Config{Chunks: 2, OffHeap: true})
+	defer m.Close()
+	m.SetFormat(format.First)
+	slideList(t, m, 0, 900, 0)
+	m.SetFormat(format.Supported.Newest)
+	before := m.Footprint()
+	if slideList(t, m, 1, 0, 0) != needNothing {
+		t.Error("a removal needs room")
+	}
+	if slideList(t, m, 0, 1, 1); m.Footprint() != before {
+		t.Errorf("at its old size it takes %v, and took %v", m.Footprint(), before)
+	}
+	for serial := range 10 { // to more than one value holds
+		slideList(t, m, 0, 400, serial)
+	}
+}
+
+// Commands that arrive together take a tenant as far as their limit and the standing parts.
+func TestEachNeedLeavesSomeOfASharesMarginForTheNext(t *testing.T) {
+	spend := command.Op{Key: []byte("customer")}
+	for _, share := range []int64{16 << 10, 64 << 10, 8 << 20} {
+		for _, c := range []struct {
+			format       format.Number
+			first, later need
+		}{
+			{format.Eight, needNew, needSmallGrowth}, {format.Nine, needNew, needSmallGrowth},
+			{format.Nine, needNew, needLargeGrowth}, {format.Nine, needLargeGrowth, needSmallGrowth},
+		} {
+			rule := claimingRule{format: c.format}
+			if left := rule.limitFor(c.later, share) - rule.limitFor(c.first, share) - claim.StandingBytes(share); left < opGrowth(&spend).plus(booksFootprint(&spend)).MemoryBytes {
+				t.Errorf("%+v: of a share of %d, %d bytes are left", c, share, left)
+			}
+		}
+	}
+}
+
+func TestNewKeysThatArriveTogetherLockNoCustomerOut(t *testing.T) {
+	for gap := int64(100); gap < 600; gap += 50 {
+		l := newTenantsLanes(sharing(testShareBytes, "a:"))
+		l.do(parse("plan set p 1000 0 month1"))
+		l.do(parse("spend 1 a:customer=p"))
+		for i := 0; l.usedBytes(0) < testShareBytes-gap-100; i++ {
+			l.do(parse(fmt.Sprintf("set a:%d 1", i)))
+		}
+		l.passTime(6 * command.Second)
+		for i := range 40 * len(l.admissions) {
+			l.offer(i%len(l.admissions), parse(fmt.Sprintf("set a:last:%d 1", i)))
+		}
+		l.land()
+		if reply := l.do(parse("spend 1 a:customer=p")); reply.Code() != 0 {
+			t.Errorf("with %d bytes beyond the share, the customer gets %v", l.usedBytes(0)-testShareBytes, reply)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# 3017: A list of equal entries could not be trimmed
+
+**Found by** independent checks of the Redis side and of disks.
+
+**How it showed.** In a full store or share, `LTRIM` and `LPOP` got `OOM` on a list with long runs of equal entries, and such a log could not slide.
+
+**Cause.** Equal pages share a record. Cutting into one took a spare record, and the same write asked for a new spare.
+
+**Mend.** A head keeps a spare for each page that shares a record, and only a write that makes the collection larger asks for spares. A head of 0.2 gains two with each such write.
+A record for every page would be simpler. But one command may write only 64 KiB, and a limiter that pushes 5,000 equal entries fits that only because they share.
+
+**Tests.** `TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom`, `TestAHeadThatLacksSparesShrinksWithoutNewOnes`.
+
+**Cost.** A list of equal entries now counts for as much room as any other of its size, and its head is up to twice as long.

@@ -1,0 +1,106 @@
+package upgrade
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+)
+
+// A filling makes its i-th record, and later changes or ends it in a way that a full store must take.
+type filling struct {
+	name       string
+	since      format.Number
+	make, then func(i string) []any
+}
+
+var fillings = []filling{
+	{"counters", format.First, func(i string) []any { return []any{"SET", i, 5} }, func(i string) []any { return []any{"DECR", i} }},
+	{"holds", format.First, func(i string) []any { return []any{"TH.RESERVE", "b", i, 1, hourMs} }, func(i string) []any { return []any{"TH.SETTLE", "b", i, 1} }},
+	{"ids", format.First, func(i string) []any { return []any{"TH.ONCE", i, hourMs, "TH.DEBIT", "b", 1} }, func(i string) []any { return []any{"TH.FORGET", i} }},
+	{"buckets", format.First, limit("TH.TAKE"), limit("TH.TAKE")},
+	{"windows", format.First, limit("TH.WINDOW"), limit("TH.WINDOW")},
+	{"lists", format.First, longList, func(i string) []any { return []any{"LPOP", i} }},
+	{"sliding windows", format.Eight, limit("TH.SLIDE"), limit("TH.SLIDE")},
+	{"books", format.Eight, spend, spend},
+	{"joint holds", format.Eight,
+		func(i string) []any {
+			return []any{"TH.HOLD", i, hourMs, "DEBIT", "b", 2, "TAKE", i, 2, 9, 100 * hourMs}
+		},
+		func(i string) []any { return []any{"TH.CLOSE", i, "DEBIT", "b", 1, "TAKE", i, 1, 9, 100 * hourMs} }},
+}
+
+func limit(command string) func(string) []any {
+	const centuryMs = 3_150_000_000_000
+	return func(key string) []any { return []any{command, key, 1, 9, centuryMs} }
+}
+
+func spend(key string) []any { return []any{"TH.SPEND", key, 1, "PLAN", "p"} }
+
+func longList(key string) []any {
+	return append([]any{"RPUSH", key}, slices.Repeat([]any{fmt.Sprintf("%0100d", 0)}, 130)...)
+}
+
+// upgradeOfFullStores uses the least memory, which fills before the disk does.
+func upgradeOfFullStores(t *testing.T, previous, this release) {
+	for _, f := range fillings {
+		if f.since > previous.newest {
+			continue
+		}
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			config := local.Config{Replicas: 1, ServeFlags: []string{"--max-memory=160MiB", "--checkpoint-every=8MiB"}}
+			c, file := startCluster(t, previous, config), filepath.Join(t.TempDir(), "backup")
+			f.fill(t, connect(t, c.Replicas[0]))
+			mustRun(t, c.tool("backup", file)...)
+			c.Replicas[0].Kill()
+
+			c.start(c.Replicas[0], this)
+			f.goOn(t, c, 0)
+			mustRun(t, c.activation(this.newest)...)
+			f.goOn(t, c, 20)
+			c.Replicas[0].Kill()
+			c.start(c.Replicas[0], this)
+			f.goOn(t, c, 40)
+
+			config.Backup = file
+			f.goOn(t, startCluster(t, this, config), 0)
+		})
+	}
+}
+
+func (f filling) fill(t *testing.T, client *redis.Client) {
+	ctx := localtest.Context(t)
+	must(t, client.Set(ctx, "b", 1<<40, 0).Err())
+	if f.since >= format.Eight {
+		must(t, client.Do(ctx, "TH.PLAN", "SET", "p", "ALLOWANCE", 100, "EVERY", "MONTH").Err())
+	}
+	for i := 0; ; {
+		batch := client.Pipeline()
+		for range 1 + 199*min(i/60, 1) { // those that are used again go alone, so that none is turned away
+			batch.Do(ctx, f.make(fmt.Sprint(i))...)
+			i++
+		}
+		if _, err := batch.Exec(ctx); redis.HasErrorPrefix(err, "OOM") && i > 60 {
+			return
+		} else if !redis.HasErrorPrefix(err, "TRYAGAIN") || i <= 60 {
+			must(t, err)
+		}
+	}
+}
+
+func (f filling) goOn(t *testing.T, c cluster, first int) {
+	t.Helper()
+	client := connect(t, c.Replicas[0])
+	for i := first; i < first+20; i++ {
+		if reply := client.Do(t.Context(), f.then(fmt.Sprint(i))...); reply.Err() != nil {
+			t.Fatal(reply)
+		}
+	}
+}
