@@ -22,7 +22,7 @@ func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, item
 				item = command.AppendBulk(command.AppendArray(nil, 1), plan)
 			}
 		case space == spaceOnce && l.Of == command.IDs:
-			if ends := decodeRemembered(b).deadline; ends > now && bytes.HasPrefix(name, l.Prefix) && !command.IsMarkedID(name) && !m.holdsElsewhere(decodeRemembered(b)) {
+			if ends := decodeRemembered(b).deadline; ends > now && idHasPrefix(name, l.Prefix) && !command.IsMarkedID(name) && !m.holdsElsewhere(decodeRemembered(b)) {
 				item = command.AppendInt(command.AppendBulk(command.AppendArray(nil, 2), name), ceilMs(ends-now))
 			}
 		case space == spaceOnce && l.Of == command.Holds:
@@ -47,6 +47,12 @@ func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, item
 		return int(oneIf(item != nil))
 	})
 	return next, items
+}
+
+// idHasPrefix looks past the mark of a database, as rights and shares do.
+func idHasPrefix(id, prefix []byte) bool {
+	_, name := command.SplitKey(id)
+	return bytes.HasPrefix(name, prefix)
 }
 
 // listBooks goes by the agreed clock, before which no command can run any more.
@@ -74,7 +80,7 @@ func holdItem(key, name []byte, h hold, now command.Time) command.Reply {
 func (ks *keyspace) listDraws(items [][]byte, name []byte, record remembered, prefix []byte, now command.Time) [][]byte {
 	for b := range record.openBudgets {
 		key, h := ks.keyOfDraw(b), b.hold(record.end())
-		if key == nil && h.deadline > now && bytes.HasPrefix(name, prefix) {
+		if key == nil && h.deadline > now && idHasPrefix(name, prefix) {
 			if standIn := ks.standInFor(b); standIn != nil {
 				items = append(items, holdItem(standIn, name, hold{}, now))
 			}

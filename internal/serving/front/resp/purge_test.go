@@ -71,3 +71,11 @@ func TestAPrefixFindsHoldsInEveryDatabase(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrefixFindsEveryIdThatItsSpenderMayName(t *testing.T) {
+	g := startGuarded(t, Config{})
+	w := g.login("gateway")
+	w.send("TH.ONCE \xff\x00db\x01a:hidden 60000 TH.DEBIT a:budget 1")
+	w.expect("[1 99]")
+	g.login("manager").play(`TH.PURGE IDS a: 0 → ["0" 1]`)
+}
