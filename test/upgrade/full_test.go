@@ -56,6 +56,9 @@ func upgradeOfFullStores(t *testing.T, previous, this release) {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			config := local.Config{Replicas: 1, ServeFlags: []string{"--max-memory=160MiB", "--checkpoint-every=8MiB"}}
+			if f.name == "holds" { // there the slack of so small a memory would hide a larger count for each
+				config.ServeFlags[0] = "--max-memory=256MiB"
+			}
 			c, file := startCluster(t, previous, config), filepath.Join(t.TempDir(), "backup")
 			f.fill(t, connect(t, c.Replicas[0]))
 			mustRun(t, c.tool("backup", file)...)
