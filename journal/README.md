@@ -655,6 +655,9 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3014: [Events were missing or out of order](3014-events-were-missing-or-out-of-order.md)
 - 3015: [A lock lost the length of a pause](3015-a-lock-lost-a-pause.md)
 - 3016: [Scripts starved on an allowance](3016-scripts-starved-on-an-allowance.md)
+- 3017: [3017: A list of equal entries could not be trimmed](3017-a-list-of-equal-entries-could-not-be-trimmed.md)
+- 3018: [3018: New keys used up a share's margin](3018-new-keys-used-up-a-shares-margin.md)
+- 3019: [3019: Holds on deleted budgets could not be purged](3019-holds-on-deleted-budgets-could-not-be-purged.md)
 - 3021: [Two purges wrote more than they claimed](3021-two-purges-wrote-more-than-they-claimed.md)
 - 3030: [A held allowance is an advance](3030-a-held-allowance-is-an-advance.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
@@ -737,6 +740,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3406: [The status named every tenant](3406-the-status-named-every-tenant.md)
 - 3407: [A Go client's change of a plan was not audited](3407-a-go-clients-change-of-a-plan-was-not-audited.md)
 - 3408: [A body was run as the next request](3408-a-body-was-run-as-a-request.md)
+- 3409: [Ids hid from the purge](3409-ids-hid-from-the-purge.md)
 - 3430: [The gate let a user test guesses with no audit line](3430-the-gate-let-a-user-test-guesses-unaudited.md)
 - 3431: [A refusal showed another's balance](3431-a-refusal-showed-anothers-balance.md)
 - 3501: [3501: An import copied a third of a cluster](3501-an-import-copied-a-third-of-a-cluster.md)
@@ -746,7 +750,10 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3505: [3505: The restore steps overwrote the files that they kept](3505-the-restore-steps-overwrote-the-files-that-they-kept.md)
 - 3506: [3506: A failed backup of groups spoilt the earlier one](3506-a-failed-backup-of-groups-spoilt-the-earlier-one.md)
 - 3507: [3507: Backups in S3 replaced and removed each other](3507-backups-in-s3-replaced-and-removed-each-other.md)
+- 3508: [3508: A full store of the first release did not open](3508-a-full-store-of-the-first-release-did-not-open.md)
+- 3509: [3509: An upgrade made trimming a log fail](3509-an-upgrade-made-trimming-a-log-fail.md)
 - 3510: [3510: Times that a restore left behind](3510-times-that-a-restore-left-behind.md)
 - 3511: [3511: A restore chose another group](3511-a-restore-chose-another-group.md)
 - 3512: [3512: An export overstated a sliding window](3512-an-export-overstated-a-sliding-window.md)
 - 3513: [3513: An import lengthened lives and doubled lists](3513-an-import-lengthened-lives-and-doubled-lists.md)
+- 3530: [3530: The package did not upgrade a machine](3530-the-package-did-not-upgrade-a-machine.md)
