@@ -9,6 +9,9 @@
 **The mend.** The loop already knows when it last saw each socket empty. If input came over ten seconds after that, it is dated at that look. Whatever has an id or a hold is then refused as held up.
 Ending every connection after a pause would have raced with their readers, and cost all gateways a new login.
 
-**The test.** `poll.TestWhatComesAtTheEndOfALongPauseIsDatedFromItsStart`.
+**That was half of it.** An independent check of the mend woke the edge after the link had healed, but before the client's next retransmission, and was charged twice.
+So a look that is over ten seconds late also ends each connection that has had to resend replies meanwhile, or has some unsent. The kernel's keepalive ends the idle ones by itself.
+
+**The tests.** `poll.TestWhatComesAtTheEndOfALongPauseIsDatedFromItsStart` and `poll.TestACutThatHealedInAPauseEndsItsConnection`.
 
 **The cost.** Such commands from the last five seconds of a long pause get `TRYAGAIN`, as the earlier ones did already. A machine that is frozen with its clocks was not tried.

@@ -30,18 +30,38 @@ func Listen(addr string) (net.Listener, error) {
 }
 
 // clients has every client's socket. It has a timer only while there are any.
-var clients = roster{descriptors: map[*socket]int{}}
+var clients = roster{descriptors: map[*socket]watchedClient{}}
 
 type roster struct {
 	mu          sync.Mutex
-	descriptors map[*socket]int
-	lookIsDue   bool
+	descriptors map[*socket]watchedClient
+	// lookPlannedAt is zero unless a look is due.
+	lookPlannedAt time.Duration
+}
+
+type watchedClient struct {
+	fd int
+	// contact is as of the last look.
+	contact
+}
+
+// contact is what the kernel knows of a client's machine.
+type contact struct {
+	isCutOff bool
+	// resent counts the packets that have been sent again, and hasUnsent says that the client has no room for more.
+	resent    uint32
+	hasUnsent bool
+}
+
+// mayHaveBrokenSince is for a time in which nobody looked. The kernel ends a silent connection by itself, unless that has replies to deliver.
+func (c contact) mayHaveBrokenSince(before contact) bool {
+	return c.resent-before.resent > 1 || before.hasUnsent || c.hasUnsent
 }
 
 func (r *roster) add(s *socket, fd int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.descriptors[s] = fd
+	r.descriptors[s] = watchedClient{fd: fd}
 	r.planLook()
 }
 
@@ -53,8 +73,8 @@ func (r *roster) remove(s *socket) {
 }
 
 func (r *roster) planLook() {
-	if !r.lookIsDue && len(r.descriptors) > 0 {
-		r.lookIsDue = true
+	if r.lookPlannedAt == 0 && len(r.descriptors) > 0 {
+		r.lookPlannedAt = now()
 		time.AfterFunc(timeouts.ClientSilentLook, r.look)
 	}
 }
@@ -62,19 +82,27 @@ func (r *roster) planLook() {
 func (r *roster) look() {
 	r.mu.Lock()
 	sockets := slices.AppendSeq(make([]*socket, 0, len(r.descriptors)), maps.Keys(r.descriptors))
-	r.lookIsDue = false
+	wasPaused := now()-r.lookPlannedAt > timeouts.ClientSilent
+	r.lookPlannedAt = 0
 	r.planLook()
 	r.mu.Unlock()
 	for _, s := range sockets {
-		r.endIfCutOff(s)
+		r.endIfCutOff(s, wasPaused)
 	}
 }
 
 // endIfCutOff leaves the socket to its reader, who finds the end of the input. The kernel answers any more with a reset.
-func (r *roster) endIfCutOff(s *socket) {
+func (r *roster) endIfCutOff(s *socket, wasPaused bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if fd, ok := r.descriptors[s]; ok && isCutOff(fd) {
-		_ = unix.Shutdown(fd, unix.SHUT_RDWR)
+	c, ok := r.descriptors[s]
+	if !ok {
+		return
+	}
+	before := c.contact
+	c.contact = contactOf(c.fd)
+	r.descriptors[s] = c
+	if c.isCutOff || wasPaused && c.mayHaveBrokenSince(before) {
+		_ = unix.Shutdown(c.fd, unix.SHUT_RDWR)
 	}
 }

@@ -8,12 +8,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
-// isCutOff reports that the other machine has long been silent, though it was asked again and again.
+// contactOf takes the other machine for cut off if it has long been silent, though it was asked again and again.
 // One unanswered probe says nothing: those for a client that does not read are minutes apart.
-func isCutOff(fd int) bool {
+func contactOf(fd int) contact {
 	info, known := (&socket{fd: fd}).info()
-	return known && max(info.Probes, info.Retransmits) > 1 &&
+	isCutOff := known && max(info.Probes, info.Retransmits) > 1 &&
 		time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond >= timeouts.ClientSilent
+	return contact{isCutOff, info.Total_retrans, info.Notsent_bytes > 0}
 }
 
 // wasUnwatched reports that nobody had looked at a socket for so long before input came, as in a pause

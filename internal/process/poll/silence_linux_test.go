@@ -75,7 +75,7 @@ func withSocket(t *testing.T, f func(client net.Conn, server *socket)) {
 
 func TestLookingForSilenceAllocatesNothing(t *testing.T) {
 	withSocket(t, func(_ net.Conn, server *socket) {
-		if allocs := testing.AllocsPerRun(100, func() { isCutOff(server.fd) }); allocs > 0 {
+		if allocs := testing.AllocsPerRun(100, func() { contactOf(server.fd) }); allocs > 0 {
 			t.Errorf("%v allocations for each connection in each second", allocs)
 		}
 	})
@@ -95,4 +95,26 @@ func TestWhatComesAtTheEndOfALongPauseIsDatedFromItsStart(t *testing.T) {
 			t.Errorf("after %v without a look, it passes for %v old", pause, age)
 		}
 	})
+}
+
+func TestACutThatHealedInAPauseEndsItsConnection(t *testing.T) {
+	for _, c := range []struct{ cut, paused bool }{{true, true}, {true, false}, {false, true}} {
+		withSocket(t, func(_ net.Conn, server *socket) {
+			if c.cut {
+				deaf := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
+				if err := unix.SetsockoptSockFprog(server.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &deaf}); err != nil {
+					t.Fatal(err)
+				}
+				for server.send([]byte("a reply")); contactOf(server.fd).resent < 2; {
+					time.Sleep(10 * time.Millisecond)
+				}
+				unix.SetsockoptInt(server.fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+			}
+			r := roster{descriptors: map[*socket]watchedClient{server: {fd: server.fd}}}
+			r.endIfCutOff(server, c.paused)
+			if _, err := server.receive(make([]byte, 1)); (err != unix.EAGAIN) != (c.cut && c.paused) {
+				t.Errorf("%+v: a read gives %v", c, err)
+			}
+		})
+	}
 }

@@ -19,8 +19,8 @@ func (s *socket) arrival(notBefore time.Duration) Arrival {
 	return Arrival{Earliest: epoch.Add(notBefore), Latest: time.Now()}
 }
 
-// isCutOff leaves it to the kernel's keepalive, which ends only idle connections.
-func isCutOff(int) bool { return false }
+// contactOf leaves it to the kernel's keepalive, which ends only idle connections.
+func contactOf(int) contact { return contact{} }
 
 func limitHandshakes(uintptr) {}
 
