@@ -132,6 +132,11 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)
 		}
 	}
+	for f := range n.followers.All(n.now) {
+		if f.NewestFormat < a.Format {
+			return fmt.Errorf("the follower at %s does not have format %d, so upgrade it or stop it first; %w", f.Address, a.Format, errNotActivatable)
+		}
+	}
 	position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
 	if position == 0 {
 		return errors.New("another barrier of this replica's is still on its way")

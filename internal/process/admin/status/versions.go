@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -26,7 +27,7 @@ type Versions struct {
 	Lines []string `json:"lines,omitempty"`
 }
 
-func versionsOf(members []Member) (v Versions) {
+func versionsOf(members []Member, followers []replica.FollowerStatus) (v Versions) {
 	newest := make([]format.Number, len(members)) // zero for a replica that nobody hears
 	for _, m := range members {
 		if m.Report == nil {
@@ -45,11 +46,16 @@ func versionsOf(members []Member) (v Versions) {
 		return v
 	}
 	line := fmt.Sprintf("format %d is in force", v.Format)
-	if least, most := slices.Min(newest), slices.Max(newest); least > v.Format {
+	least, most := slices.Min(newest), slices.Max(newest)
+	old := slices.IndexFunc(followers, func(f replica.FollowerStatus) bool { return f.NewestFormat < least })
+	switch {
+	case least > v.Format && old >= 0:
+		line += fmt.Sprintf("; the follower at %s does not have format %d", followers[old].Address, least)
+	case least > v.Format:
 		v.Activatable = least
 		line = fmt.Sprintf("the upgrade is not finished: %s, so commands behave as in the release before, with its known wrong answers, and a roll back is still possible; "+
 			"to finish it, run \"tallyhouse activate %d\"", line, least)
-	} else if most > v.Format {
+	case most > v.Format:
 		have := len(slices.DeleteFunc(newest, func(f format.Number) bool { return f < most }))
 		line += fmt.Sprintf("; %d of %d replicas are seen to have format %d", have, len(members), most)
 	}

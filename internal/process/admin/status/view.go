@@ -131,7 +131,8 @@ func Combine(answers []Answer) View {
 		}
 	}
 	tenants := sumTenants(members)
-	return View{health, summary, members, followersOf(all), nil, tenants, versionsOf(members), latency.BoundsMicros[:], diagnosis}
+	followers := followersOf(all)
+	return View{health, summary, members, followers, nil, tenants, versionsOf(members, followers), latency.BoundsMicros[:], diagnosis}
 }
 
 func clusterSize(answers []Answer) (size int) {
