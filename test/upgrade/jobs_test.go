@@ -11,12 +11,12 @@ import (
 )
 
 // A job sets up its keys, and returns its step and its audit. Steps are numbered from 1.
-// All but meanings use only what means the same in both formats, so every reply is known beforehand.
+// All but meanings and names use only what means the same in both formats, so every reply is known beforehand.
 type job func(*worker) (step func(n int64), audit func())
 
 var jobs = map[string]job{
 	"counters": counters, "limits": limits, "holds": holds, "ids": ids, "expiry": expiry, "scripts": scripts, "shares": shares,
-	"meanings": meanings,
+	"meanings": meanings, "names": names,
 }
 
 const (
@@ -117,6 +117,25 @@ func meanings(w *worker) (func(int64), func()) {
 			stopped = true
 		default:
 			w.t.Errorf("%s: at a balance of %d the repeat gave %v; the debits should have stopped: %v", w.name, balance, reply, mustStop)
+		}
+	}
+	return step, func() { w.expect(is(balance), "GET %s", w.name) }
+}
+
+// names reserves under a name that it has just settled without a hold. Format 9 refuses that, and the earlier ones grant it.
+func names(w *worker) (func(int64), func()) {
+	balance, stopped := int64(plenty), false
+	w.run("TH.ADD %s %d", w.name, balance)
+	step := func(n int64) {
+		mustStop := stopped || w.activated.Load()
+		w.expect(is(0, balance), "TH.SETTLE %s hold-%d 0", w.name, n)
+		switch reply, err := w.try("TH.RESERVE %s hold-%d 1 %d", w.name, n, hourMs); {
+		case err == nil && slices.Equal(reply, is(1, balance-1)) && !mustStop:
+			balance--
+		case err != nil && strings.Contains(err.Error(), "settled") && w.activating.Load():
+			stopped = true
+		default:
+			w.t.Errorf("%s: at a balance of %d the reserve gave %v, %v; the grants should have stopped: %v", w.name, balance, reply, err, mustStop)
 		}
 	}
 	return step, func() { w.expect(is(balance), "GET %s", w.name) }
