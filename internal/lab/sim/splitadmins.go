@@ -35,8 +35,25 @@ func (s *splits) startAdmins() *admins {
 		}
 		s.after(s.upTo(60*ms), again)
 	}
+	a.stallThroughTheSplit()
 	again()
 	return a
+}
+
+// stallThroughTheSplit has changes on their way through an edge that may hear nothing until the first split is over.
+func (a *admins) stallThroughTheSplit() {
+	e, others := a.newStoreEdge(0), a.ways
+	a.runFor(50 * ms)
+	way := e.ways[0]
+	way.heldUntil = a.now + a.upTo(time.Second)
+	for _, l := range way.links {
+		if l != nil {
+			l.arrivesAt = way.heldUntil
+		}
+	}
+	a.ways = []*storeEdge{e}
+	a.changePlanTwice()
+	a.ways = append(others, e)
 }
 
 // ask calls then only with an outcome.

@@ -57,6 +57,10 @@ func TestARefusalIsMadeSureThroughAnEdgeWithGroups(t *testing.T) {
 	for _, again := range s.take() {
 		s.reply(again, command.AppendError(nil, command.CodeOOM, "full"))
 	}
-	s.reply(s.takeOne(), command.Withdrawn)
+	withdrawal := s.takeOne()
+	if !withdrawal.command.IsWithdrawal() {
+		t.Fatalf("it sends %v", withdrawal.command)
+	}
+	s.reply(withdrawal, command.Withdrawn)
 	s.wantAnswer(tag, command.CodeOOM)
 }

@@ -190,7 +190,7 @@ func (c *Client) sessionExpired(now time.Duration, cmd *pending, from *link, rep
 // encode returns a command as it goes on the wire, valid until the next call.
 func (c *Client) encode(cmd *pending, to *link) []byte {
 	switch s := cmd.session; {
-	case cmd.withdrawing && to.takesChains():
+	case cmd.withdrawing && to.withdraws(cmd):
 		c.scratch = cmd.appendWithdrawal(c.scratch[:0])
 	case s == nil:
 		return cmd.body

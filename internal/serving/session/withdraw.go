@@ -18,9 +18,10 @@ const mostStuckSessions = 4
 // takesChains reports whether the link's server runs chained commands and withdrawals.
 func (l *link) takesChains() bool { return l.said.Format >= format.Eight }
 
-// withdrawsInEveryGroup is for an edge that has several. Its reply to a withdrawal is one group's, so it cannot speak for a command that all must run.
-func (l *link) withdrawsInEveryGroup(cmd *pending, verdict command.Reply) bool {
-	return len(l.said.Members) > 0 && !verdict.IsGroupDown() && !command.Command(cmd.body).IsForEveryGroup()
+// withdraws reports whether the link's server takes a withdrawal of a command.
+// An edge with groups gives one group's reply to that, so it cannot speak for a command that all must run.
+func (l *link) withdraws(cmd *pending) bool {
+	return l.takesChains() || len(l.said.Members) > 0 && !command.Command(cmd.body).IsForEveryGroup()
 }
 
 // hearVerdict passes a verdict on if no copy can run, and otherwise sets out to make sure of that.
@@ -32,7 +33,7 @@ func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdic
 	cmd.noteRefusal(verdict)
 	switch s := cmd.session; {
 	case cmd.withdrawing, cmd.open > 0 && cmd.last != from:
-	case from.takesChains(), from.withdrawsInEveryGroup(cmd, verdict):
+	case from.withdraws(cmd) && !command.Reply(verdict).IsGroupDown():
 		cmd.withdrawing, cmd.asked = true, 0
 		c.stats.Withdrawals++
 	case s != nil && cmd.doubtful && len(s.account.sessions) < mostStuckSessions:
