@@ -352,3 +352,16 @@ func TestASlashEndsAGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawalNeedsOnlyItsOwnGroup(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1)
+	w.run(untilDown)
+	withdrawal := w.submit(command.AppendWithdrawal(nil, command.NewSessionID(command.Time(zero.UnixNano()), 1), 1, 0))
+	w.run(5 * time.Millisecond)
+	knownbug.Expect(t, "With groups, a Go client can get UNKNOWN where OOM is due.", func() error {
+		if w.replies[withdrawal] != command.Withdrawn.String() {
+			return errors.New(w.replies[withdrawal])
+		}
+		return nil
+	})
+}
