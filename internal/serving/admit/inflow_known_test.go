@@ -1,0 +1,26 @@
+package admit
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+// While nobody reads, the kernel delays its acknowledgement, and the sender waits for that.
+func TestOneWriteThatWaitedForAnAcknowledgementIsDeep(t *testing.T) {
+	const sentAt, delayedAck = time.Second, 41 * time.Millisecond
+	var f Inflow
+	f.Begin(sentAt, Backlog{})
+	f.Add(sentAt, 2, 16_384, true)
+	f.Add(sentAt+delayedAck, 8, 83_926, false)
+	knownbug.Expect(t, "A pause can get a pipeline of long values refused.", func() error {
+		var terms submit.Terms
+		if f.Describe(&terms); !terms.Deep {
+			return errors.New("100 KB in one write is not deep")
+		}
+		return nil
+	})
+}
