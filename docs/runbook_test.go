@@ -21,9 +21,13 @@ func TestTheRestoreStepsKeepTheOldFilesWhenTheyAreRunAgain(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(data, "label"), []byte("old"), 0o600))
 	// Both tries fall in one second.
 	const standIns = "systemctl() { :; }; chown() { :; }; date() { echo 1; }; tallyhouse() { printf new > /var/lib/tallyhouse/label; }\n"
-	script := strings.ReplaceAll(standIns+steps+"\n"+steps, "/var/lib/tallyhouse", data)
+	const notesSync = `sync() { cmp -s "$2/label" /var/lib/tallyhouse/label && touch "$2/synced"; }` + "\n"
+	script := strings.ReplaceAll(standIns+notesSync+steps+"\n"+steps, "/var/lib/tallyhouse", data)
 	if out, err := exec.Command("bash", "-c", script).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
+	}
+	if synced, _ := filepath.Glob(data + ".old.*/synced"); len(synced) != 2 {
+		t.Error("the old files go before their copies are on the disk")
 	}
 	kept, err := filepath.Glob(data + ".old.*/label")
 	must(t, err)

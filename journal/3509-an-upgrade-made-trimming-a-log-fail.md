@@ -9,6 +9,6 @@
 **Mend.** A collection that is stored whole, and is over 12 KiB already, stays whole until it passes 48 KiB. Only the draft decides that, so it holds in format 8 too.
 Paging it at its first growth was the simpler rule, but a log of steady size grows with every second command.
 
-**Test.** `TestALogOfFormat7NeedsNoMoreRoomInALaterOne`, and the full stores of `TestUpgrades`.
+**Test.** `TestALogOfFormat7NeedsNoMoreRoomInALaterOne`.
 
 **Cost.** Each change of such a collection writes all of it, as in 0.1.

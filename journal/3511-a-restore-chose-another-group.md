@@ -8,6 +8,6 @@
 
 **Mend.** The files are named by the store's one numbering, which `restore` and `status` use too, and the help says so. A folder of 0.2 is read by that numbering, whatever its files are called.
 
-**Test.** `TestABackupsFilesHaveTheirGroupsNumbers`.
+**Test.** `TestABackupsFilesHaveTheirGroupsNumbers`. `status` now sorts its groups too, and either change alone makes that pass.
 
 **Cost.** None.

@@ -47,7 +47,7 @@ func longList(key string) []any {
 	return append([]any{"RPUSH", key}, slices.Repeat([]any{fmt.Sprintf("%0100d", 0)}, 130)...)
 }
 
-// upgradeOfFullStores uses the least memory, which fills before the disk does.
+// upgradeOfFullStores uses the least memory, which fills before the disk does. A small disk leaves it little slack.
 func upgradeOfFullStores(t *testing.T, previous, this release) {
 	for _, f := range fillings {
 		if f.since > previous.newest {
@@ -55,10 +55,7 @@ func upgradeOfFullStores(t *testing.T, previous, this release) {
 		}
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			config := local.Config{Replicas: 1, ServeFlags: []string{"--max-memory=160MiB", "--checkpoint-every=8MiB"}}
-			if f.name == "holds" { // there the slack of so small a memory would hide a larger count for each
-				config.ServeFlags[0] = "--max-memory=256MiB"
-			}
+			config := local.Config{Replicas: 1, ServeFlags: []string{"--max-memory=160MiB", "--max-disk=32MiB"}}
 			c, file := startCluster(t, previous, config), filepath.Join(t.TempDir(), "backup")
 			f.fill(t, connect(t, c.Replicas[0]))
 			mustRun(t, c.tool("backup", file)...)

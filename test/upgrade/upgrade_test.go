@@ -25,6 +25,9 @@ func TestUpgrades(t *testing.T) {
 			previous, this := buildReleases(t, earlier)
 			t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, previous, this) })
 			t.Run("of full stores", func(t *testing.T) { upgradeOfFullStores(t, previous, this) })
+			if previous.newest >= format.Eight {
+				t.Run("of a promoted follower", func(t *testing.T) { promoteInAnUpgrade(t, previous, this) })
+			}
 			t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
 		})
 	}

@@ -122,7 +122,9 @@ type Bulletin struct {
 	// These are as in a digest.Testimony.
 	Checkpoints   []checkpoint.Name
 	Copy, Merging bool
-	asked         asking
+	// Fences are only for a follower whose release has format 9, since no earlier one can read them.
+	Fences []Fence
+	asked  asking
 }
 
 // Answering returns the bulletin as the answer to a report.
@@ -152,6 +154,7 @@ func (b *Bulletin) Write(w *wire.Writer) {
 		w.Uint(c.ID)
 		w.Fixed(c.Digest)
 	}
+	WriteFences(w, b.Fences)
 }
 
 // ReadBulletin reads what Write wrote.
@@ -166,5 +169,6 @@ func ReadBulletin(r *wire.Reader) *Bulletin {
 	for i := range b.Checkpoints {
 		b.Checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
 	}
+	b.Fences = ReadFences(r)
 	return b
 }

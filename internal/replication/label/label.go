@@ -111,7 +111,26 @@ func (l Label) stored() Label {
 }
 
 // Write replaces the folder's label in one step.
-func (l Label) Write(folder disk.Folder) error {
+func (l Label) Write(folder disk.Folder) error { return l.writeAs(File, folder) }
+
+// DraftFile is the label of a folder that is being founded. While it has that name, nothing in the folder has ever served.
+const DraftFile = "label-draft"
+
+// Found has fill write a new folder's other files, and makes them count in one step.
+func (l Label) Found(folder disk.Folder, fill func() error) error {
+	if err := l.writeAs(DraftFile, folder); err != nil {
+		return err
+	}
+	if err := fill(); err != nil {
+		return err
+	}
+	if err := folder.Rename(DraftFile, File); err != nil {
+		return err
+	}
+	return folder.Sync()
+}
+
+func (l Label) writeAs(name string, folder disk.Folder) error {
 	l = l.stored()
 	var w wire.Writer
 	l.Format.Write(&w)
@@ -138,7 +157,7 @@ func (l Label) Write(folder disk.Folder) error {
 		w.Bytes([]byte(l.Voters))
 		w.Bytes([]byte(l.Address))
 	}
-	return disk.WriteAtomic(folder, File, w)
+	return disk.WriteAtomic(folder, name, w)
 }
 
 // Read reads nothing but the format of a label that is in an unsupported one.

@@ -20,7 +20,7 @@ import (
 func requireOnlyOurFiles(folder disk.Folder) error {
 	names, err := folder.List()
 	for _, name := range names {
-		small := slices.ContainsFunc([]string{label.File, evidenceFile, forkFile, standbyFile, deposedFile}, func(file string) bool { return disk.IsChecked(name, file) })
+		small := slices.ContainsFunc([]string{label.File, evidenceFile, forkFile, standbyFile, fencesFile, deposedFile}, func(file string) bool { return disk.IsChecked(name, file) })
 		if !wal.Owns(name) && !checkpoint.Owns(name) && !small {
 			return fmt.Errorf("the folder is not a replica's, and is not empty: it holds %q. Check --data and what is mounted there, or move that file away", name)
 		}
@@ -55,11 +55,14 @@ func erase(folder disk.Folder) error {
 // Found formats an empty folder for one of a cluster's first replicas. f is the format
 // of the state that it has been given, or else the oldest that is supported: the first Join decides the cluster's.
 func Found(folder disk.Folder, id, replicas int, f format.Number, salt uint64, logFileBytes int64) error {
-	return foundAs(label.Label{Format: f, ID: id, Replicas: replicas, Salt: salt, Name: lineage.Founded(replicas, nil)}, folder, logFileBytes)
+	if err := foundLog(folder, salt, logFileBytes); err != nil {
+		return err
+	}
+	return label.Label{Format: f, ID: id, Replicas: replicas, Salt: salt, Name: lineage.Founded(replicas, nil)}.Write(folder)
 }
 
-func foundAs(l label.Label, folder disk.Folder, logFileBytes int64) error {
-	log, err := wal.Open(folder, wal.Options{FileBytes: logFileBytes, MaxBytes: 4 * logFileBytes, Salt: l.Salt})
+func foundLog(folder disk.Folder, salt uint64, logFileBytes int64) error {
+	log, err := wal.Open(folder, wal.Options{FileBytes: logFileBytes, MaxBytes: 4 * logFileBytes, Salt: salt})
 	if err != nil {
 		return err
 	}
@@ -67,10 +70,7 @@ func foundAs(l label.Label, folder disk.Folder, logFileBytes int64) error {
 	if _, err := log.Replay(0, func(wal.Position, []byte) error { return nil }); err != nil {
 		return err
 	}
-	if err := log.Write(0, paxos.Founding()); err != nil {
-		return err
-	}
-	return l.Write(folder)
+	return log.Write(0, paxos.Founding())
 }
 
 func checkMembership(id, replicas int) error {

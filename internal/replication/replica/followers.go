@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -36,8 +37,12 @@ func (n *Node) bulletin(m *follow.Report) follow.Bulletin {
 	if newest := n.Handover.newest; newest.Epoch >= m.WantsEpoch {
 		voters = newest
 	}
+	var fences []follow.Fence
+	if state.Member && m.NewestFormat >= format.Nine {
+		fences = n.Handover.fences
+	}
 	return follow.Bulletin{
-		Epoch: n.seat.voters.Epoch, ID: n.Protocol.ID, Voters: voters,
+		Epoch: n.seat.voters.Epoch, ID: n.Protocol.ID, Voters: voters, Fences: fences,
 		Member: state.Member, Serving: state.Member && n.Ready() && n.beacons.Time.KnowsTime(), Coordinator: state.Coordinator,
 		Base: state.Base, Time: n.Stamp(), Offer: n.offer(), Room: n.beacons.Rooms.Least(n.Bounds.RoomIn(n.seat.voters.Epoch)),
 		Checkpoints: testimony.Checkpoints, Copy: testimony.Copy, Merging: testimony.Merging, History: n.paxos.WitnessFor(m.Base), Tip: n.paxos.Tip(),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -45,13 +47,7 @@ func Restore(dir string, id, replicas int, f format.Number, origin []byte, fill 
 }
 
 func restoring(fill func(*checkpoint.Store) error) func(disk.Folder) error {
-	return func(folder disk.Folder) error {
-		err := withStore(folder, fill)
-		if err != nil {
-			_ = checkpoint.Erase(folder) // so that the next attempt finds it empty
-		}
-		return err
-	}
+	return func(folder disk.Folder) error { return withStore(folder, fill) }
 }
 
 // Inspect shows the saved state in a stopped replica's folder, and writes nothing there.
@@ -90,24 +86,39 @@ func found(dir string, id, replicas int, f format.Number, origin []byte, vacate 
 	if err := vacate(dir, folder); err != nil {
 		return err
 	}
-	if err := fill(folder); err != nil {
-		return err
-	}
 	l := label.Label{Format: f, ID: id, Replicas: replicas, Salt: rand.Uint64(), Name: lineage.Founded(replicas, origin), Home: disk.Home(dir)}
-	return foundAs(l, folder, 64*kib)
+	return l.Found(folder, func() error {
+		if err := fill(folder); err != nil {
+			return err
+		}
+		return foundLog(folder, l.Salt, 64*kib)
+	})
 }
 
+// requireEmpty clears away what an interrupted founding has left.
 func requireEmpty(dir string, folder disk.Folder) error {
 	names, err := folder.List()
 	if err != nil {
 		return err
 	}
+	interrupted := slices.Contains(names, label.DraftFile)
 	for _, name := range names {
-		if name != "lost+found" {
+		leftOver := disk.IsChecked(name, label.DraftFile) || interrupted && (wal.Owns(name) || checkpoint.Owns(name))
+		if !leftOver && name != "lost+found" {
 			return fmt.Errorf("%s %w: it holds %q, and only an empty folder can be formatted", dir, ErrNotEmpty, name)
 		}
 	}
-	return nil
+	return erase(folder)
+}
+
+// giveUpFounding precedes any use of a folder, which must then no longer pass for one that has never served.
+func giveUpFounding(folder disk.Folder) error {
+	names, err := folder.List()
+	isDraft := func(name string) bool { return disk.IsChecked(name, label.DraftFile) }
+	if !slices.ContainsFunc(names, isDraft) {
+		return err
+	}
+	return disk.RemoveAll(folder, isDraft)
 }
 
 // MarkFoundedAt is MarkFounded for a folder of this machine's.

@@ -38,9 +38,7 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) erro
 	if stopped != nil { // it has found no end, and a cut waits until the log is durable beyond its start
 		n.log.end, n.log.durable = n.log.start+1, n.log.start+1
 	}
-	id, _ := l.Role()
-	// A promotion compares bases, so a follower's counts even if only the time has moved it.
-	if n.Totals.applied == 0 && (id != label.FollowerID || n.paxos.Base() == savedBase) {
+	if n.paxos.Base() == savedBase { // barriers count too, since they change the format and the slots
 		return stopped
 	}
 	n.saved.cut(false)

@@ -173,6 +173,7 @@ func (n *Node) hearBulletin(from int, b *follow.Bulletin) {
 	}
 	if n.standing != blank {
 		n.paxos.HearTip(b.Tip)
+		n.keepFences(b.Fences...)
 	}
 	if s.watch.Hear(n.now, from, b); b.Member && n.Handover.newest.Find(s.sources[from-roster.FirstSource]) != roster.Nobody {
 		s.heardAt = n.now

@@ -149,8 +149,10 @@ type Server struct {
 	closing  atomic.Bool
 	surveyor atomic.Pointer[surveyor]
 	deposed  atomic.Bool
-	done     chan struct{}
-	err      error
+	// raisedFences is how many of the Handover's it has begun to call.
+	raisedFences int
+	done         chan struct{}
+	err          error
 }
 
 // Start returns at once. Until the folder is loaded, commands get LOADING.
@@ -170,6 +172,10 @@ func Start(c Config) (*Server, error) {
 		return nil, err
 	}
 	s.settings.Home = disk.Home(c.Dir)
+	if err := giveUpFounding(s.settings.Folder); err != nil {
+		s.unlock()
+		return nil, err
+	}
 	if err := s.openMarker(c, found); err != nil {
 		s.unlock()
 		return nil, err
@@ -201,7 +207,8 @@ func Start(c Config) (*Server, error) {
 	settings.Log.Info("starting", "id", id, "replicas", cmp.Or(len(found.Roster().Members), len(c.Peers)),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.MaxUnsavedLogBytes())
 	s.notReady.Store(health.Loading)
-	s.deposePredecessor()
+	s.recallFences()
+	s.raiseFences()
 	go s.run()
 	return s, nil
 }
@@ -433,7 +440,7 @@ func (s *Server) serve(node *Node) {
 		next := node.Turn()
 		s.env.transport.SetName(node.Name())
 		s.publishTurn(node)
-		s.deposeReplacedChild()
+		s.raiseFences()
 		if node.Err() != nil && node.Idle() {
 			node.Turn() // to answer whoever still waits
 			s.node = nil

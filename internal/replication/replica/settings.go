@@ -107,8 +107,8 @@ type Handover struct {
 	leaps clock.Leaps
 	// child is the name of the group that one of them has founded, though perhaps not durably.
 	child lineage.Name
-	// toDepose is a child that this one has replaced, until the Server has begun to fence it.
-	toDepose *Standby
+	// fences are the clusters that this one has replaced. The list only grows.
+	fences []follow.Fence
 }
 
 func (s *Settings) lone() bool { return s.Handover.Duties().Lone() }

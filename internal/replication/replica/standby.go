@@ -141,32 +141,6 @@ func vacateFollower(_ string, folder disk.Folder) error {
 	return s.write(folder)
 }
 
-// deposePredecessor is for the start of a process. A promotion that never got as far as the new label deposes nobody.
-func (s *Server) deposePredecessor() {
-	own, _ := label.Read(s.settings.Folder, s.settings.Formats)
-	switch old, err := readStandby(s.settings.Folder); {
-	case err == nil && old.Promoted && own.Name.Foreign(old.Name):
-		s.env.transport.Depose(old.Name, old.Voters)
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		s.settings.Log.Error("this replica cannot fence the cluster that it once followed", "cause", err)
-	}
-}
-
-// succeed has this process fence a child whose slots it takes, now and after any restart.
-func (n *Node) succeed(name lineage.Name, voters []string) {
-	old := &Standby{Name: name, Voters: voters, Promoted: true}
-	n.Handover.toDepose = old
-	n.background(LogWorker, func() error { return old.write(n.Folder) }, func() {})
-}
-
-// deposeReplacedChild follows each turn.
-func (s *Server) deposeReplacedChild() {
-	if old := s.settings.Handover.toDepose; old != nil {
-		s.settings.Handover.toDepose = nil
-		s.env.transport.Depose(old.Name, old.Voters)
-	}
-}
-
 // Depose ends a voter for good, because its cluster has a successor.
 func (n *Node) Depose() {
 	if n.err != nil && n.err != ErrReopen {

@@ -1,13 +1,18 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 // Loss says what a promoted cluster lacks of the one that it replaces, as far as one follower could tell.
@@ -43,7 +48,13 @@ func (r Restore) Promote(path string) (Summary, Loss, error) {
 	if err != nil {
 		return Summary{}, Loss{}, fmt.Errorf("%s: %w", r.Dir, err)
 	}
+	reached, err := baseIn(r.Dir, filepath.Dir(path))
+	if err != nil {
+		return Summary{}, Loss{}, fmt.Errorf("cannot tell how far this follower got, so nothing has been changed: %w", err)
+	}
+	old.Base = max(old.Base, reached)
 	r.replaces, r.Alone = &old, true // each group of a store has followers of its own
+	r.KeepFormat = true              // the others may not have been upgraded yet
 	summary, err := r.FromFile(path)
 	loss := Loss{
 		Cluster: old.Name.String(), Fenced: old.Voters, Extensions: old.Furthest - min(old.Furthest, summary.CheckpointID),
@@ -51,6 +62,28 @@ func (r Restore) Promote(path string) (Summary, Loss, error) {
 	}
 	loss.Outdated = summary.Taken.Sub(loss.ServedAt) > 2*timeouts.RecordStandbyEvery
 	return summary, loss, err
+}
+
+// baseIn replays a copy of a follower's folder, whose own record may be far behind its log. The copy goes where a salvage has had room for it.
+func baseIn(dir, beside string) (base uint64, err error) {
+	scratch, err := os.MkdirTemp(beside, "tallyhouse-promote-*")
+	if err != nil {
+		return 0, err
+	}
+	defer os.RemoveAll(scratch)
+	if _, err := replica.CopyWithLog(dir, scratch); err != nil {
+		return 0, err
+	}
+	err = replica.Inspect(scratch, func(saved *checkpoint.Store) error {
+		if v := saved.View(); !v.Hollow {
+			base = v.Head.ID
+		}
+		return nil
+	})
+	if errors.Is(err, disk.ErrDamaged) {
+		return 0, nil // there is no copy to lose
+	}
+	return base, err
 }
 
 // checkReplacement keeps a follower's copy from being given up for one that is worth less.

@@ -141,14 +141,17 @@ func TestSalvageGivesAStoppedReplicasLastCheckpoint(t *testing.T) {
 	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
 	survivor, path := c.Replicas[0], filepath.Join(t.TempDir(), "salvaged")
 	must(t, connect(t, survivor).Set(t.Context(), "budget", 7, 0).Err())
-	_, last := save(t, survivor)
+	saved, last := save(t, survivor)
 
 	if _, err := (backup.Salvage{Dir: survivor.Dir}).To(path, unwatched); err == nil {
 		t.Error("a running replica's folder was salvaged")
 	}
 	survivor.Kill()
-	if got, err := (backup.Salvage{Dir: survivor.Dir}).To(path, unwatched); err != nil || got != last || got.Keys != 1 {
-		t.Errorf("salvaged %v (%v), want %v", got, err, last)
+	if got, err := (backup.Salvage{Dir: survivor.Dir}).To(path, unwatched); err != nil || got.CheckpointID < last.CheckpointID || got.CheckpointID == last.CheckpointID && got != last {
+		t.Errorf("salvaged %v (%v), want %v or a later barrier", got, err, last)
+	}
+	if got := tallyhouse(t, "export", path); last.Keys != 1 || !bytes.Equal(got, tallyhouse(t, "export", saved)) {
+		t.Errorf("it holds %s", got)
 	}
 }
 

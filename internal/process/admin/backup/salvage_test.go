@@ -148,3 +148,18 @@ func TestPromoteTakesANegativeRewind(t *testing.T) {
 		t.Errorf("it did not get as far as the folder: %s", out)
 	}
 }
+
+// A split or an activation is such a barrier.
+func TestASalvageKeepsBarriersThatNoCommandFollows(t *testing.T) {
+	t.Parallel()
+	p, ctx := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds}).Replicas[0], localtest.Context(t)
+	_, last := save(t, p)
+	for s, _ := p.Status(ctx); s.Base < last.CheckpointID+3; s, _ = p.Status(ctx) {
+		time.Sleep(20 * time.Millisecond)
+		must(t, ctx.Err())
+	}
+	p.Kill()
+	if got, err := (backup.Salvage{Dir: p.Dir}).To(filepath.Join(t.TempDir(), "salvaged"), unwatched); err != nil || got.CheckpointID <= last.CheckpointID {
+		t.Errorf("salvaged %v (%v), and the saved state was %v", got, err, last)
+	}
+}

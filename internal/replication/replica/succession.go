@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+)
+
+// Each voter keeps calling the clusters that its own has replaced, so that they stop. Every later voter
+// is a follower first, and learns of those clusters then. So the calls outlast any change of voters.
+
+// fencesFile holds the Handover's fences.
+const fencesFile = "fences"
+
+// recallFences is for the start of a process.
+func (s *Server) recallFences() {
+	folder := s.settings.Folder
+	saved, unread := readFences(folder)
+	own, _ := label.Read(folder, s.settings.Formats)
+	fences := saved
+	// A promotion that never got as far as the new label deposes nobody.
+	old, err := readStandby(folder)
+	if err == nil && old.Promoted && own.Name.Foreign(old.Name) {
+		fences = follow.WithFences(saved, follow.Fence{Name: old.Name, Voters: old.Voters})
+	}
+	if len(fences) > len(saved) {
+		err = writeFences(folder, fences)
+	}
+	s.settings.Handover.fences = fences
+	for _, err := range []error{unread, err} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.settings.Log.Error("this replica may not fence a cluster that its own has replaced", "cause", err)
+		}
+	}
+}
+
+// raiseFences follows each turn. A follower's certificate may not make such calls.
+func (s *Server) raiseFences() {
+	for fences := s.settings.Handover.fences; s.raisedFences < len(fences) && s.ties.Load().ID != roster.Nobody; s.raisedFences++ {
+		s.env.transport.Depose(fences[s.raisedFences].Name, fences[s.raisedFences].Voters)
+	}
+}
+
+// succeed has this process fence a child whose slots it takes.
+func (n *Node) succeed(name lineage.Name, voters []string) {
+	n.keepFences(follow.Fence{Name: name, Voters: voters})
+}
+
+// keepFences adds those that are new, now and for any restart.
+func (n *Node) keepFences(more ...follow.Fence) {
+	if fences := follow.WithFences(n.Handover.fences, more...); len(fences) > len(n.Handover.fences) {
+		n.Handover.fences = fences
+		n.background(LogWorker, func() error { return writeFences(n.Folder, fences) }, func() {})
+	}
+}
+
+func writeFences(folder disk.Folder, fences []follow.Fence) error {
+	var w wire.Writer
+	follow.WriteFences(&w, fences)
+	return disk.WriteAtomic(folder, fencesFile, w)
+}
+
+func readFences(folder disk.Folder) ([]follow.Fence, error) {
+	data, err := disk.ReadChecked(folder, fencesFile)
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(data)
+	fences := follow.ReadFences(r)
+	return fences, r.End()
+}

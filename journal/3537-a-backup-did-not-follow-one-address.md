@@ -1,0 +1,13 @@
+# 3537: A backup did not follow one address
+
+**Found by** an independent check of the operator's tools.
+
+**How it showed.** `backup` with one address failed once that voter had been retired.
+
+**Cause.** A single address was used as it was.
+
+**Mend.** If it is not among the voters that it leads to, `backup` asks those.
+
+**Test.** `TestAClusterThatHasMovedIsBackedUpAndItsRetiredVotersArePromoted`.
+
+**Cost.** None.
