@@ -759,3 +759,10 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3512: [3512: An export overstated a sliding window](3512-an-export-overstated-a-sliding-window.md)
 - 3513: [3513: An import lengthened lives and doubled lists](3513-an-import-lengthened-lives-and-doubled-lists.md)
 - 3530: [3530: The package did not upgrade a machine](3530-the-package-did-not-upgrade-a-machine.md)
+- 3531: [3531: A promotion erased a newer copy](3531-a-promotion-erased-a-newer-copy.md)
+- 3532: [3532: A power cut lost the kept files](3532-a-power-cut-lost-the-kept-files.md)
+- 3533: [3533: A change of voters ended a fence](3533-a-change-of-voters-ended-a-fence.md)
+- 3534: [3534: A promotion finished an upgrade](3534-a-promotion-finished-an-upgrade.md)
+- 3535: [3535: A salvage forgot a split](3535-a-salvage-forgot-a-split.md)
+- 3536: [3536: An interrupted init left a folder in use](3536-an-interrupted-init-left-a-folder-in-use.md)
+- 3537: [3537: A backup did not follow one address](3537-a-backup-did-not-follow-one-address.md)
