@@ -2,6 +2,7 @@ package quota
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -39,6 +40,12 @@ func appendClosedHold(dst []byte) command.Reply {
 	return command.AppendError(dst, command.CodeErr, textClosedHold)
 }
 
+// isLongTransaction reports one whose settles leave no tombstones but those of their holds. To
+// set room aside for so many would make it too large for small bounds, even if all its holds are open.
+func isLongTransaction(p command.Parts) bool {
+	return p[0].Kind == command.KindMulti && p[0].Count > command.MaxChecks
+}
+
 // findSettle is for a Finding. A tombstone without a hold needs room, and leaves the margin for small growth to others.
 // Where there is none, the settle goes to a runner as a repeat would, and is answered without one.
 func (ks *keyspace) findSettle(op *command.Op) found {
@@ -55,16 +62,31 @@ func (ks *keyspace) takesRoom(key []byte, h hold) bool {
 	return h.isClosed(ks.clock) || owner.owns(h, ks.clock)
 }
 
-// undoTombstoneWithoutRoom is for a lone settle that has found its name free. A runner gets one only if its tombstone has no room.
-func (d *Draft) undoTombstoneWithoutRoom(c command.Command) {
-	if _, inner, _ := c.Numbering(); inner.Kind() != command.KindSettle {
+// undoTombstonesWithoutRoom leaves out the settles that have found their names free. A runner gets
+// a command without a call if those tombstones have no room, and the command must still be answered.
+func (d *Draft) undoTombstonesWithoutRoom(c command.Command) {
+	if c.HasCall() {
 		return
 	}
+	free := map[[2]string]bool{}
 	for _, read := range d.expected {
 		if read.Kind == command.KindExpectHold && len(read.Facts) == 0 {
-			record := d.m.holdKey(read.Key, read.Hold)
-			d.m.discard(spaceHolds, &record)
-			d.writes = d.writes[:0]
+			free[[2]string{string(read.Key), string(read.Hold)}] = true
 		}
+	}
+	for _, w := range d.writes {
+		if w.command != nil && w.command.Kind() != command.KindSettle {
+			for op := range w.command.Ops() { // whose outcome may rest on the tombstone
+				delete(free, [2]string{string(op.Key), string(op.Hold)})
+			}
+		}
+	}
+	d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
+		op, _ := w.command.Op()
+		return free[[2]string{string(op.Key), string(op.Hold)}]
+	})
+	for names := range free {
+		record := d.m.holdKey([]byte(names[0]), []byte(names[1]))
+		d.m.discard(spaceHolds, &record)
 	}
 }

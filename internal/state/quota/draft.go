@@ -540,7 +540,7 @@ func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (comm
 		// Its reply rests on the id alone, so the writers of a busy key cannot keep it failing.
 		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID || command.IsMarkedID(op.Key) })
 	}
-	d.undoTombstoneWithoutRoom(c)
+	d.undoTombstonesWithoutRoom(c)
 	return d.appendCommit(dst, c, reply, reads, d.writes)
 }
 
@@ -616,9 +616,8 @@ func (d *Draft) identity(c command.Command) uint64 {
 	return d.m.identityOfCall(d.scratch)
 }
 
-// identityOfCall wipes out what Restrict and Retrail change, which may differ from one copy to the next.
+// identityOfCall is the same for every copy of a call.
 func (ks *keyspace) identityOfCall(c command.Command) uint64 {
-	c.Restrict(func(command.Owner) command.Owner { return command.Nobody }, func([]byte) command.Access { return command.AccessRead })
-	c.Retrail(func(uint64) uint64 { return 0 })
+	c.Anonymize()
 	return ks.fingerprint(c)
 }

@@ -26,6 +26,7 @@ type evaluator struct {
 	opened    []openedHold
 	disowned  [][]byte // the names of joint holds
 	usage     *usage.Sheet
+	isLong    bool // see isLongTransaction
 	answers   bool // its reply is asked for
 }
 

@@ -88,7 +88,9 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 		return ks.find(append(dst, ofID), p[1:], stamp, min(most, ofBody))
 	case op.Kind.IsGroup():
 		for inside := range p.Inside {
-			dst = ks.find(dst, inside, stamp, most)
+			if inside[0].Kind != command.KindSettle || !isLongTransaction(p) {
+				dst = ks.find(dst, inside, stamp, most)
+			}
 		}
 	case op.Kind == command.KindPlan && mayCreate(op):
 		dst = append(dst, ks.findPlan(op))
