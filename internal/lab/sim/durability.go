@@ -51,7 +51,12 @@ func (r *rehearsals) note(m *machine, path string) {
 	case path == "gave up its only copy" && !m.hollow:
 		m.hollow, r.hollowed = true, m
 	}
-	if r.rand != nil && r.rand.Float64() < rehearsalOdds {
+	r.hurry(rehearsalOdds)
+}
+
+// hurry has a rehearsal follow at once, with some chance.
+func (r *rehearsals) hurry(odds float64) {
+	if r.rand != nil && r.rand.Float64() < odds {
 		r.at = 0
 	}
 }
@@ -74,7 +79,9 @@ func (w *world) rehearseIfDue() {
 	if w.now >= r.at {
 		r.gap = min(r.gap*rehearsalGapGrowth, longestRehearsalGap)
 		r.at = w.now + time.Duration(r.rand.Int64N(int64(r.gap)))
-		if choices := w.soundMajorities(); len(choices) > 0 {
+		if w.circles != nil {
+			w.rehearseInPool()
+		} else if choices := w.soundMajorities(); len(choices) > 0 {
 			w.rehearse(pick(r.rand, choices...))
 		}
 	}

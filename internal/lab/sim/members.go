@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 // This file changes a cluster's voters, round after round, while clients go on. Each round aims one accident at one step
 // of the change. The oracle and the judge hold all epochs to one history. After each round the newest voters must
-// all answer, every other machine must follow them, and they must do without those. No machine's flags ever change.
+// all answer, every other machine must follow them, and they must do without those. seats.go has further checks.
 
 // poolMachines lets three voters move to five others.
 const poolMachines = 8
@@ -28,7 +29,7 @@ func RunMembers(seed uint64, trace io.Writer) Result {
 	s.replicas, s.logBytes = pick(rng, 1, 3, 3, 3, 5, 5), max(s.logBytes, 64<<10)
 	c := newChanges(s, rng, trace)
 	return c.run(seed, func() {
-		c.rehearsals = rehearsals{} // they know only the first voters
+		c.circles = map[uint64][]*machine{0: c.machines}
 		round := c.changeAmidAccident
 		if s.replicas > 1 && c.chance(0.25) {
 			c.spareAfter, round = time.Second, c.loseVotersForGood
@@ -74,6 +75,7 @@ func (c *changes) settle() {
 	c.await("not every machine takes its place", func() bool { return !slices.ContainsFunc(c.all, c.isOutOfPlace) })
 	c.requireAnswers(c.voters())
 	c.loss = loss
+	maps.DeleteFunc(c.circles, func(key uint64, _ []*machine) bool { return key != c.roster.Key() })
 }
 
 func (c *changes) isOutOfPlace(m *machine) bool {
@@ -141,6 +143,7 @@ func (c *changes) aim(step string, accident func(*machine)) {
 	c.trap = func(m *machine, path string) {
 		if slices.Contains(steps, path) {
 			c.after(0, c.clients.burst)
+			c.rehearsals.hurry(0.1)
 		}
 		if path != step {
 			return
@@ -226,11 +229,20 @@ func (c *changes) changeAmidAccident() {
 		}
 	}
 	c.settle()
+	c.checkDuties()
 	// A lone voter's disk is a majority, and may have been one between two changes.
-	isMinority := min(c.replicas, len(before), len(c.voters())) > 1 && c.roster.Epoch <= from+1
-	if m := pick(c.rand, slices.Concat(before, c.voters())...); isMinority && c.chance(0.6) {
-		c.putBack(m, pick(c.rand, copies[m], copies[m], disktest.NewMemory()))
+	isMinority := min(len(before), len(c.voters())) > 1 && c.roster.Epoch <= from+1
+	if m := pick(c.rand, slices.Concat(before, c.voters())...); isMinority && c.chance(0.4) {
+		c.putBack(m, copies[m])
 		c.settle()
+	}
+	c.updateFlags()
+	if m := pick(c.rand, slices.Concat(before, c.voters())...); !slices.Equal(c.voters(), []*machine{m}) && c.chance(0.4) {
+		c.putBack(m, disktest.NewMemory())
+		c.settle()
+	}
+	if len(c.voters()) > 1 && c.chance(0.4) {
+		c.forgetBesideAMinority()
 	}
 	if c.chance(0.3) {
 		c.doWithoutTheRetired()

@@ -23,7 +23,8 @@ import (
 
 func TestMemberSeeds(t *testing.T) {
 	t.Parallel()
-	seeds, paths := 40, []string{"changed its voters", "replaced dead voters by spares", "put back a disk from before a change", "was asked for two changes at once"}
+	seeds, paths := 40, []string{"changed its voters", "replaced dead voters by spares", "put back a disk from before a change", "was asked for two changes at once",
+		"put back a disk from after a change", "had its flags brought up to date", "rehearsed the loss of a minority", "compared a replica's duties with a copy's"}
 	if !testing.Short() {
 		seeds, paths = 300, append(paths, "had its Stop voided", "refused what a Stop had left out")
 		for _, step := range steps {

@@ -43,7 +43,7 @@ func (p *process) giveFlags() {
 		s.Peers, s.Follow = p.peers, false
 		s.Protocol.ID, s.Protocol.Replicas = slices.Index(p.peers, s.Self.Address), len(p.peers)
 	} else if p.follows != nil {
-		s.Peers = p.follows
+		s.Peers, s.Follow = p.follows, true
 	} else if p.knowsOneVoter {
 		s.Peers = s.Peers[p.id%p.w.replicas:][:1]
 	}
@@ -54,6 +54,8 @@ func (p *process) giveFlags() {
 
 // Connect implements replica.Env.
 func (p *process) Connect(t replica.Ties) {
+	p.w.noteCircle(t.Voters)
+	p.w.noteCircle(t.Planned)
 	switch p.ties = t; {
 	case p.w.children != nil:
 	case t.Voters.Epoch > p.w.roster.Epoch:

@@ -79,8 +79,10 @@ type world struct {
 	// tenants are in every replica's users file. Only the runs of tenants.go and claims.go have any.
 	tenants *tenant.Set
 
-	// roster is the newest that any process has had. Only members.go changes it, and sets the next two.
+	// roster is the newest that any process has had. Only members.go changes it, and sets the next three.
 	roster roster.Roster
+	// circles has the voters of that and of each plan since, by their keys. It is nil unless RunMembers rehearses by it.
+	circles map[uint64][]*machine
 	// spareAfter is in every machine's flags, and trap is told of every rare path.
 	spareAfter time.Duration
 	trap       func(m *machine, path string)
