@@ -198,3 +198,35 @@ func TestANewDiskJoinsHoweverManyTermsOldTheSavedStateIs(t *testing.T) {
 	})
 	requireLastLine(t, s, `GET k via 4: "1"`)
 }
+
+func TestANewVoterThatHasOnlyHeardOfItsStopRemembersWhoHasIt(t *testing.T) {
+	withPool(t, func(c *changes) { c.all[4].knowsOneVoter = true }, func(c *changes) {
+		m, inItsFlags := c.all[4], c.all[1]
+		o := c.set(c.all[0], time.Second, m.id)
+		c.await("no Stop is proposed", func() bool { return c.reached["proposed a Stop"] > 0 })
+		m.diskStalledUntil = c.now + time.Second
+		c.runFor(200 * ms)
+		inItsFlags.crash()
+		m.crash()
+		m.start()
+		c.outcomeOf(o)
+		c.requireAnswers([]*machine{m})
+	})
+}
+
+func TestAFollowerDoesNotTakeItsFlagsForTheVoters(t *testing.T) {
+	withPool(t, func(c *changes) { c.all[3].follows = []string{address(6), address(0), address(7)} }, func(c *changes) {
+		if known := c.all[3].process.ties.Voters.Addresses(); !slices.Equal(known, addressesOf(c.machines)) {
+			t.Errorf("it takes the voters for %v", known)
+		}
+	})
+}
+
+func TestAFollowerCallsTheVotersByTheNamesInItsFlags(t *testing.T) {
+	// The simulated network reads these as machines 2, 0 and 1.
+	withPool(t, func(c *changes) { c.all[3].follows = []string{"machine:02", "machine:00", "machine:01"} }, func(c *changes) {
+		if known := c.all[3].process.ties.Voters.Addresses(); !slices.Equal(known, slices.Sorted(slices.Values(c.all[3].follows))) {
+			t.Errorf("it calls them %v", known)
+		}
+	})
+}

@@ -132,9 +132,8 @@ func (p *process) linkTo(machine int, way byte, circle uint64) int {
 	case way == amongVoters && circle == 0 && first.Circle == 0 && !first.Follows():
 		return machine
 	}
-	theirs := address(machine)
 	return slices.IndexFunc(p.ties.Links[:], func(l roster.Link) bool {
-		return l.Address == theirs && l.Circle == circle && l.Follows() == (way == toSeat)
+		return l.Address != "" && machineAt(l.Address) == machine && l.Circle == circle && l.Follows() == (way == toSeat)
 	})
 }
 

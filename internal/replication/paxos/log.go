@@ -177,5 +177,8 @@ func (r *recorder) HistoryStart() uint64 {
 	return at
 }
 
+// LoggedBase returns the base that a restart would find.
+func (r *recorder) LoggedBase() uint64 { return r.log.durable.base }
+
 // LastVoted returns the last incarnation that has voted, in the log as far as it is sealed or replayed.
 func (r *recorder) LastVoted() rejoin.Incarnation { return r.log.lastVoted }

@@ -167,9 +167,6 @@ func (n *Node) tendLinks() {
 // hearOfVoters sends the scout to them. Only a blank Node takes a seat on hearsay, since it has no base to go by.
 func (n *Node) hearOfVoters(r roster.Roster) {
 	ofAnotherHistory := n.standing != blank && r.Epoch > n.seat.voters.Epoch && r.Since <= n.paxos.Base()
-	if r.Epoch == 0 && len(r.Members) == len(n.Peers) {
-		r = roster.Of(0, n.Peers) // this machine may know them by other names
-	}
 	if ofAnotherHistory {
 		n.paxos.HearOfEnd(r.Since)
 		return
@@ -200,6 +197,9 @@ func (n *Node) labelVoters() {
 		n.followRooms()
 	}
 	newest := n.Handover.newest
+	if !n.Handover.first.votes() && n.seatUnder(newest).votes() && n.paxos.LoggedBase() < newest.Since {
+		return // only the label tells a follower of the first voters, and only they may have the Stop
+	}
 	if known := newest.Epoch + 1; known > n.labelled && newest.Members != nil && (newest.Epoch != 0 || !n.seat.votes()) {
 		n.labelled = known
 		n.background(SpareWorker, func() error { return n.label.SaveVoters(newest, n.Self.Address) }, func() {})

@@ -53,10 +53,30 @@ func (s *scout) wanted() []string {
 		return nil
 	}
 	all := s.Handover.newest.Addresses()
-	if s.isBehind() || all == nil || s.now-s.heardAt > s.Protocol.Timeouts.Stuck() {
+	if s.isBehind() || all == nil || s.mayKnowOtherNames() && s.missesAVoter() || s.now-s.heardAt > s.Protocol.Timeouts.Stuck() {
 		all = slices.Concat(all, s.seat.voters.Addresses(), s.Peers)
 	}
 	return slices.DeleteFunc(all, func(address string) bool { return address == s.Self.Address })
+}
+
+// mayKnowOtherNames reports that the flags may be this machine's names for the first voters. Or they are only out of date.
+func (s *scout) mayKnowOtherNames() bool {
+	return s.Handover.newest.Epoch == 0 && len(s.Handover.newest.Members) == len(s.Peers)
+}
+
+func (s *scout) missesAVoter() bool {
+	return s.watch.Count(s.now, func(follow.Bulletin) bool { return true }) < len(s.Handover.newest.Members)
+}
+
+// preferOwnName calls one of the first voters by an address from the flags, once it has answered there.
+func (n *Node) preferOwnName(id int, address string) {
+	names := n.Handover.newest.Addresses()
+	if id >= len(names) || slices.Contains(names, address) || slices.Contains(n.Peers, names[id]) {
+		return
+	}
+	names[id] = address
+	r := roster.Of(0, names)
+	n.Handover.newest, n.Handover.first.voters, n.seat.voters, n.labelled, n.untied = r, r, r, 0, true
 }
 
 // chooseSources returns the links that it has changed. The others keep their numbers, and so their streams.
@@ -174,6 +194,9 @@ func (n *Node) hearBulletin(from int, b *follow.Bulletin) {
 	if n.standing != blank {
 		n.paxos.HearTip(b.Tip)
 		n.keepFences(b.Fences...)
+	}
+	if address := s.sources[from-roster.FirstSource]; b.Member && b.Epoch == 0 && s.mayKnowOtherNames() && slices.Contains(n.Peers, address) {
+		n.preferOwnName(b.ID, address)
 	}
 	if s.watch.Hear(n.now, from, b); b.Member && n.Handover.newest.Find(s.sources[from-roster.FirstSource]) != roster.Nobody {
 		s.heardAt = n.now
