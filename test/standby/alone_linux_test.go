@@ -2,6 +2,7 @@ package standby
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -21,8 +22,7 @@ func TestAVoterThatIsLeftAloneOutlivesTheDeletionOfItsFolder(t *testing.T) {
 		if !last.process.Running() {
 			t.Fatal("it has exited")
 		}
-		_, err := os.Stat(f.path(last.name + "/label"))
-		return err == nil
+		return strings.Count(last.log(), "read the folder") > 1 // the label alone may be back sooner
 	})
 	f.await("it takes another key", func() bool { return last.client.Set(t.Context(), "later", 1, 0).Err() == nil })
 	last.kill()
