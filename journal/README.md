@@ -714,6 +714,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3232: [A stalled change of voters made time lag](3232-a-stalled-change-made-time-lag.md)
 - 3233: [A slow voter told an old time after a Stop](3233-a-slow-voter-told-an-old-time-after-a-stop.md)
 - 3234: [A follower told its own clock](3234-a-follower-told-its-own-clock.md)
+- 3235: [A new voter forgot who had its Stop](3235-a-new-voter-forgot-who-had-its-stop.md)
+- 3236: [A follower took its flags for the voters](3236-a-follower-took-its-flags-for-the-voters.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
