@@ -17,7 +17,7 @@ import (
 
 // ordersPlans reports that the groups keep versions. In an older format a change simply goes to each.
 func (r *Router) ordersPlans() bool {
-	return len(r.inUse) > 1 && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.claim.Heard && g.client.Format() < format.Nine })
+	return len(r.inUse) > 1 && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.told && g.plans.format < format.Nine })
 }
 
 // planChange is a TH.PLAN SET or DEL on its way.

@@ -3,6 +3,7 @@ package route
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,24 @@ func TestAChangeThatAWholeClusterRanReachesItsChild(t *testing.T) {
 	s.parent.answer(s.now)
 	s.expect(change, "")
 	s.connect(1).await(change, "OK")
+	s.expectAllowance(5)
+}
+
+func TestAChangeFromJustBeforeASplitUndoesNoLaterOneInTheChild(t *testing.T) {
+	s := newSplitting(t)
+	s.parent.format, s.child.format = format.Nine, format.Nine
+	s.connect(0)
+	s.plan()
+	release := s.hold()
+	earlier := s.submit(allow(100))
+	s.run(time.Millisecond)
+	_, sent, _, _ := s.parent.unread.Next()
+	s.parent.store.Do(slices.Clone(sent))
+	s.parent.store.Do(allow(5))
+	s.pass("cede")
+	release()
+	s.run(time.Millisecond)
+	s.connect(1).await(earlier, "OK")
 	s.expectAllowance(5)
 }
 

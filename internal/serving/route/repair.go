@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -22,6 +23,8 @@ type plansSeen struct {
 	// hash is from the last ready pong, if its cluster has told any. fresh means that it came after the doubt began.
 	hash        uint64
 	told, fresh bool
+	// format is the highest in those pongs, since a replica that restarts may tell of a lower one.
+	format format.Number
 	// suspect tells reviewPlans to begin one.
 	suspect bool
 }

@@ -57,9 +57,12 @@ func (r *Router) passToChildren(now time.Duration, from *Group, run session.Run)
 		return
 	}
 	if s.spread[run.Tag] == nil { // it was passed on while the store seemed to be one cluster
-		s.await(run.Tag, &spread{due: 1, withdraws: run.Numbered.IsWithdrawal(), sentTo: []*Group{from}, change: r.asPlanChange(s, run.Tag, run.Numbered)})
+		s.await(run.Tag, &spread{due: 1, withdraws: run.Numbered.IsWithdrawal(), sentTo: []*Group{from}})
 	}
 	all := s.spread[run.Tag]
+	if len(all.sentTo) == 1 { // which is now group 0
+		all.change = r.asPlanChange(s, run.Tag, run.Numbered)
+	}
 	if m := r.view.Map; m == nil || m.Order() == nil {
 		all.reply = replyPartly
 		return
