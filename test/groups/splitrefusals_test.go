@@ -1,6 +1,13 @@
 package groups
 
 import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -57,4 +64,35 @@ func TestAChildOnARetiredVoterIsSplitAgain(t *testing.T) {
 	tool(t, true, "now belong to "+c.Replicas[0].Peer, splitOf(parent)...)
 	follow(t, c, c.Replicas)
 	tool(t, true, "The split is done", splitOf(c.Replicas)...)
+}
+
+func TestASplitThatIsKilledAfterItsReleaseIsOnlyFinished(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	child := follow(t, c, c.Replicas)
+	ctx, kill := context.WithCancel(localtest.Context(t))
+	defer kill()
+	parent := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Replicas[0].HTTP})
+	parent.ModifyResponse = func(r *http.Response) error { // so that the command learns of no way round
+		body, err := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(strings.NewReader(strings.ReplaceAll(string(body), c.Replicas[0].HTTP, "")))
+		r.Header.Del("Content-Length")
+		return err
+	}
+	between := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/save") {
+			kill()
+		} else {
+			parent.ServeHTTP(w, r)
+		}
+	}))
+	defer between.Close()
+	exec.CommandContext(ctx, localtest.Binary(t), "split", "--watch", "200ms", "--http", between.Listener.Addr().String()).Run()
+
+	follow(t, c, c.Replicas) // a standby
+	if out := tool(t, true, "/"+child[0].HTTP, splitOf(c.Replicas)...); strings.Contains(out, "now belong") {
+		t.Errorf("it has split again:\n%s", out)
+	}
+	tool(t, true, "now belong", splitOf(c.Replicas)...)
 }

@@ -48,7 +48,7 @@ func (n *Node) Plans() uint64 {
 }
 
 func describeSplit(o *slot.Ownership) string {
-	if stage := o.Stage(); stage != slot.StageWhole && stage != slot.StageSettled {
+	if stage := o.Stage(); stage != slot.StageWhole && stage != slot.StageSettled || o.Unconcluded() {
 		return string(stage)
 	}
 	return ""

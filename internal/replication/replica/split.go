@@ -23,6 +23,8 @@ type SplitStep struct {
 	Prefixes  []string `json:"prefixes,omitempty"`
 	Slots     slot.Set `json:"slots,omitempty"`
 	Followers []string `json:"followers,omitempty"`
+	// KeepMembers is slot.Step's.
+	KeepMembers bool `json:"keep_members,omitempty"`
 	// ChildLost is an operator's word that the child which is to be replaced will never run again.
 	ChildLost bool `json:"child_lost,omitempty"`
 }
@@ -67,7 +69,7 @@ func (a *Amendment) Advance(n *Node) error {
 }
 
 func (a *Amendment) propose(n *Node) error {
-	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}}
+	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}, KeepMembers: a.KeepMembers}
 	if a.Verb.NamesMembers() {
 		members, obstacle := a.gather(n)
 		if obstacle != nil {

@@ -37,7 +37,7 @@ type Child struct {
 	Ranges Set
 	// Addresses are where its first members serve clients. A parent that has been restored has none.
 	Addresses []string
-	// Members says which followers found it, and means nothing here. It is empty once it is Released.
+	// Members says which followers found it, and means nothing here. It is empty once the split has ended.
 	Members string
 }
 
@@ -93,6 +93,14 @@ func (o *Ownership) Leaving() *Child {
 	return &o.Children[len(o.Children)-1]
 }
 
+// Unconcluded reports that the last child has been released, and that the split command has not yet got to its end.
+func (o *Ownership) Unconcluded() bool {
+	return o.Stage() == StageSettled && len(o.Children) > 0 && o.Youngest().Members != ""
+}
+
+// Youngest returns the last child of a group that has any.
+func (o *Ownership) Youngest() *Child { return &o.Children[len(o.Children)-1] }
+
 // Splitting reports whether there is such a child.
 func (o *Ownership) Splitting() bool { return o.Leaving() != nil }
 
@@ -106,21 +114,24 @@ const (
 	VerbPlan    Verb = "plan"
 	VerbCede    Verb = "cede"
 	VerbRelease Verb = "release"
-	VerbUndo    Verb = "undo"
-	VerbReplace Verb = "replace"
+	// VerbConclude follows a release that has kept the Members.
+	VerbConclude Verb = "conclude"
+	VerbUndo     Verb = "undo"
+	VerbReplace  Verb = "replace"
 )
 
 // NamesMembers reports whether a Step needs its Child's Members and Addresses.
 func (v Verb) NamesMembers() bool { return v == VerbPlan || v == VerbCede || v == VerbReplace }
 
 var stagesBefore = map[Verb][]Stage{
-	VerbCount:   {StageWhole, StageCounted, StageTried},
-	VerbTry:     {StageCounted},
-	VerbPlan:    {StageTried, StageSettled},
-	VerbCede:    {StagePlanned},
-	VerbRelease: {StageCeded},
-	VerbReplace: {StageCeded},
-	VerbUndo:    {StageCounted, StageTried, StagePlanned},
+	VerbCount:    {StageWhole, StageCounted, StageTried},
+	VerbTry:      {StageCounted},
+	VerbPlan:     {StageTried, StageSettled},
+	VerbCede:     {StagePlanned},
+	VerbRelease:  {StageCeded},
+	VerbReplace:  {StageCeded},
+	VerbConclude: {StageSettled},
+	VerbUndo:     {StageCounted, StageTried, StagePlanned},
 }
 
 // Step is one change of an Ownership.
@@ -132,6 +143,8 @@ type Step struct {
 	Cluster  uint64
 	Prefixes []string
 	Child    Child
+	// KeepMembers is for VerbRelease.
+	KeepMembers bool
 }
 
 // After returns the ownership that follows a step, or why that cannot be taken.
@@ -162,7 +175,14 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 	case VerbReplace:
 		child.Born, child.Addresses, child.Members = next.Version, step.Child.Addresses, step.Child.Members
 	case VerbRelease:
-		child.State, child.Members = Released, ""
+		child.State = Released
+		if !step.KeepMembers {
+			child.Members = ""
+		}
+	case VerbConclude:
+		for i := range next.Children {
+			next.Children[i].Members = ""
+		}
 	case VerbUndo:
 		next.Children = slices.DeleteFunc(next.Children, isPlanned)
 		if next.Rule != Final {

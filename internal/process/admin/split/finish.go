@@ -31,9 +31,14 @@ func (s *run) finish(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the new group has not saved its keys, so the old one keeps them: start its replicas and run this again, or see --child-lost: %w", err)
 	}
-	if err := s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbRelease}); err != nil {
+	if err := s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbRelease, KeepMembers: true}); err != nil {
 		return err
 	}
+	return s.conclude(ctx, child)
+}
+
+// conclude follows the release. Its last step keeps a later run from taking this split for unfinished.
+func (s *run) conclude(ctx context.Context, child *group) error {
 	s.say("freeing the room of the keys that have moved")
 	if err := s.parent.await(ctx, s.Wait, func() error { return s.parent.save(ctx, s.Wait) }); err != nil {
 		return err
@@ -50,15 +55,19 @@ Before a machine is replaced, also give
 		child.list(func(c roster.Contact) string { return c.HTTP }),
 		child.list(func(c roster.Contact) string { return c.Address }),
 		child.list(func(c roster.Contact) string { return c.Clients }), s.parent.ownership.Name)
-	return nil
+	if !s.parent.ownership.Unconcluded() { // a voter of release 0.2 has taken the release
+		return nil
+	}
+	return s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbConclude})
 }
 
 // child returns the group that has the ceded slots, which has yet to be looked at, and its first members.
 func (s *run) child() (*group, roster.Roster) {
-	members, _ := roster.Parse([]byte(s.parent.ownership.Leaving().Members))
+	members, _ := roster.Parse([]byte(s.parent.ownership.Youngest().Members))
 	child := &group{client: s.parent.client, addrs: s.ChildHTTP}
 	for _, m := range members.Members {
 		child.addrs = append(child.addrs, m.HTTP)
+		child.state.Voters = append(child.state.Voters, replica.SplitVoter{Contact: m.Contact})
 	}
 	return child, members
 }

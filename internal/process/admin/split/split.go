@@ -52,6 +52,10 @@ func (r Request) Run(ctx context.Context, client status.Client, out io.Writer) e
 		return errors.New("this group keeps no keys for a child; a group that is lost after its split has ended is restored from its backup")
 	case r.Undo:
 		return s.undo(ctx)
+	case s.parent.ownership.Unconcluded() && !r.Check:
+		s.say("finishing the split that gave away slots %s", s.parent.ownership.Youngest().Ranges)
+		child, _ := s.child()
+		return s.conclude(ctx, child)
 	default:
 		if err := s.begin(ctx); s.parent.ownership.Stage() != slot.StageCeded {
 			return err
