@@ -17,6 +17,7 @@ const (
 	Behind       Reason = "behind"
 	NoMajority   Reason = "no_majority"
 	StateDiffers Reason = "state_differs"
+	Halted       Reason = "halted"
 )
 
 // With these a replica is stalled: it has joined, but no command gets through.
@@ -46,8 +47,8 @@ const (
 
 // The reasons that each kind of process can give.
 var (
-	ReplicaReasons  = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, DiskStalled, NoCoordinator, LogFull, NoProgress}
-	FollowerReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, StateDiffers, Unconfirmed, TooSmall}
+	ReplicaReasons  = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, Halted, DiskStalled, NoCoordinator, LogFull, NoProgress}
+	FollowerReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, StateDiffers, Halted, Unconfirmed, TooSmall}
 	EdgeReasons     = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing, WrongGroups}
 )
 
@@ -61,6 +62,7 @@ var explanations = map[Reason]string{
 	Behind:          "it is catching up with the others",
 	NoMajority:      "it cannot reach a majority of replicas that are able to vote",
 	StateDiffers:    "its state differs from another replica's, and no majority says which is right",
+	Halted:          "a bug keeps it from applying its log",
 	DiskStalled:     "a write to its log does not finish",
 	NoCoordinator:   "no replica coordinates",
 	LogFull:         "its log is full until a checkpoint is saved",

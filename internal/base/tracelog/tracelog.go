@@ -42,6 +42,8 @@ const (
 	Late = "came late to the founding"
 	// NewGeneration says that the hypervisor has resumed the machine from a snapshot.
 	NewGeneration = "was told of a snapshot"
+	// Panicked has the panic of the state machine.
+	Panicked = "had its machine panic"
 )
 
 // Log writes lines at Level. The zero Log writes nothing.

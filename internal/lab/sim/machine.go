@@ -66,6 +66,8 @@ type machine struct {
 	original *disktest.Memory
 	// flipped means that a bit has once flipped in its memory.
 	flipped bool
+	// bug, if set, sees its trace, and may panic where the state machine writes that. Only halt_test.go sets it.
+	bug func(message string, values []any)
 	// rewound means that it was once resumed from a snapshot.
 	rewound bool
 	// rotten means that it was harmed while it served, so that serving shows nothing.

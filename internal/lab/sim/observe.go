@@ -38,7 +38,10 @@ func withoutTime(_ []string, a slog.Attr) slog.Attr {
 
 // observe takes a line of the replica's trace, at the moment at which it is written.
 func (p *process) observe(message string, values []any) {
-	if p.w.unobserved {
+	if p.bug != nil {
+		p.bug(message, values)
+	}
+	if p.w.unobserved && message != tracelog.Panicked {
 		return
 	}
 	switch message {
@@ -68,6 +71,11 @@ func (p *process) observe(message string, values []any) {
 		p.observer.merged(values[0].(uint64), values[1].(uint64))
 	case tracelog.Drafted:
 		p.observer.drafted(values[0].(command.Command), values[1].(command.Command))
+	case tracelog.Panicked:
+		if failure := values[0].(*quota.Panic); p.bug == nil {
+			p.w.failf("replica %d: %w\n%s", p.id, failure, failure.Stack)
+		}
+		p.reach(message)
 	case tracelog.Late, tracelog.NewGeneration:
 		p.rebooted = true
 		p.reach(message)

@@ -31,6 +31,8 @@ type search struct {
 	// strangersAt is when it first heard of voters that it is not among, or zero.
 	strangersAt     time.Duration
 	toldOfStrangers bool
+	// aloneAt is when the others last could not have refilled a Node that has halted.
+	aloneAt time.Duration
 }
 
 // nameOnceBlank is as much as is known of whose a folder is that cannot be used.
@@ -114,6 +116,9 @@ func (n *Node) considerStrangers(theirs lineage.Name) (follows bool) {
 // need whatever is left there. Meanwhile it reads a damaged one again now and then:
 // storage that comes up late gives the same errors as storage that is broken.
 func (n *Node) awaitCluster(name lineage.Name, canRefill bool) {
+	if n.halted != nil {
+		canRefill = n.othersGoOn(canRefill)
+	}
 	switch {
 	case n.busy > 0 || n.err != nil:
 	case canRefill:

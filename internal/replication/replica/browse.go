@@ -53,7 +53,7 @@ func (s *Server) passFence() error {
 // whyNoFence knows the troubles that are not worth waiting out.
 func (s *Server) whyNoFence() error {
 	switch s.NotReady() {
-	case health.Loading, health.Joining, health.Unverified, health.StateDiffers:
+	case health.Loading, health.Joining, health.Unverified, health.StateDiffers, health.Halted:
 		return ErrLoading
 	case health.NoMajority:
 		return errCutOff

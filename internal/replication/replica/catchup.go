@@ -42,7 +42,7 @@ func (f *fetcher) advance() (more bool) {
 	switch {
 	case f.standing == fetching:
 		f.advanceTransfer()
-	case f.standing == hollow:
+	case f.needsAState():
 		f.beginTransfer()
 	case f.history.Reading() || !f.history.Stalled(f.now, f.paxos.NextIsOnItsWay()) || !f.room.mayApply(false):
 	case base == 0 && f.anyOffer() && f.donors.lacksChosen():
@@ -82,7 +82,7 @@ func (f *fetcher) hearPiece(from int, m *catchup.Piece) {
 // useHistory applies at most a piece, so that the loop still hears its peers.
 // It reports whether another could follow at once.
 func (f *fetcher) useHistory() (more bool) {
-	if f.standing == fetching || !f.history.Waiting() {
+	if f.standing == fetching || f.paxos.Base() < f.Handover.haltedAt || !f.history.Waiting() {
 		return false
 	}
 	f.trace.Print("read a peer's log")
@@ -92,9 +92,14 @@ func (f *fetcher) useHistory() (more bool) {
 // leastCut is the oldest cut that would do this replica any good.
 func (f *fetcher) leastCut() uint64 {
 	if f.saved.hollow() {
-		return f.paxos.Base()
+		return max(f.paxos.Base(), f.Handover.haltedAt)
 	}
-	return f.paxos.Base() + 1
+	return max(f.paxos.Base()+1, f.Handover.haltedAt)
+}
+
+// needsAState reports that no log can take this replica further.
+func (f *fetcher) needsAState() bool {
+	return f.standing == hollow || f.paxos.Base() < f.Handover.haltedAt
 }
 
 // offerOf returns a peer's offer, or none if that would be of no use.
@@ -121,7 +126,7 @@ func (f *fetcher) awaitedCut() uint64 {
 	switch {
 	case f.standing == fetching:
 		return f.transfer.Awaited()
-	case f.standing == hollow:
+	case f.needsAState():
 		return f.leastCut()
 	}
 	return 0

@@ -33,6 +33,7 @@ var refusals = map[health.Reason]command.Reply{
 	health.Stopping:     replyDraining,
 	health.Loading:      replyLoading,
 	health.Joining:      replyLoading,
+	health.Halted:       replyLoading,
 	health.Behind:       replyBehind,
 	health.NoMajority:   replyNoMajority,
 	health.StateDiffers: replyDiffers,

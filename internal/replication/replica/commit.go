@@ -81,6 +81,11 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 	if w.syncing() || !w.paxos.Urgent() && !evenIfNobodyWaits {
 		return
 	}
+	w.writeNow()
+}
+
+// writeNow does not wait for a sync that is under way. If there is one, the Node must end, and tell nobody of either.
+func (w *logWriter) writeNow() {
 	if !w.fits(0) {
 		w.trace.Print("found the log full")
 		return

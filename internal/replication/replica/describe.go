@@ -12,7 +12,7 @@ import (
 func (n *Node) Status() Status {
 	s := n.loadingStatus(n.seatUnder(n.Handover.newest).id, n.Handover.newest)
 	n.Totals.fill(&s)
-	s.NotReady = n.NotReady()
+	s.NotReady, s.Halt = n.NotReady(), n.halted
 	if n.standing == blank {
 		s.CatchUp.Stage = "joining"
 	} else {

@@ -54,7 +54,7 @@
 //
 // standing.go says what a Node can hold, package bounds how --max-disk and --max-memory are
 // shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade,
-// and detour.go takes its start round a broken link.
+// halt.go through a bug in the machine, and detour.go takes its start round a broken link.
 //
 // The shell around a Node is server.go, service.go, splitting.go, browse.go, mailbox.go and realenv.go.
 package replica

@@ -31,7 +31,7 @@ func (n *Node) hold(f *loadedFolder) {
 	}
 	n.paxos = paxos.New(n.Protocol, f.cover)
 	n.executor = executor.New(f.machine, l.runMachine, l.trace)
-	n.executor.Failed = l.rebuild
+	n.executor.Failed = n.machineFailed
 	n.log = &logWriter{life: l, paxos: n.paxos, wal: f.wal}
 	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}
 	n.room = &room{life: l, paxos: n.paxos, executor: n.executor, log: n.log, saved: n.saved}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -97,7 +98,11 @@ func (a *applier) applyBarrier(b paxos.Barrier) {
 			return
 		}
 	}
-	a.executor.Barrier(command.Time(b.Stamp))
+	if a.isStepping() {
+		a.step(fmt.Sprint("barrier/", a.paxos.Base()), func() { a.executor.Barrier(command.Time(b.Stamp)) })
+	} else {
+		a.executor.Barrier(command.Time(b.Stamp))
+	}
 	a.trace.Print(tracelog.Passed, slog.Uint64("base", a.paxos.Base()), slog.Any("barrier", b))
 	before := a.place.ownership
 	if amended := a.place.adopt(a.paxos.State().Identity.Ownership, a.paxos.Base()); amended {
@@ -114,6 +119,14 @@ func (a *applier) applyBarrier(b paxos.Barrier) {
 }
 
 func (a *applier) apply(c paxos.Chosen, fast bool) {
+	if a.isStepping() {
+		a.applyInSteps(c)
+	} else {
+		a.queue(c, fast)
+	}
+}
+
+func (a *applier) queue(c paxos.Chosen, fast bool) {
 	b, commands := c.Batch, c.Commands
 	if a.standing != whole && a.standing != replaying {
 		broken("applied batch %v/%d while %v", b.Lane, b.Position, a.standing)

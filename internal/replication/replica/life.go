@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -38,6 +39,9 @@ type life struct {
 	label *label.Kept
 	// err is why the Node has ended, if it has.
 	err error
+	// panicked is why its machine has failed, if for a bug. halted is why it is blank, if for that. See halt.go.
+	panicked *quota.Panic
+	halted   *Halt
 	// busy counts the background work that is not done.
 	busy       int
 	diskFailed atomic.Bool
@@ -59,6 +63,8 @@ func (l *life) obstacle() health.Reason {
 		return health.Stopping
 	case l.err != nil:
 		return health.Loading
+	case l.halted != nil:
+		return health.Halted
 	case l.standing == blank:
 		return health.Joining
 	}

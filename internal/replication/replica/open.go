@@ -39,6 +39,9 @@ func Open(s Settings, env Env) (*Node, error) {
 		return n, nil
 	}
 	n.Close()
+	if n.panicked != nil {
+		return openAfterPanic(n, s, env)
+	}
 	if n.label == nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) && !holdsALog(s.Folder)) {
 		if err := requireOnlyOurFiles(s.Folder); err != nil {
 			return nil, err
@@ -228,7 +231,7 @@ func (n *Node) replayLog() error {
 		n.executor.Do(func(m *quota.Machine) { err = n.Bounds.Hold(m) }, nil)
 		n.executor.Flush()
 	}
-	if err = cmp.Or(err, n.checkLogAtStart()); err != nil {
+	if err = cmp.Or(n.err, err, n.checkLogAtStart()); err != nil {
 		return err
 	}
 	n.standing.become(n.saved.standingAtRest())
@@ -250,7 +253,7 @@ func (n *Node) afterReplayedGroup() error {
 	}
 	var err error
 	n.executor.Guard(func() { err = n.Bounds.HoldAtReplay(n.executor.Borrow()) })
-	return cmp.Or(err, n.checkBatchesAtReplay(n.executor.Summary().Footprint()))
+	return cmp.Or(n.err, err, n.checkBatchesAtReplay(n.executor.Summary().Footprint()))
 }
 
 // retire ends a Node that has been superseded.

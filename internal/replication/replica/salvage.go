@@ -3,17 +3,21 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 // saveLog replays the log as a start does, and cuts at its end. At damage it cuts too, and then returns that.
-func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) error {
+// At a step that panics, and is not among those to skip, it returns a Halt.
+func saveLog(folder disk.Folder, l label.Label, folderBytes int64, skip []string, env Env, log *slog.Logger) error {
 	// The replica's own bounds are unknown. These hold any likely state, and cost only address space.
 	ample := 32*folderBytes + 8<<30
-	config := Config{ID: l.ID, Peers: make([]string, l.Replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: slog.New(slog.DiscardHandler)}
+	config := Config{ID: l.ID, Peers: make([]string, l.Replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: log}
 	if !l.IsAFirstVoters() {
 		config.ID, config.Follow = 0, true
 	}
@@ -21,7 +25,7 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) erro
 	if err != nil {
 		return err
 	}
-	s.Folder = folder
+	s.Folder, s.steps = folder, &stepper{toSkip: slices.Clone(skip)}
 	s.complete()
 	n := newNode(s, env)
 	defer n.Close()
@@ -32,6 +36,12 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, env Env) erro
 	savedBase := n.paxos.Base()
 	n.log.wal.Salvage()
 	stopped := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay)
+	if n.panicked != nil {
+		return n.halt()
+	}
+	if stopped == nil && len(n.steps.toSkip) > 0 {
+		return fmt.Errorf("the log has no step at %s beyond the saved state, so there is none to skip", strings.Join(n.steps.toSkip, " or "))
+	}
 	if stopped != nil && !errors.Is(stopped, disk.ErrDamaged) {
 		return stopped
 	}

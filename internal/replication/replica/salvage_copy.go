@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -20,7 +21,7 @@ import (
 type Copied struct {
 	// Lag is the label's, or else clock.UnknownLag.
 	Lag clock.Lag
-	// Damage is why the copy may lack some of the log's commands.
+	// Damage is why the copy may lack some of the log's commands. It may be a Halt.
 	Damage error
 
 	bytes int64
@@ -28,7 +29,12 @@ type Copied struct {
 
 // CopyWithLog copies a stopped replica's folder to an empty one, and there saves the commands that
 // only its log holds, for Inspect. The original is left as it is, since it may be all that there is.
-func CopyWithLog(dir, to string) (c Copied, err error) {
+// skip has the places of Halts to leave out.
+func CopyWithLog(dir, to string, skip ...string) (Copied, error) {
+	return copyWithLog(dir, to, skip, slog.New(slog.DiscardHandler))
+}
+
+func copyWithLog(dir, to string, skip []string, log *slog.Logger) (c Copied, err error) {
 	source, err := disk.OpenReadOnly(dir)
 	if err != nil {
 		return c, err
@@ -53,8 +59,8 @@ func CopyWithLog(dir, to string) (c Copied, err error) {
 	// A replay does all its work on the spot, so it needs neither workers nor peers.
 	env := &realEnv{start: time.Now(), wall: time.Now, background: thread.StartBackground()}
 	defer env.background.Close()
-	err = saveLog(folder, l, c.bytes, env)
-	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, errDamaged) {
+	err = saveLog(folder, l, c.bytes, skip, env, log)
+	if _, halted := errors.AsType[*Halt](err); halted || errors.Is(err, disk.ErrDamaged) || errors.Is(err, errDamaged) {
 		c.Damage, err = cmp.Or(c.Damage, err), nil
 	}
 	return c, err

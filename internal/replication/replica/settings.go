@@ -77,6 +77,8 @@ type Settings struct {
 	Log      *slog.Logger
 	// trace is the part of the Log that tells each step. Open sets it.
 	trace tracelog.Log
+	// steps, if set, has the log replayed step by step.
+	steps *stepper
 }
 
 // Handover is what a Node leaves for the next one in the same process, besides the folder.
@@ -87,6 +89,8 @@ type Handover struct {
 	// heardOf is the cluster whose voters a blank Node has taken for its own.
 	heardOf lineage.Name
 	duties  atomic.Pointer[Duties]
+	// haltedAt is a base that the machine could not reach. Only a state from there on will do.
+	haltedAt uint64
 	// joined is set once any of them has joined.
 	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy.

@@ -33,6 +33,8 @@ type Status struct {
 	// Ready means that an ordinary write would succeed, or that a follower could take a voter's place. If not, NotReady says why.
 	Ready    bool          `json:"ready"`
 	NotReady health.Reason `json:"not_ready,omitempty"`
+	// Halt is set if that reason is health.Halted.
+	Halt *Halt `json:"halt,omitempty"`
 	// ClockOffsetSeconds is how far the cluster's time is ahead of this machine's clock.
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 	// Base counts the extensions applied here.

@@ -38,7 +38,7 @@ type Worker func(work, done func())
 
 // Executor is the loop's end of the queue. It is not safe for concurrent use.
 type Executor struct {
-	// Failed is told when the machine has met damaged memory, before any callback of the tasks that were with it.
+	// Failed is told when the machine has met damaged memory or has panicked, before any callback of the tasks that were with it.
 	// From then on no work runs and no command is answered, but each done is still called.
 	Failed func(damage error)
 

@@ -1,26 +1,51 @@
 package quota
 
 import (
+	"fmt"
+	"runtime/debug"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// Guard runs work on the machine, and returns a [table.Damage] if that meets memory which has failed. The
+// Guard runs work on the machine, and returns a [table.Damage] if that meets memory which has failed, or a [Panic]. The
 // work has then been cut short, and nothing that it made may be used. No later work runs at all.
 //
 // Records, the index, the deadlines of holds, sessions and their outcomes are each checked when they are
 // read. Changes are checked when they are saved. Outside Guard, damage is a panic.
 func (m *Machine) Guard(work func()) error {
 	if m.damage == nil {
-		m.damage = table.Catch(func() {
+		m.damage = catch(func() {
 			work()
 			m.changes.seal()
 			m.checkVitals()
 		})
 	}
 	return m.damage
+}
+
+// Panic is a broken invariant, and so a bug.
+type Panic struct {
+	Value any
+	Stack []byte
+}
+
+func (p *Panic) Error() string { return fmt.Sprint("panic: ", p.Value) }
+
+func catch(work func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case table.Damage:
+			err = cause
+		default:
+			err = &Panic{cause, debug.Stack()}
+		}
+	}()
+	work()
+	return nil
 }
 
 // vitals are the few values on which every answer depends.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
@@ -19,6 +20,8 @@ type Salvage struct {
 	Dir string
 	// Partial makes do with what comes before any damage in the log.
 	Partial bool
+	// Skip has the places of steps at which replicas halt.
+	Skip []string
 }
 
 // To stores that state at path. The log is replayed in a copy beside it.
@@ -36,10 +39,13 @@ func (s Salvage) To(path string, progress Progress) (Summary, error) {
 		return Summary{}, err
 	}
 	defer os.RemoveAll(scratch)
-	copied, err := replica.CopyWithLog(s.Dir, scratch)
+	copied, err := replica.CopyWithLog(s.Dir, scratch, s.Skip...)
+	halt, halted := errors.AsType[*replica.Halt](copied.Damage)
 	switch {
 	case err != nil:
 		return Summary{}, fmt.Errorf("cannot replay the log in a copy of the folder: %w", err)
+	case halted && halt.Place != "":
+		return Summary{}, fmt.Errorf("%w. To do without it, give --skip %s", halt, strings.Join(append(s.Skip, halt.Place), ","))
 	case copied.Damage != nil && !s.Partial:
 		return Summary{}, fmt.Errorf("%w. Salvage another folder, or give --partial to do without the commands from the damage on", copied.Damage)
 	case copied.Damage != nil:

@@ -17,6 +17,9 @@ func notes(s replica.Status) (notes []string) {
 	if s.NotReady.Stalled() || s.NotReady == health.Unverified || s.NotReady != health.None && s.CatchUp == nil {
 		notes = append(notes, "not ready: "+s.NotReady.Explain())
 	}
+	if s.Halt != nil {
+		notes = append(notes, fmt.Sprintf(`halted: %v; see "A replica has halted" in the runbook`, s.Halt))
+	}
 	offset := time.Duration(s.ClockOffsetSeconds * float64(time.Second))
 	switch {
 	case offset > notableOffset:

@@ -152,6 +152,8 @@ func stateOf(s replica.Status) string {
 	switch {
 	case s.NotReady == health.Unverified, s.NotReady == health.Joining && hearsTooFew(s):
 		return Waiting
+	case s.NotReady == health.Halted:
+		return Stalled
 	case s.Role != replica.RoleVoter:
 		return CatchingUp
 	case s.NotReady.Stalled():
