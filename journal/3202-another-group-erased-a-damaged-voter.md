@@ -9,8 +9,8 @@
 **The mend.** It first chooses a cluster, in `replica/blank.go`, and then hears no other.
 
 - A folder without a usable label takes its name from its saved state.
-- One with no name takes a cluster whose roster has its address.
-- It follows any other only after its own has had 0.3 s to answer. If it was started as a voter and holds a log, it never does, and asks to be emptied.
+- One with no name takes a cluster whose roster has its address. If it holds a log, it must have dialled that cluster itself ([3238](3238-old-voters-erased-a-lone-replica.md)).
+- It follows any other only after its own has had 0.3 s to answer. If it holds a log, it never does, and asks to be emptied.
 
 **The test.** `sim.TestAFolderWithADamagedLabelIsNotGivenToAnotherCluster` and `TestANewDiskPrefersTheClusterInWhichItVotes`.
 

@@ -230,3 +230,41 @@ func TestAFollowerCallsTheVotersByTheNamesInItsFlags(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneReplicaWithADamagedLabelKeepsItsFolderFromOldVotersThatCall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(plainShape(1), rand.New(rand.NewPCG(1, 0)), nil)
+	m := w.machines[0]
+	m.start()
+	w.requireAnswers(w.machines)
+	m.kill()
+	m.damageLabel()
+	m.start()
+	old := roster.Of(1, []string{address(0), address(1), address(2)})
+	if w.runUntil(5*time.Second, func() bool {
+		m.process.node.Notified(lineage.Name{Founding: 1, Cluster: 1}, old.Encode(), false)
+		return m.process.node.Status().Epoch == old.Epoch
+	}) {
+		t.Fatal("it took the callers for its own cluster")
+	}
+	if w.err == nil || !strings.Contains(w.err.Error(), "restore a backup") {
+		t.Errorf("it ended with %v", w.err)
+	}
+}
+
+// A process opens its marker by that id, once.
+func TestAFolderKeepsItsIDHoweverOftenItIsRebuilt(t *testing.T) {
+	withPool(t, nil, func(c *changes) {
+		c.mustSet(0, 1, 3)
+		m := c.all[1]
+		m.wipe()
+		c.settle()
+		m.kill()
+		m.spoiled, m.damaged = true, true
+		must(0, m.disk.Remove("state-catalog"))
+		c.settle()
+		if l := must(label.Read(m.disk, m.formats())); l.ID != m.id || c.reached["found its disk damaged"] == 0 {
+			t.Errorf("its label has the id %d", l.ID)
+		}
+	})
+}

@@ -77,10 +77,12 @@ func (n *Node) isAboutToFoundBeside(theirs lineage.Name) bool {
 
 // considerCluster takes the name of one that has changed its voters to r, if that is this Node's own. It then hears no other.
 func (n *Node) considerCluster(theirs lineage.Name, r roster.Roster, dialled bool) (joined bool) {
-	switch {
+	switch named := r.Find(n.Self.Address) != roster.Nobody; {
 	case n.Name().Complete():
 		joined = true
-	case r.Find(n.Self.Address) != roster.Nobody:
+	case n.holdsALog && !(named && dialled):
+		n.keepFolderFrom(theirs)
+	case named:
 		// A caller may be what is left of a cluster that has been replaced, so those whom the flags name come first.
 		joined = dialled || n.lone() || n.now-n.scout.heardAt > n.Protocol.Timeouts.Stuck()
 	case dialled:
@@ -98,17 +100,16 @@ func (n *Node) considerCluster(theirs lineage.Name, r roster.Roster, dialled boo
 // Its own gets the time to answer first.
 func (n *Node) considerStrangers(theirs lineage.Name) (follows bool) {
 	n.strangersAt = cmp.Or(n.strangersAt, n.now)
-	switch {
-	case n.now-n.strangersAt < n.Protocol.Timeouts.DeadWhenNoisy() || n.beacons.Names.HearsOtherThan(n.now, theirs):
-		return false
-	case n.Follow || !n.holdsALog:
-		return true
-	case !n.toldOfStrangers:
+	return n.now-n.strangersAt >= n.Protocol.Timeouts.DeadWhenNoisy() && !n.beacons.Names.HearsOtherThan(n.now, theirs)
+}
+
+// keepFolderFrom tells the operator why a Node that does not know its own cluster will not join another.
+func (n *Node) keepFolderFrom(theirs lineage.Name) {
+	if !n.toldOfStrangers {
 		n.toldOfStrangers = true
-		n.Log.Error("the folder no longer says whose it is, and the cluster at its peers' addresses has no voter here; "+
-			"the folder is kept, so empty it if this replica is to follow that cluster", "cluster", theirs)
+		n.Log.Error("the folder no longer says whose it is, so only a cluster that is at its peers' addresses and has a voter here may refill it; "+
+			"empty it if this replica is to join another", "heard", theirs)
 	}
-	return false
 }
 
 // awaitCluster is all that a blank Node does. It touches the folder only once a
@@ -136,7 +137,7 @@ func (n *Node) newLabel(name lineage.Name) label.Label {
 	l := label.Label{Format: n.Formats.Oldest, Salt: n.rand().Uint64(), Name: name}
 	l.ID, l.Replicas = n.Handover.first.inLabel()
 	if n.Handover.newest.Epoch != 0 {
-		l.Replicas = 0 // the flags need not be the first epoch's, so it reads that history as a follower
+		l.ID, l.Replicas = n.Handover.labelID, 0 // the flags need not be the first epoch's, so it reads that history as a follower
 	}
 	if !l.IsAFirstVoters() {
 		l.NoteVoters(n.Handover.newest, n.Self.Address)

@@ -208,6 +208,7 @@ func (n *Node) labelVoters() {
 
 // recallVoters takes what the label knows. Flags that differ from the folder's first say nothing of the first epoch.
 func (n *Node) recallVoters(l label.Label) {
+	n.Handover.labelID = l.ID
 	if !l.IsFor(n.Handover.first.inLabel()) {
 		n.Handover.first.id = roster.Nobody
 	}

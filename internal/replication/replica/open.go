@@ -83,10 +83,11 @@ func Open(s Settings, env Env) (*Node, error) {
 
 // complete fills in the settings that follow from others.
 func (s *Settings) complete() {
-	if h := s.Handover; h.first.voters.Members == nil {
+	if h := s.Handover; h.first.voters.Members == nil && h.newest.Members == nil {
 		if h.first = (seat{roster.Of(0, s.Peers), s.Protocol.ID}); s.Follow {
 			h.first = seat{id: roster.Nobody}
 		}
+		h.labelID, _ = h.first.inLabel()
 	}
 	s.trace = tracelog.New(s.Log)
 	s.Protocol.Trace = s.trace

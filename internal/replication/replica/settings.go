@@ -86,6 +86,8 @@ type Handover struct {
 	// first is the process's seat in the first epoch, and newest the last voters that it has heard of.
 	first  seat
 	newest roster.Roster
+	// labelID is the label's, or else the flags'. The marker goes by that, so a folder that is rebuilt keeps it.
+	labelID int
 	// heardOf is the cluster whose voters a blank Node has taken for its own.
 	heardOf lineage.Name
 	duties  atomic.Pointer[Duties]
