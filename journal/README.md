@@ -717,6 +717,9 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3234: [A follower told its own clock](3234-a-follower-told-its-own-clock.md)
 - 3235: [A new voter forgot who had its Stop](3235-a-new-voter-forgot-who-had-its-stop.md)
 - 3236: [A follower took its flags for the voters](3236-a-follower-took-its-flags-for-the-voters.md)
+- 3237: [A panic in the machine](3237-a-panic-in-the-machine.md)
+- 3238: [Old voters erased a lone replica](3238-old-voters-erased-a-lone-replica.md)
+- 3239: [A folder that was rebuilt twice lost its marker](3239-a-rebuilt-folder-lost-its-marker.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
