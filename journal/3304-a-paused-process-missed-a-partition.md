@@ -10,7 +10,8 @@
 Ending every connection after a pause would have raced with their readers, and cost all gateways a new login.
 
 **That was half of it.** An independent check of the mend woke the edge after the link had healed, but before the client's next retransmission, and was charged twice.
-So a look that is over ten seconds late also ends each connection that has had to resend replies meanwhile, or has some unsent. The kernel's keepalive ends the idle ones by itself.
+So a look that is over ten seconds late also ends each connection that has had to resend replies meanwhile. The kernel's keepalive ends the idle ones by itself.
+A cut leaves no trace on a connection whose client had no room for its replies. Ending those too cut off a client that was only slow, as the same check showed. Their next input is dated from the pause's start instead.
 
 **The tests.** `poll.TestWhatComesAtTheEndOfALongPauseIsDatedFromItsStart` and `poll.TestACutThatHealedInAPauseEndsItsConnection`.
 

@@ -29,6 +29,9 @@ func (p *packets) count(n, room int) {
 // arrival dates the latest read, of which no byte came before some time.
 func (s *socket) arrival(notBefore time.Duration) Arrival {
 	info, known := s.info() // first, or a stall between the two would pass for a clock that was put back
+	if from := s.backdating.ofLatestRead; from != nil {
+		return Arrival{*from, *from}
+	}
 	at := time.Now()
 	a, age := Arrival{Earliest: epoch.Add(notBefore), Latest: at}, s.ageAt(at)
 	isOnePacket := known && s.isOnePacket(&info)

@@ -53,11 +53,6 @@ type contact struct {
 	hasUnsent bool
 }
 
-// mayHaveBrokenSince is for a time in which nobody looked. The kernel ends a silent connection by itself, unless that has replies to deliver.
-func (c contact) mayHaveBrokenSince(before contact) bool {
-	return c.resent-before.resent > 1 || before.hasUnsent || c.hasUnsent
-}
-
 func (r *roster) add(s *socket, fd int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -82,17 +77,17 @@ func (r *roster) planLook() {
 func (r *roster) look() {
 	r.mu.Lock()
 	sockets := slices.AppendSeq(make([]*socket, 0, len(r.descriptors)), maps.Keys(r.descriptors))
-	wasPaused := now()-r.lookPlannedAt > timeouts.ClientSilent
+	lastLook := r.lookPlannedAt
 	r.lookPlannedAt = 0
 	r.planLook()
 	r.mu.Unlock()
 	for _, s := range sockets {
-		r.endIfCutOff(s, wasPaused)
+		r.endIfCutOff(s, lastLook)
 	}
 }
 
 // endIfCutOff leaves the socket to its reader, who finds the end of the input. The kernel answers any more with a reset.
-func (r *roster) endIfCutOff(s *socket, wasPaused bool) {
+func (r *roster) endIfCutOff(s *socket, lastLook time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c, ok := r.descriptors[s]
@@ -102,7 +97,11 @@ func (r *roster) endIfCutOff(s *socket, wasPaused bool) {
 	before := c.contact
 	c.contact = contactOf(c.fd)
 	r.descriptors[s] = c
-	if c.isCutOff || wasPaused && c.mayHaveBrokenSince(before) {
+	// While the process is paused, the kernel ends a silent connection by itself, unless that has replies to deliver.
+	switch wasPaused := now()-lastLook > timeouts.ClientSilent; {
+	case c.isCutOff, wasPaused && c.resent-before.resent > 1:
 		_ = unix.Shutdown(c.fd, unix.SHUT_RDWR)
+	case wasPaused && (before.hasUnsent || c.hasUnsent): // a cut would have left no trace
+		s.backdateNextInput(lastLook)
 	}
 }

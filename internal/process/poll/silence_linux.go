@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,24 @@ func contactOf(fd int) contact {
 // wasUnwatched reports that nobody had looked at a socket for so long before input came, as in a pause
 // of the process, that a cut could have gone unseen. The input may then have been sent as that began.
 func wasUnwatched(a Arrival) bool { return a.Doubt() > timeouts.ClientSilent }
+
+// backdating is for input that a cut may be holding up. Its times are nil unless it is in use.
+type backdating struct {
+	ofNextInput  atomic.Pointer[time.Time]
+	ofLatestRead *time.Time
+}
+
+// backdateNextInput dates all that is read until the socket is next empty. Anyone may call it.
+func (s *socket) backdateNextInput(to time.Duration) {
+	s.backdating.ofNextInput.Store(new(epoch.Add(to)))
+}
+
+// count takes a read that got some bytes.
+func (b *backdating) count(n, room int) {
+	if b.ofLatestRead = b.ofNextInput.Load(); b.ofLatestRead != nil && n < room {
+		b.ofNextInput.Store(nil)
+	}
+}
 
 // handshakeRetries makes a listener give up after 1+2+4+8 seconds, and not after the usual minute.
 const handshakeRetries = 3

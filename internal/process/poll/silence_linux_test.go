@@ -111,10 +111,27 @@ func TestACutThatHealedInAPauseEndsItsConnection(t *testing.T) {
 				unix.SetsockoptInt(server.fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 			}
 			r := roster{descriptors: map[*socket]watchedClient{server: {fd: server.fd}}}
-			r.endIfCutOff(server, c.paused)
+			r.endIfCutOff(server, now()-map[bool]time.Duration{true: 2 * timeouts.ClientSilent}[c.paused])
 			if _, err := server.receive(make([]byte, 1)); (err != unix.EAGAIN) != (c.cut && c.paused) {
 				t.Errorf("%+v: a read gives %v", c, err)
 			}
 		})
 	}
+}
+
+func TestAClientThatWasBehindInAPauseStaysAndHasOneInputBackdated(t *testing.T) {
+	withSocket(t, func(client net.Conn, server *socket) {
+		r := roster{descriptors: map[*socket]watchedClient{server: {server.fd, contact{hasUnsent: true}}}}
+		r.endIfCutOff(server, now()-time.Hour)
+		for _, backdated := range []bool{true, false} {
+			client.Write([]byte("?"))
+			n, err := 0, error(unix.EAGAIN)
+			for ; err == unix.EAGAIN; time.Sleep(time.Millisecond) {
+				n, err = server.receive(make([]byte, 16))
+			}
+			if age := time.Since(server.arrival(now()).Latest); n != 1 || (age >= time.Hour) != backdated {
+				t.Errorf("it read %d bytes (%v), which pass for %v old", n, err, age)
+			}
+		}
+	})
 }

@@ -22,7 +22,8 @@ type socket struct {
 		header unix.Cmsghdr
 		stamp  unix.Timespec
 	}
-	packets packets
+	packets    packets
+	backdating backdating
 }
 
 // askForDates has the kernel date what a socket receives. A listener passes that on to its connections.
@@ -62,6 +63,7 @@ func (s *socket) receive(p []byte) (int, error) {
 	}
 	if n > 0 {
 		s.packets.count(int(n), len(p))
+		s.backdating.count(int(n), len(p))
 	}
 	return int(n), nil
 }

@@ -25,3 +25,5 @@ func contactOf(int) contact { return contact{} }
 func limitHandshakes(uintptr) {}
 
 func bequeathOptions(uintptr) {}
+
+func (*socket) backdateNextInput(time.Duration) {}
