@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // A stall keeps the next voters from passing a Stop for a while after it is chosen.
@@ -107,4 +109,17 @@ func TestAWrongClockTellsTheClustersTimeThroughoutAChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAVoterThatStaysCanBeBrowsedThroughoutAChange(t *testing.T) {
+	withPool(t, nil, func(c *changes) {
+		p := c.all[0].process
+		for o := c.set(c.all[0], time.Second, 0, 1, 3); !o.ended; c.runFor(100 * us) {
+			p.do(func() {
+				if joined := p.node.Browse(func(*quota.Machine) {}, func(bool) {}); !joined {
+					t.Fatal("it refuses")
+				}
+			})
+		}
+	})
 }

@@ -153,7 +153,8 @@ func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp c
 
 // Browse queues work that reads the machine, unless the replica has not joined. Until then the machine may be empty, or of any age.
 func (n *Node) Browse(work func(*quota.Machine), done func(sound bool)) (joined bool) {
-	if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
+	justSeeded := n.now < n.excusedUntil && n.standing == whole
+	if joined = (n.paxos.State().Member || justSeeded) && !n.referee.disputed(); joined {
 		n.executor.Do(work, func() { done(n.err == nil) })
 	}
 	return joined

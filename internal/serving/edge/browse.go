@@ -173,7 +173,7 @@ func (e *Edge) askAll(ctx context.Context, g *group, ask question) [][]byte {
 	return nil
 }
 
-// browse waits out a time in which no replica is ready, for as long as a command would.
+// browse waits out a time in which no replica is ready, or the voters change, for as long as a command would.
 func (e *Edge) browse(ctx context.Context, g *group, ask question) page {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -185,7 +185,8 @@ func (e *Edge) browse(ctx context.Context, g *group, ask question) page {
 		if p.err != nil && context.Cause(ctx) == errGroupDown {
 			return page{err: errGroupDown}
 		}
-		if p.err != errNoReplica || time.Since(began) >= timeouts.DefaultDeadline {
+		mayPass := p.err == errNoReplica || p.err != nil && e.votersAreChanging(g)
+		if !mayPass || time.Since(began) >= timeouts.DefaultDeadline {
 			return p
 		}
 		select {

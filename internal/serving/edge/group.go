@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
@@ -17,6 +18,9 @@ type group struct {
 	links []*link
 	// browsedLast is the link that last answered a scan, a listing or a count.
 	browsedLast atomic.Int32
+	// epoch is the latest that the links have told of, since epochAt.
+	epoch   uint64
+	epochAt time.Time
 	// heard means that a link has come, gone or ponged since the loop last looked.
 	heard bool
 	// retold means that the links may no longer be those to the voters.

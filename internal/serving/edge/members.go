@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 )
@@ -47,6 +49,9 @@ func (e *Edge) followVoters(g *group) {
 		return // which keeps the links that have led to a restored cluster
 	}
 	newest, wanted := g.newestLists()
+	if newest.Epoch != g.epoch {
+		g.epoch, g.epochAt = newest.Epoch, time.Now()
+	}
 	for _, l := range g.links {
 		if l.hangUp != nil && !slices.Contains(wanted, l.address) {
 			l.hangUp()
@@ -62,6 +67,16 @@ func (e *Edge) followVoters(g *group) {
 		l.unlisted = l.dropped || !slices.Contains(newest.Present, l.address) && (len(newest.Present) > 0 || l.hangUp != nil)
 	}
 	g.Input().List(func(replica int) bool { return !g.links[replica].unlisted })
+}
+
+// votersAreChanging reports that a group is about to have other voters, or has only just got them.
+func (e *Edge) votersAreChanging(g *group) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	tellsOfAChange := func(l *link) bool {
+		return g.hasList(l) && l.client != nil && (len(l.told.Planned) > 0 || l.told.Epoch > g.epoch)
+	}
+	return slices.ContainsFunc(g.links, tellsOfAChange) || time.Since(g.epochAt) < timeouts.DefaultDeadline
 }
 
 // addLink takes the place of one that has ended, if there is any. If there is no room, the next that ends will make some.

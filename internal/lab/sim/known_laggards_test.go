@@ -1,0 +1,111 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+)
+
+func servingWorld(s shape) *world {
+	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+	w.heal(w.machines)
+	w.requireAnswers(w.machines)
+	w.runFor(100 * ms)
+	return w
+}
+
+func TestADiskThatHasOnlyVotedForWhatCopiesLack(t *testing.T) {
+	t.Parallel()
+	w := servingWorld(plainShape(3))
+	var copies []*disktest.Memory
+	for _, m := range w.machines {
+		copies = append(copies, m.disk.Clone())
+	}
+	returning, original := w.machines[0], w.machines[0].disk
+	w.insist(returning, func() spoken { return add("paid", 500) })
+	for id, m := range w.machines {
+		m.crash()
+		m.disk = copies[id]
+	}
+	w.unobserved = true
+	w.heal(w.machines)
+	if w.requireAnswers(w.machines); w.err != nil {
+		t.Fatal(w.err)
+	}
+	returning.crash()
+	returning.disk = original
+	returning.start()
+	joined := w.runUntil(2*time.Second, returning.ready)
+	if !joined && !errors.Is(w.err, paxos.ErrForked) {
+		t.Fatalf("it has neither joined nor stopped: %v", w.err)
+	}
+	knownbug.Expect(t, "After most disks were put back, a replica does not miss a command from its own last few milliseconds.", func() error {
+		if joined {
+			return errors.New("it has joined the copies")
+		}
+		return nil
+	})
+}
+
+func TestAKillAfterAnOverloadThatLeftAReplicaBehind(t *testing.T) {
+	t.Parallel()
+	d := newFrontEnd(t, 1, false)
+	g, slow, victim := d.newGateways(4, gateways{loaders: true, insist: true}), d.machines[2], d.machines[0]
+	if slow == d.coordinator() {
+		slow, victim = victim, slow
+	}
+	g.load(100)
+	for range 30 { // it has a fifth of the others' time
+		slow.executorStalledUntil = d.now + 80*ms
+		d.runFor(100 * ms)
+	}
+	g.loaders = false
+	victim.kill()
+	killedAt := d.now
+	d.requireAnswers(d.machines[1:2])
+	knownbug.Expect(t, "After a long overload, losing one replica can stop service for seconds.", func() error {
+		if waited := d.now - killedAt; waited > time.Second {
+			return fmt.Errorf("a write waited for %v", waited)
+		}
+		return nil
+	})
+}
+
+func TestAReplicaWhoseLoadOutlastsTheLogs(t *testing.T) {
+	t.Parallel()
+	s := plainShape(3)
+	s.logBytes, s.checkpointBytes, s.barrierEvery = 32<<10, 1<<10, 100*ms
+	w := servingWorld(s)
+	m := w.machines[2]
+	// A simulated load takes no time, so each Node sits out as long as it would, and hears nothing meanwhile.
+	m.kill()
+	m.start()
+	var loadEndsAt time.Duration
+	for end, last := w.now+5*time.Second, (*replica.Node)(nil); w.now < end && w.err == nil && !m.ready(); {
+		if m.process.node != last {
+			last, loadEndsAt = m.process.node, w.now+time.Second
+		}
+		for _, other := range []int{0, 1} {
+			w.links[other][m.id].cut, w.links[m.id][other].cut = w.now < loadEndsAt, w.now < loadEndsAt
+		}
+		w.requireAnswers(w.machines[:1])
+	}
+	if w.err != nil {
+		t.Fatal(w.err)
+	}
+	knownbug.Expect(t, "A replica that takes longer to load than the logs last does not rejoin under traffic.", func() error {
+		if !m.ready() {
+			return fmt.Errorf("it has installed %d states", w.reached["installed a snapshot"])
+		}
+		return nil
+	})
+}
