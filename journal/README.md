@@ -708,7 +708,10 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3213: [A voter with a hung disk passed for healthy](3213-a-hung-disk-passed-for-healthy.md)
 - 3214: [A crash in a change of voters counted as a reboot](3214-a-crash-in-a-change-counted-as-a-reboot.md)
 - 3215: [A voter's new disk passed for a follower](3215-a-new-disk-passed-for-a-follower.md)
+- 3216: [An overload leaves no replica to spare](3216-an-overload-leaves-no-replica-to-spare.md)
+- 3217: [Listings failed in a change of voters](3217-listings-failed-in-a-change-of-voters.md)
 - 3218: [A follower gave up the only copy](3218-a-follower-gave-up-the-only-copy.md)
+- 3219: [A fork of a few milliseconds](3219-a-fork-of-a-few-milliseconds.md)
 - 3220: [A slow clock that rebooted made time lag](3220-a-slow-clock-made-time-lag.md)
 - 3230: [What follows from a seat](3230-what-follows-from-a-seat.md)
 - 3231: [A stalled change of voters made time jump](3231-a-stalled-change-made-time-jump.md)
