@@ -246,6 +246,9 @@ const (
 	// A report of usage that could not be charged is tried again after FirstResendOfUsage, in which others can be added to it.
 	// The pause doubles while nothing is charged, up to LongestResendOfUsage, which is how late a budget can be after an outage.
 	FirstResendOfUsage, LongestResendOfUsage = 10 * time.Millisecond, 500 * time.Millisecond
+	// LateUsage is how long a report may be on its way, and still count though its window has ended. It outlasts a failover, since
+	// the call may be a request's own, which fails if it counts nowhere. After a date was refused, none is given for UndatedUsage.
+	LateUsage, UndatedUsage = time.Second, 10 * time.Second
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
 	CopyOfUsageRetry = 10 * time.Second
 	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.

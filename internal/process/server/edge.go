@@ -137,6 +137,7 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop f
 		IdleTimeout:      n.Limits.IdleTimeout,
 		Now:              b.Now,
 		Cluster:          func() uint64 { return e.Presence().Cluster },
+		TakesDates:       func() bool { return !e.HasOldGroup() },
 		Metrics:          n.metrics,
 		Log:              n.Log,
 	})

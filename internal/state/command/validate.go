@@ -295,6 +295,7 @@ func (op *Op) validate() error {
 		return errMalformed
 	case shape.fields&HasHold != 0 && !ValidName(op.Hold):
 		return errHold
+	case op.lapses():
 	case op.Flags&^shape.flags != 0 || op.Flags.all(FlagForce|FlagRefund):
 		return errSyntax
 	}

@@ -32,6 +32,8 @@ func (e *evaluator) all(p command.Parts) {
 	e.openChecks(all, p)
 	if !all.wellTyped() {
 		e.out = appendWrongType(e.out)
+	} else if hasLapsed(all) {
+		e.out = append(e.out, command.Lapsed...)
 	} else if all.mixesRates() {
 		e.out = command.AppendError(e.out, command.CodeErr, textMixedRates)
 	} else if err := e.openSpends(all, nil, e.holdsInBalance()); err != nil {
@@ -80,6 +82,15 @@ func (all *checks) wellTyped() bool {
 		used[at] = kind
 	}
 	return true
+}
+
+func hasLapsed(all *checks) bool {
+	for i := range all.ops {
+		if all.ops[i].HasLapsed(all.cells[all.cellOf[i]].now) {
+			return true
+		}
+	}
+	return false
 }
 
 const textMixedRates = "two checks give one key different rates or periods; use a key for each"

@@ -24,6 +24,10 @@ func (v verdict) charges(op *command.Op, granted bool) bool {
 
 // check runs a check that stands alone.
 func (e *evaluator) check(op *command.Op, c *cell) {
+	if op.HasLapsed(c.now) {
+		e.out = append(e.out, command.Lapsed...)
+		return
+	}
 	adoptRate(op, c)
 	v := e.judge(op, c)
 	if v.closed {

@@ -7,5 +7,5 @@ import (
 
 // needsUpgrade reports that a command without a number must stay out of the log, since an earlier release could not read it.
 func needsUpgrade(c command.Command, inForce format.Number) bool {
-	return inForce < format.Eight && c.NeedsFormat8() || inForce < format.Nine && c.CopiesPlan()
+	return inForce < format.Eight && c.NeedsFormat8() || inForce < format.Nine && (c.CopiesPlan() || c.Lapses())
 }

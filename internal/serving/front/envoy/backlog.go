@@ -79,12 +79,17 @@ func (b *backlog) take(domain string, most int, now time.Time) (taken []*sum) {
 	return taken
 }
 
-// markSent must come before a sum that was taken is sent.
-func (b *backlog) markSent(s *sum) {
+// markSent must come before a sum that was taken is sent. It drops one that has lapsed meanwhile, and reports false.
+func (b *backlog) markSent(s *sum, now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if s.lapse(now); s.Op.N == 0 {
+		b.forget(s)
+		return false
+	}
 	s.Sent = true
 	b.copy.update(s, 0)
+	return true
 }
 
 // putBack is for a sum that was taken, and surely did not run. It goes behind the others.

@@ -24,6 +24,7 @@ type round struct {
 // charging is one call's way through its rounds.
 type charging struct {
 	line     *ask.Line
+	dater    *dater // nil unless the call has reports
 	progress *progress
 	caller   ask.Caller
 	// arrived stays the call's, while the caller's moves on with each round.
@@ -92,7 +93,7 @@ func (c *charging) ask(r round, done func(error)) {
 	if len(commands) > 0 {
 		c.progress.Asked(time.Now()) // its wait until now was for the edge, and not for the cluster
 	}
-	c.line.Ask(c.caller, commands, func(replies []command.Reply, err error) {
+	answered := func(replies []command.Reply, err error) {
 		c.caller = c.caller.FromNow()
 		if err == nil {
 			r.record(replies)
@@ -100,7 +101,12 @@ func (c *charging) ask(r round, done func(error)) {
 			c.blame(r.together)
 		}
 		done(err)
-	})
+	}
+	if c.dater != nil {
+		c.dater.ask(c.line, c.caller, commands, answered)
+	} else {
+		c.line.Ask(c.caller, commands, answered)
+	}
 }
 
 // blame marks the checks whose failure the visitors can have brought about.

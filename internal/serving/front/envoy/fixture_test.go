@@ -86,6 +86,8 @@ type faulty struct {
 	// stalled are keys whose charges wait until the backend is mended.
 	stalled []string
 	resume  []func()
+	// refusesDates, if set, is the reply to a command that lapses.
+	refusesDates command.Reply
 	// noRoom, if set, is the refusal of a new key in place of OOM.
 	noRoom command.Reply
 	// observe, if set, sees the terms of each submission.
@@ -142,7 +144,9 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 				code = command.CodeOOM
 			}
 		}
-		if stalled {
+		if p.backend.refusesDates != nil && command.Command(cmd).Lapses() {
+			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesDates))
+		} else if stalled {
 			late := submit.Pack(nil).Append(tag, cmd)
 			p.backend.resume = append(p.backend.resume, func() { p.Source.Submit(late, terms) })
 		} else if shed {

@@ -92,21 +92,15 @@ func (s *domainSource) Close() {
 }
 
 // inOneSlot takes an op, a TH.SPEND or a TH.ALL.
-func inOneSlot(store *slot.Store, cmd command.Command) (out command.Command) {
-	if r := cmd.Body(); r.Kind().IsGroup() {
-		kind, parts := r.Group()
-		out = command.AppendGroup(nil, kind, parts)
-	}
-	for op := range cmd.Ops() {
-		if store.KeepsTogether(domainPrefix(op.Key)) {
-			return cmd
-		}
-		if op.UsesBooks() || op.Flags.Any(command.FlagRefund) && cmd.Kind() == command.KindAll { // see topsUpAccount
+func inOneSlot(store *slot.Store, cmd command.Command) command.Command {
+	return rewriteOps(cmd, func(op command.Op) command.Op {
+		switch {
+		case store.KeepsTogether(domainPrefix(op.Key)):
+		case op.UsesBooks(), op.Flags.Any(command.FlagRefund) && cmd.Kind() == command.KindAll: // see topsUpAccount
 			op.Key = rules.TaggedWithin(op.Key, command.MaxAccountBytes)
-		} else {
+		default:
 			op.Key = rules.Tagged(op.Key)
 		}
-		out = op.Append(out)
-	}
-	return out
+		return op
+	})
 }

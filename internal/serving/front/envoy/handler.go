@@ -147,6 +147,9 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	}
 	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout, Persistent: hasReports}
 	c := &charging{line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
+	if hasReports {
+		c.dater = &h.server.reports.dater
+	}
 	c.done = func(err error) {
 		if hasReports {
 			sender := user

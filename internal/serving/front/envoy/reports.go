@@ -44,6 +44,7 @@ const (
 type reports struct {
 	backlog *backlog
 	senders senders
+	dater   dater
 	config  Config
 	now     func() time.Time
 	log     *slog.Logger
@@ -63,6 +64,7 @@ type reports struct {
 
 func newReports(config Config, m *metrics) *reports {
 	r := &reports{backlog: newBacklog(), senders: senders{added: map[string]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
+	r.dater.config = &r.config
 	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped} {
 		r.lost.WithLabelValues(reason) // an alert cannot see the first step of a series that is new
 	}

@@ -135,8 +135,9 @@ func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 			r.loseLoudly(one, lostRefused, errOtherCluster)
 			r.backlog.drop(one)
 			done()
+		case !r.backlog.markSent(one, r.now()):
+			done()
 		default:
-			r.backlog.markSent(one)
 			s.ask(caller.FromNow(), one.command(), func(err error) {
 				r.settle(one, err)
 				s.charged = s.charged || err == nil
@@ -147,7 +148,7 @@ func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 }
 
 func (s *sender) ask(caller ask.Caller, cmd command.Command, done func(error)) {
-	s.line.Ask(caller, []command.Command{cmd}, func(replies []command.Reply, err error) {
+	s.reports.dater.ask(s.line, caller, []command.Command{cmd}, func(replies []command.Reply, err error) {
 		if err == nil {
 			err = ask.Failure(replies[0])
 		}

@@ -70,8 +70,10 @@ type Config struct {
 	Now func() time.Time
 	// Cluster names the backend's, or is zero while that is not known.
 	Cluster func() uint64
-	Metrics prometheus.Registerer
-	Log     *slog.Logger
+	// TakesDates reports whether the backend may know charges that lapse. By default it may.
+	TakesDates func() bool
+	Metrics    prometheus.Registerer
+	Log        *slog.Logger
 }
 
 // Server answers ShouldRateLimit and gRPC's health checks.
@@ -106,6 +108,9 @@ func New(config Config) *Server {
 	}
 	if config.Cluster == nil {
 		config.Cluster = func() uint64 { return 0 }
+	}
+	if config.TakesDates == nil {
+		config.TakesDates = func() bool { return true }
 	}
 	metrics := newMetrics(config.Metrics)
 	return &Server{config: config, metrics: metrics, reports: newReports(config, metrics), progress: progress{backend: config.Progress}}

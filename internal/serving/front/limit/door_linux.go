@@ -101,7 +101,8 @@ func (d *door) Accept() (net.Conn, error) {
 		if d.queued() <= narrowest || !givenUp(infoOf(conn.(syscall.Conn))) {
 			return conn, nil
 		}
-		if d.narrow(); d.readsAll {
+		d.narrow()
+		if d.readsAll {
 			return conn, nil
 		}
 		conn.Close()
