@@ -13,6 +13,7 @@ To let every call wait for a quarter of its timeout lost in [1090](1090-a-long-r
 
 **The mend.** A call is given up once 32 KiB of other calls' frames have overtaken it, or at a quarter of its timeout as before. That goes by the bytes, and not by how they were read.
 An edge that has read everything has given the window back, so silence is no sign that a request is held up.
+An independent check of this mend found that only the oldest call's time was watched, so one of 200 ms waited a second behind it. The earliest is watched now (`TestAShedCallDoesNotWaitBehindAMorePatientOne`).
 
 **The tests.** That test now passed 1,300 of 1,300 runs under the race detector, in four copies on four busy cores. `TestAShedCallWaitsForARequestThatComesInALaterRead` fails in every run without the mend.
 Two tests relied on the old guess. The one for the assumption now has its request overtaken by 100 KiB, and `TestAReportWithoutRoomInTheEdgeIsKeptIfItsKeyIsKnown` waits for the calls that send nothing to be counted.

@@ -4,7 +4,7 @@
 
 **How it showed.** The file was written in place, and its writer stalled before a user's last line, `prefixes`. That admin of one prefix deleted another tenant's budget.
 
-**The cause.** The first half was lawful YAML, and a user without `prefixes` has every key. A test that cuts a file at every byte found three more ways: an unquoted prefix or plan that is cut short, and a `role` or `prefixes` that was to override what `<<` brings in.
+**The cause.** The first half was lawful YAML, and a user without `prefixes` has every key. A test that cuts a file at every byte found three more ways: an unquoted prefix or plan that is cut short, and a `role` or `prefixes` that was to override what `<<` brings in. An independent check of the mend added `owns`, `plans` and the secrets to those.
 
 | option | why not |
 |---|---|
@@ -12,7 +12,7 @@
 | Refuse a reload in which a user loses `prefixes` | It covers neither a new user nor a start. |
 | Require `prefixes` of everybody, or a mark at the end | Every file would have to change. |
 
-**The mend.** Braces or quotes show that a value was not cut. So a file is refused if a user outside braces does not state its own `prefixes` and `role`, or if it ends in the middle of an unquoted prefix or plan. That needs no memory of earlier readings.
+**The mend.** Braces or quotes show that a value was not cut. So a file is refused if a user outside braces does not state its own `prefixes`, or takes a right or a secret through `<<`, or if it ends in the middle of an unquoted prefix or plan. That needs no memory of earlier readings.
 
 At first this held only for the last user, to spare more files. An independent check of the mend then removed a last user: the one before it made the file bad, so the removed user stayed in, and the next start failed (`TestAFileThatLoadsStillDoesWithoutItsLastUser`).
 

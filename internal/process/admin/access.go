@@ -14,7 +14,9 @@ func (s *server) forUsers(next userHandler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		user, err := s.Users.AuthenticateHeader(r.Header.Get("Authorization"))
 		if err != nil {
-			auth.AuditLogin(s.Audit, audit.OverHTTP(r.RemoteAddr, ""), err)
+			if !auth.IsGuess(err) { // those are for the server around us
+				auth.AuditLogin(s.Audit, audit.OverHTTP(r.RemoteAddr, ""), err)
+			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="Tallyhouse"`)
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return

@@ -64,14 +64,17 @@ func readUsersFile(path string) ([]entry, *tenant.Set, error) {
 
 // checkWhole refuses a user that would have less if its text went on. Half of a file is often lawful YAML, and nothing tells
 // whether its writer has stalled or died. Any user may become the last, and the file must not then turn bad.
-func checkWhole(user form.Field, fields map[string]form.Field, role Role) error {
+func checkWhole(user form.Field, fields map[string]form.Field) error {
 	switch {
 	case !user.MayGoOn():
 		return nil
 	case !user.States("prefixes"):
 		return user.Errorf(`that is not in braces must state its own prefixes, or it looks cut short: write prefixes: [""] for every key`)
-	case !user.States("role") && role != Read:
-		return user.Errorf("that is not in braces must state its own role, or it looks cut short")
+	}
+	for _, grant := range []string{"role", "owns", "plans", "secret_file", "secret_sha256"} {
+		if fields[grant].Given() && !user.States(grant) {
+			return user.Errorf("that is not in braces must state its own %s, and not take it through `<<`, or it looks cut short", grant)
+		}
 	}
 	for _, list := range []string{"prefixes", "owns", "plans"} {
 		items, _ := fields[list].Items("the last of " + list)
@@ -120,7 +123,7 @@ func readUser(item form.Field, dir string) (e entry, err error) {
 	if err := e.addSecretFile(fields["secret_file"], dir); err != nil {
 		return e, err
 	}
-	return e, checkWhole(item, fields, e.rights.role)
+	return e, checkWhole(item, fields)
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)

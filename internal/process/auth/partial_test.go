@@ -18,6 +18,7 @@ func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
     role: admin
     secret_file: s
     prefixes: [""]
+    owns: ["usage/other/"]
   - name: acme
     role: admin
     secret_file: s
@@ -39,6 +40,8 @@ func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
     name: viewer
     prefixes: ["acme:"]
     role: read
+    secret_file: s
+    owns: []
   - {name: brief, role: admin, secret_file: s, prefixes: [brief/]}
 `
 	for _, whole := range []string{whole, strings.ReplaceAll(whole, "\n", "\r\n")} {

@@ -41,3 +41,10 @@ func TestPrefixesLeftOutGrantEveryKeyWithAWarning(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrefixThatLooksLikeAListGetsAWarning(t *testing.T) {
+	users := must(LoadUsers(usersFile(t, "{name: ann, role: admin, prefixes: ['acme:, globex:'], secret_file: s}\ntenants: [{name: t, prefixes: ['t: ']}]")))
+	if warning := users.Warning(); !strings.Contains(warning, `"acme:, globex:"`) || !strings.Contains(warning, `"t: "`) {
+		t.Errorf("the warning is %q", warning)
+	}
+}

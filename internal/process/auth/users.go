@@ -181,15 +181,22 @@ func (u *Users) Warning() string {
 }
 
 func warn(users []entry, tenants *tenant.Set) string {
-	var unscoped, escaping, warnings []string
+	var unscoped, escaping, prefixes, warnings []string
+	for _, t := range tenants.All() {
+		prefixes = append(prefixes, t.Prefixes...)
+	}
 	for _, user := range users {
 		warnings = append(warnings, user.warnings...)
+		prefixes = append(append(prefixes, user.rights.prefixes...), user.rights.owns...)
 		if user.unscoped {
 			unscoped = append(unscoped, user.name)
 		}
 		if user.rights.mayEscapeShare(tenants) {
 			escaping = append(escaping, user.name)
 		}
+	}
+	if odd := slices.DeleteFunc(prefixes, func(prefix string) bool { return !strings.ContainsAny(prefix, ", ") }); len(odd) > 0 {
+		warnings = append(warnings, fmt.Sprintf("each of these is one prefix, with its commas and spaces: %q", odd))
 	}
 	if unscoped != nil {
 		warnings = append(warnings, `users without prefixes have every key; if that is meant, write prefixes: [""] for `+strings.Join(unscoped, ", "))

@@ -15,6 +15,10 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -181,4 +185,25 @@ func TestAKilledEdgeConnectsAgain(t *testing.T) {
 		after := edgesLink.FindStringSubmatch(admin.ClientList(t.Context()).Val())
 		return after != nil && after[1] != before[1] && respAs(t, c.Edges[0], "acme", "TH.DEBIT", "acme:budget", 1) == nil
 	})
+}
+
+func TestEveryGuessAtASecretIsAudited(t *testing.T) {
+	t.Parallel()
+	edge := startTenants(t).Edges[0]
+	const gate, own = "GET /v1/gate?key=acme:k&limit=9&period_ms=1000", "Tallyhouse-Authorization: Bearer acme:" + tenantSecret
+	httpAs(t, edge, "", gate, own, "Authorization: Bearer a-visitors-token")
+	httpAs(t, edge, "", gate, own, "Authorization: Bearer root:a-guess")
+	httpAs(t, edge, "", "GET /healthz", "Authorization: Bearer globex:a-guess")
+	httpAs(t, edge, "", "GET /metrics", "Authorization: Bearer globex:a-guess")
+	httpAs(t, edge, "", "GET /v1/get?key=k", "Authorization: Bearer globex:a-guess")
+	conn, err := grpc.NewClient(edge.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	grpc_health_v1.NewHealthClient(conn).Check(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer acme:a-guess"), nil)
+	wantAudited(t, edge,
+		`event=login_failed user=root via=http FROM detail="wrong secret"`,
+		`event=login_failed user=acme via=grpc FROM detail="wrong secret"`)
+	if log := edge.LogTail(1 << 20); strings.Count(log, "event=login_failed") != 5 {
+		t.Errorf("five guesses left:\n%s", log)
+	}
 }

@@ -31,11 +31,18 @@ func (n *node) serveHTTP(b backend) {
 // screen makes a connection its user's, at each request with a good credential.
 // Without users, any request will do whose headers are whole. One that finds the
 // process full is still served, so that an operator can see why.
+//
+// It audits every wrong secret, since a right one would show even where none is needed, or beside another credential.
 func (n *node) screen(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var user *auth.User
 		var err error
 		callers, failures := web.Callers(n.guard.Users, r)
+		for _, failure := range failures {
+			if auth.IsGuess(failure) {
+				auth.AuditLogin(n.audit, audit.OverHTTP(r.RemoteAddr, ""), failure)
+			}
+		}
 		for _, user = range callers {
 			if err = httpd.Trust(r, user); err == nil {
 				break
@@ -43,7 +50,6 @@ func (n *node) screen(next http.Handler) http.Handler {
 		}
 		if errors.Is(err, share.ErrUserLimit) {
 			auth.AuditLogin(n.audit, audit.OverHTTP(r.RemoteAddr, user.Name()), err)
-			web.AuditGuesses(n.audit, r, failures)
 			w.Header().Set("Connection", "close")
 			web.Refuse(w, err)
 			return

@@ -63,10 +63,7 @@ func (c *charging) start() {
 func (c *charging) runTogether(all round) {
 	wasRefused, inDoubt := refused(c.checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
 	for _, one := range all.together {
-		if one.waitsForOthers() && wasRefused {
-			one.hits = 0
-		}
-		one.looking = one.waitsForOthers() && inDoubt
+		one.looking = one.waitsForOthers() && (wasRefused || inDoubt)
 	}
 	c.run(round{together: all.together}, func() { c.salvage(all.together) })
 }

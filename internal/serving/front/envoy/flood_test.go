@@ -466,3 +466,26 @@ func TestAShedCallWaitsForARequestThatComesInALaterRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAShedCallDoesNotWaitBehindAMorePatientOne(t *testing.T) {
+	const mostCalls = 4096
+	c := dialRaw(t, start(t, mixed, Config{}))
+	go func() {
+		for i := range mostCalls {
+			writeHeaders(c.frames, i, shouldRateLimit)
+		}
+		writeHeaders(c.frames, mostCalls, shouldRateLimit)
+		writeHeaders(c.frames, mostCalls+1, shouldRateLimit, [2]string{"grpc-timeout", "4m"})
+	}()
+	for {
+		switch frame, err := c.frames.ReadFrame(); f := frame.(type) {
+		case nil:
+			t.Fatal(err)
+		case *http2.DataFrame:
+			if f.StreamID/2 != mostCalls+1 {
+				t.Error("the call without a timeout was answered first")
+			}
+			return
+		}
+	}
+}

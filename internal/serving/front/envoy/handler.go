@@ -86,11 +86,13 @@ func (h *handler) Screen(call *rpc.Call, authorization string) error {
 		}
 		h.user = user
 	}
+	if err != nil && (auth.IsGuess(err) || !isHealthMethod(call.Method)) {
+		auth.AuditLogin(h.server.config.Audit, h.caller(""), err)
+	}
 	switch {
 	case isHealthMethod(call.Method):
 		return nil
 	case err != nil:
-		auth.AuditLogin(h.server.config.Audit, h.caller(""), err)
 		return status.Error(codes.Unauthenticated, err.Error())
 	case call.Method != rls.RateLimitService_ShouldRateLimit_FullMethodName:
 		return errNoSuchMethod

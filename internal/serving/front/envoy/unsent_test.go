@@ -66,10 +66,10 @@ func (c rawClient) callAndReset(t *testing.T, number int, request *rls.RateLimit
 	}
 }
 
-func writeHeaders(frames *http2.Framer, number int, method string) {
+func writeHeaders(frames *http2.Framer, number int, method string, more ...[2]string) {
 	var block bytes.Buffer
 	headers, stream := hpack.NewEncoder(&block), uint32(2*number+1)
-	for _, h := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "x"}, {":path", method}, {"content-type", "application/grpc"}} {
+	for _, h := range append([][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "x"}, {":path", method}, {"content-type", "application/grpc"}}, more...) {
 		headers.WriteField(hpack.HeaderField{Name: h[0], Value: h[1], Sensitive: true})
 	}
 	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -27,6 +26,11 @@ func (a api) gate(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	op, refusal, err := readGate(r)
+	// Traefik and Caddy send this header. Their HTTP client repeats a GET by itself if a connection that
+	// it has used before breaks, as when an edge dies, and that would charge twice.
+	if r.Header.Get("X-Forwarded-Method") != "" && r.URL.Query().Get("keep_alive") != "true" {
+		w.Header().Set("Connection", "close")
+	}
 	var verdict ask.Verdict
 	if err == nil {
 		verdict, err = a.judge(r, callers, op)
@@ -68,16 +72,6 @@ func Callers(users *auth.Users, r *http.Request) (callers []*auth.User, failures
 	return callers, failures
 }
 
-// AuditGuesses records the wrong secrets among the failures of Callers. A good credential beside one
-// is no excuse: whoever sends both can tell from the answer whether the guess was right.
-func AuditGuesses(trail *audit.Log, r *http.Request, failures []error) {
-	for _, err := range failures {
-		if auth.IsGuess(err) {
-			auth.AuditLogin(trail, audit.OverHTTP(r.RemoteAddr, ""), err)
-		}
-	}
-}
-
 // ends returns the first value and the last, where a proxy that adds to a header puts its
 // own. Trying them all would let one request test hundreds of guesses.
 func ends(values []string) []string {
@@ -116,6 +110,14 @@ func readGate(r *http.Request) (op command.Op, refusal int, err error) {
 	name, key, header := take("op", "take"), take("key", ""), take("header", "")
 	if name != "debit" && !operations[name].kind.IsLimit() {
 		return op, 0, badRequest(`"op" must be take, window, slide or debit`)
+	}
+	// This spares Traefik a connection for each request. It is off because a request can then be charged twice when an
+	// edge dies; turn it on for limits where that does no harm. The gain was not measured (journal/3313).
+	if keep := take("keep_alive", "false"); keep != "true" && keep != "false" {
+		return op, 0, badRequest(`"keep_alive" must be true or false`)
+	}
+	if http.CanonicalHeaderKey(header) == "Host" {
+		r.Header.Set(header, r.Host) // the parser has moved it there
 	}
 	if header != "" && r.Header.Get(header) == "" {
 		return op, 0, badRequest("the request needs the header %s", header)

@@ -1,28 +1,12 @@
 package web
 
 import (
-	"log/slog"
-	"strings"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
-
-	"github.com/tallyhouse/tallyhouse/internal/process/audit"
-	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 )
-
-func TestTheGateAuditsAWrongSecretBesideAnyOtherCredential(t *testing.T) {
-	var lines strings.Builder
-	trail := audit.Start(slog.NewTextHandler(&lines, nil))
-	f := startWith(t, Config{Backend: submittest.New(submittest.Options{}), Users: authtest.Users(t), Audit: trail})
-	const gate, own = "GET /v1/gate?key=shop:k&limit=9&period_ms=1000", "Tallyhouse-Authorization: "
-	f.expect(gate, 200, "", own+authtest.Bearer("gateway"), "Authorization: Bearer a-visitors-token")
-	f.expect(gate, 403, "", own+authtest.Bearer("reader"), "Authorization: Bearer admin:a-guess")
-	f.expect(gate, 401, "", own+"nonsense", "Authorization: Bearer admin:a-guess")
-	trail.Close()
-	if got := lines.String(); strings.Count(got, "login_failed") != 2 || strings.Count(got, "user=admin") != 2 {
-		t.Errorf("the log has:\n%s", got)
-	}
-}
 
 func TestTheGateSaysWhenABucketsNextTokenComes(t *testing.T) {
 	f := start(t, nil)
@@ -33,4 +17,36 @@ func TestTheGateSaysWhenABucketsNextTokenComes(t *testing.T) {
 			t.Errorf("%s got %s", query, got)
 		}
 	}
+}
+
+// Traefik asks through Go's client, which repeats a GET if a connection that it has used before breaks.
+func TestAProxyWrittenInGoDoesNotRepeatWhatADyingEdgeHasCharged(t *testing.T) {
+	f := start(t, nil)
+	f.expect(`POST /v1/add {"key":"k","n":10}`, 200, "")
+	var requests atomic.Int64
+	edges := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		f.handler.ServeHTTP(w, r)
+		if requests.Add(1) == 2 {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer edges.Close()
+	for range 2 {
+		r, _ := http.NewRequest("GET", edges.URL+"/v1/gate?op=debit&key=k", nil)
+		r.Header.Set("X-Forwarded-Method", "GET")
+		if response, err := edges.Client().Do(r); err == nil {
+			io.Copy(io.Discard, response.Body)
+			response.Body.Close()
+		}
+	}
+	f.expect("GET /v1/get?key=k", 200, `"value":8`)
+	if f.expect("GET /v1/gate?op=debit&key=k&keep_alive=true", 200, "", "X-Forwarded-Method: GET").Get("Connection") != "" {
+		t.Error("a connection that was to be kept is closed")
+	}
+}
+
+func TestTheGateTakesAKeyFromTheHost(t *testing.T) {
+	f := start(t, nil)
+	f.expect(`POST /v1/add {"key":"site:example.com","n":1}`, 200, "")
+	f.expect("GET /v1/gate?op=debit&key=site:&header=host", 200, "")
 }

@@ -451,6 +451,7 @@ paths:
         - {name: limit, in: query, description: "For take, window and slide.", schema: {$ref: "#/components/schemas/Amount"}}
         - {name: period_ms, in: query, description: "For take, window and slide.", schema: {$ref: "#/components/schemas/Milliseconds"}}
         - {name: burst, in: query, description: For take., schema: {type: integer, format: int64, minimum: 1}}
+        - {name: keep_alive, in: query, description: "Keeps the connection of a proxy that sends X-Forwarded-Method, though that may then repeat a request.", schema: {type: boolean, default: false}}
         - {name: refuse_with, in: query, description: nginx needs 403., schema: {type: integer, enum: [429, 403], default: 429}}
       responses:
         "200": {$ref: "#/components/responses/Gate"}

@@ -150,11 +150,10 @@ func withDeadline(r *http.Request, user *auth.User, do action) (any, error) {
 // authenticate returns at least one user. Only the gate can have more.
 func (a api) authenticate(r *http.Request) ([]*auth.User, error) {
 	callers, failures := Callers(a.Users, r)
-	AuditGuesses(a.Audit, r, failures)
 	if len(callers) > 0 {
 		return callers, nil
 	}
-	if !slices.ContainsFunc(failures, auth.IsGuess) {
+	if !slices.ContainsFunc(failures, auth.IsGuess) { // those are for the server around us
 		auth.AuditLogin(a.Audit, audit.OverHTTP(r.RemoteAddr, ""), failures[0])
 	}
 	return nil, &ask.Error{Code: command.CodeNoAuth, Text: "the credential is missing or wrong"}

@@ -11,8 +11,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 const (
@@ -87,7 +85,8 @@ func (in *input) Read(p []byte) (int, error) {
 // readStream does not let a call that is shed wait for its request until its client gives up, and admits it.
 func (in *input) readStream(p []byte) (int, error) {
 	for len(in.shed.calls) > 0 {
-		if in.conn.limitWait(in.shed.calls[0]) {
+		first := in.shed.mostUrgent()
+		if in.conn.limitWait(first) {
 			n, err := in.stream.Read(p)
 			isOpen := in.conn.liftLimit()
 			if failure, failed := errors.AsType[net.Error](err); !isOpen || !failed || !failure.Timeout() {
@@ -96,7 +95,7 @@ func (in *input) readStream(p []byte) (int, error) {
 				return n, nil
 			}
 		}
-		in.shed.endOldest()
+		in.shed.giveUp(first)
 		in.handler.Flush()
 	}
 	return in.stream.Read(p)
@@ -109,11 +108,7 @@ func (c *Conn) limitWait(shed *Call) bool {
 	if shed.stage != receiving || c.phase == closed {
 		return false
 	}
-	wait := timeouts.GRPCShedRequest
-	if shed.Timeout > 0 {
-		wait = min(wait, shed.Timeout/4)
-	}
-	c.socket.SetReadDeadline(shed.Arrived.Add(wait))
+	c.socket.SetReadDeadline(shed.answerDue())
 	return true
 }
 

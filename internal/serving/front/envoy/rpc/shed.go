@@ -1,6 +1,11 @@
 package rpc
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+)
 
 // maxShedCalls may wait for their requests. Nothing pays for them, and they are beyond maxCalls.
 const maxShedCalls = 256
@@ -24,7 +29,7 @@ type shedCalls struct {
 func (s *shedCalls) add(call *Call) {
 	call.waitsUntil = s.read + maxOvertakingBytes
 	if s.calls = append(s.calls, call); len(s.calls) > maxShedCalls {
-		s.endOldest()
+		s.giveUp(s.calls[0])
 	}
 }
 
@@ -50,9 +55,22 @@ func (s *shedCalls) endOvertaken() {
 	})
 }
 
-func (s *shedCalls) endOldest() {
-	s.end(s.calls[0])
-	s.calls = slices.Delete(s.calls, 0, 1)
+func (s *shedCalls) mostUrgent() *Call {
+	return slices.MinFunc(s.calls, func(a, b *Call) int { return a.answerDue().Compare(b.answerDue()) })
+}
+
+// answerDue is for a call that is shed.
+func (call *Call) answerDue() time.Time {
+	wait := timeouts.GRPCShedRequest
+	if call.Timeout > 0 {
+		wait = min(wait, call.Timeout/4)
+	}
+	return call.Arrived.Add(wait)
+}
+
+func (s *shedCalls) giveUp(call *Call) {
+	s.remove(call)
+	s.end(call)
 }
 
 // end has a call answered without its request.

@@ -35,3 +35,11 @@ func TestOnlyARequestsOwnHeadSaysWhereItEnds(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestHTTP11NeedsAHost(t *testing.T) {
+	s := newSite(t, true)
+	s.serve(varied)
+	if got := converse(s.dial(), "GET / HTTP/1.1\r\n\r\n"); !strings.HasPrefix(got, "400 ") {
+		t.Errorf("got %s", got)
+	}
+}

@@ -143,7 +143,7 @@ func checkHead(r *http.Request) error {
 	switch expected := r.Header.Get("Expect"); {
 	case r.ProtoMajor != 1:
 		return badHead(http.StatusHTTPVersionNotSupported)
-	case !httpguts.ValidHostHeader(r.Host):
+	case !httpguts.ValidHostHeader(r.Host), r.Host == "" && r.ProtoAtLeast(1, 1):
 		return badHead(http.StatusBadRequest)
 	case expected != "" && !strings.EqualFold(expected, "100-continue"):
 		return badHead(http.StatusExpectationFailed)
