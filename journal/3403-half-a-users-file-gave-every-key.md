@@ -20,5 +20,6 @@ Users, secrets and certificates also change only when two readings agree, a tent
 What is left grants no key: a writer that stalls for longer can cut off later users, drop a `share` or a `max_connections`, or make a secret of its first 16 or more characters. Each of those halves is also a file that people write.
 
 **The tests** are `auth.TestNoPartOfAUsersFileGrantsMoreThanTheWhole`, `TestAFileThatIsBeingWrittenChangesNothing` and `TestAnAuthorityThatIsCutOrCommentedOutIsNotTrusted`.
+The case that first showed the bug has such a user in its whole file too, so its replica no longer starts. It holds once that admin has `prefixes: [""]`.
 
 **The cost.** A user that is written line by line without `prefixes` needs `prefixes: [""]` before the upgrade. No example in the documents has that form. A change takes 0.1 s longer.

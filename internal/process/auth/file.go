@@ -71,12 +71,12 @@ func checkWhole(user form.Field, fields map[string]form.Field) error {
 	case !user.States("prefixes"):
 		return user.Errorf(`that is not in braces must state its own prefixes, or it looks cut short: write prefixes: [""] for every key`)
 	}
-	for _, grant := range []string{"role", "owns", "plans", "secret_file", "secret_sha256"} {
+	for _, grant := range []string{"role", "owns", "plans", "plan_databases", "secret_file", "secret_sha256"} {
 		if fields[grant].Given() && !user.States(grant) {
 			return user.Errorf("that is not in braces must state its own %s, and not take it through `<<`, or it looks cut short", grant)
 		}
 	}
-	for _, list := range []string{"prefixes", "owns", "plans"} {
+	for _, list := range []string{"prefixes", "owns", "plans", "plan_databases"} {
 		items, _ := fields[list].Items("the last of " + list)
 		if len(items) > 0 && fields[list].MayGoOn() && items[len(items)-1].MayGoOn() {
 			return items[len(items)-1].Errorf("looks cut short: end its line, or put it in quotes")

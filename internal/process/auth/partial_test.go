@@ -36,6 +36,8 @@ func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
     - usage/gate/
     plans:
     - pro-trial
+    plan_databases:
+    - 12
   - <<: *ops
     name: viewer
     prefixes: ["acme:"]
@@ -96,6 +98,7 @@ func TestACommentIsNoSecret(t *testing.T) {
 	for _, comment := range []string{
 		"# rotated every quarter", "#" + otherSecret, "  # " + otherSecret, "#",
 		"// rotated every quarter", "; rotated every quarter", "<<<<<<< Updated upstream", "none # rotated every quarter",
+		";" + otherSecret, strings.Repeat("-", 20),
 	} {
 		write(t, secretFile, comment+"\n"+secret+"\n")
 		users := must(LoadUsers(path))
@@ -139,5 +142,11 @@ func TestAFileThatLoadsStillDoesWithoutItsLastUser(t *testing.T) {
 		if _, without := LoadUsers(usersFile(t, ops)); (with == nil) != (without == nil) {
 			t.Errorf("with the guest: %v; without: %v", with, without)
 		}
+	}
+}
+
+func TestHalfOfADatabasesNumberIsRefused(t *testing.T) {
+	if _, err := LoadUsers(usersFile(t, "name: ann\n  role: spend\n  prefixes: []\n  secret_file: s\n  plan_databases:\n  - 1")); err == nil {
+		t.Error("what may have been 12 is taken for 1")
 	}
 }

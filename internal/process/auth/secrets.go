@@ -51,8 +51,9 @@ func ReadSecret(path string) (string, error) {
 	}
 }
 
-// remark fits a line with a comment behind it, and a comment in another format's style, such as "// old" or "; old".
-var remark = regexp.MustCompile(`\s#|^[[:punct:]].*\s`)
+// remark fits a line with a comment behind it, a ruler, and a comment in another format's style, such as "// old" or ";old".
+// It spares "//old", since Base64 can begin so.
+var remark = regexp.MustCompile(`\s#|^[[:punct:]].*\s|^;|^[[:punct:]]+$`)
 
 func readSecrets(path string) (secrets, warnings []string, err error) {
 	text, err := os.ReadFile(path)
