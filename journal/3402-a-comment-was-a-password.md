@@ -9,7 +9,7 @@
 **The mend.** A line that begins with `#` is passed over. To refuse the file would have left the leaked secret in force.
 A line that looks like another kind of comment (`// old`, `;old`, a ruler, a mark of a merge, or ` #` behind a word) is passed over with a warning. A file of only comments leaves its user without a secret.
 At first both were refused. An independent check of this mend showed that a secret which was commented out then stayed in force, and that the next start failed.
-A line of plain words is still a secret: it may be a passphrase. So is `//old`, which may be Base64.
+A line of plain words is still a secret: it may be a passphrase. So is one that begins with `//` and is valid Base64.
 
 **The tests** are `auth.TestACommentIsNoSecret` and `TestCommentingOutASecretRevokesIt`.
 

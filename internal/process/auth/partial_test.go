@@ -98,7 +98,7 @@ func TestACommentIsNoSecret(t *testing.T) {
 	for _, comment := range []string{
 		"# rotated every quarter", "#" + otherSecret, "  # " + otherSecret, "#",
 		"// rotated every quarter", "; rotated every quarter", "<<<<<<< Updated upstream", "none # rotated every quarter",
-		";" + otherSecret, strings.Repeat("-", 20),
+		";" + otherSecret, "//" + otherSecret, strings.Repeat("-", 20),
 	} {
 		write(t, secretFile, comment+"\n"+secret+"\n")
 		users := must(LoadUsers(path))

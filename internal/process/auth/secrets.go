@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -52,8 +53,12 @@ func ReadSecret(path string) (string, error) {
 }
 
 // remark fits a line with a comment behind it, a ruler, and a comment in another format's style, such as "// old" or ";old".
-// It spares "//old", since Base64 can begin so.
 var remark = regexp.MustCompile(`\s#|^[[:punct:]].*\s|^;|^[[:punct:]]+$`)
+
+func isBase64(text string) bool {
+	_, err := base64.StdEncoding.DecodeString(text)
+	return err == nil
+}
 
 func readSecrets(path string) (secrets, warnings []string, err error) {
 	text, err := os.ReadFile(path)
@@ -69,7 +74,7 @@ func readSecrets(path string) (secrets, warnings []string, err error) {
 	for i, line := range strings.Split(string(text), "\n") {
 		switch secret := strings.TrimSpace(line); {
 		case secret == "" || secret[0] == '#':
-		case remark.MatchString(secret):
+		case remark.MatchString(secret), strings.HasPrefix(secret, "//") && !isBase64(secret):
 			warnings = append(warnings, fmt.Sprintf("%s:%d looks like a comment, and is no secret", path, i+1))
 		case len(secret) < minSecretBytes:
 			return nil, nil, fmt.Errorf("%s:%d: a secret needs at least %d characters", path, i+1, minSecretBytes)
