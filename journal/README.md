@@ -732,6 +732,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3307: [A starting edge charged keys without their tag, or failed calls](3307-a-starting-edge-charged-untagged-keys.md)
 - 3308: [Reports were dropped at max_connections, and with their secret](3308-reports-were-dropped-at-a-limit-and-with-a-secret.md)
 - 3309: [A killed edge forgot its reports of usage](3309-a-killed-edge-forgot-its-reports.md)
+- 3310: [Stalled reports filled a later window](3310-stalled-reports-filled-a-later-window.md)
 - 3311: [A group that was down held up the others' reports](3311-a-down-group-held-up-the-others-reports.md)
 - 3312: [A change of a plan passed over its Idempotency-Key](3312-a-plan-passed-over-its-idempotency-key.md)
 - 3313: [The nginx example charged twice when an edge died](3313-the-nginx-example-charged-twice.md)
@@ -743,6 +744,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3330: [A short read passed for a request that was held up](3330-a-short-read-passed-for-a-request-that-was-held-up.md)
 - 3331: [A failed write left reports of usage unread](3331-a-failed-write-left-reports-unread.md)
 - 3332: [A long account's refund went to a stray key](3332-a-long-accounts-refund-went-to-a-stray-key.md)
+- 3333: [Four smaller finds in the front ends](3333-smaller-finds-in-the-front-ends.md)
 - 3401: [One byte in a plan's name lifted every limit](3401-one-byte-lifted-every-limit.md)
 - 3402: [A comment in a secret file was a password](3402-a-comment-was-a-password.md)
 - 3403: [Half of a users file gave a tenant every key](3403-half-a-users-file-gave-every-key.md)
