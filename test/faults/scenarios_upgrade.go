@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -58,6 +59,12 @@ func mixReleases(r *round) {
 // repeatedReserve reserves one hold beside a debit. In format 7 each repeat debits again, and from format 8 on none does.
 var repeatedReserve = []string{"TH.ALL", "RESERVE", "upgrade:budget", "hold", "1", "86400000", "DEBIT", "upgrade:beside", "1"}
 
+// From format 9 on, a settle closes a name even if that has no hold.
+func settleOf(name string) []string { return []string{"TH.SETTLE", "upgrade:budget", name, "0"} }
+func reserveOf(name string) []string {
+	return []string{"TH.RESERVE", "upgrade:budget", name, "1", "1000"}
+}
+
 // repeatReserves keeps commands in flight whose meaning depends on the format. A replica
 // that took one in another format than the rest would have another digest.
 func (r *round) repeatReserves() (stop func()) {
@@ -67,7 +74,8 @@ func (r *round) repeatReserves() (stop func()) {
 	for _, p := range r.processes {
 		sending.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(witnessPace) {
-				r.ask(p, slices.Repeat([][]string{repeatedReserve}, 10))
+				name := rand.Text()
+				r.ask(p, append(slices.Repeat([][]string{repeatedReserve}, 10), settleOf(name), reserveOf(name)))
 			}
 		})
 	}
@@ -201,5 +209,20 @@ func (r *round) expectMeaningsOf(inForce int) {
 	r.read(repeatedReserve...)
 	if after := number(r.read("GET", "upgrade:beside")[0]); r.going() && (after < before) != want {
 		r.broken("commands have the meaning of the format in force: a repeated reserve took the budget beside it from %d to %d", before, after)
+	}
+	name := rand.Text()
+	r.read(settleOf(name)...)
+	answered := r.await(func() bool {
+		replies := r.ask(r.processes[0], [][]string{reserveOf(name)})
+		if !strings.HasPrefix(replies[0], "*") && !strings.HasPrefix(replies[0], "-ERR") {
+			return false
+		}
+		if refused := strings.HasPrefix(replies[0], "-ERR"); refused != (inForce >= int(format.Nine)) {
+			r.broken("commands have the meaning of the format in force: in %d, a reserve after its settle gave %s", inForce, replies[0])
+		}
+		return true
+	})
+	if !answered && r.going() {
+		r.broken("a sound cluster answers: a reserve got no verdict")
 	}
 }
