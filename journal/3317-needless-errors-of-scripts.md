@@ -11,3 +11,9 @@
 Capping the guesses at half of the limit was rejected: a script that does use 256 keys would then need over a hundred rounds.
 
 **The cost.** A script that passes a spend's options in `ARGV` now roams, and so is kept in order with all of its connection.
+
+## Six short logs
+
+A script that added to six logs failed for good at about 240 entries each. A collection under 12 KiB is written whole, and six of those do not fit in a commit.
+Now one that grows past a page gets its pages as soon as whole values take half of the commit. Lowering the 12 KiB for all was rejected, since pages take more room.
+Logs that are jammed already must be trimmed once. The test is `script.TestSixLogsThatGrowTogetherReachTheirLimit`.

@@ -225,7 +225,7 @@ func (in *intake) noteProposed(batch *paxos.Batch) {
 
 func (in *intake) batchFull() bool {
 	return in.builder.Len() == paxos.MaxBatchCommands || in.builder.Bytes() >= min(maxBatchBytes, in.Bounds.LaneBytes/4) ||
-		in.unsettled.batchFull()
+		in.unsettled.batchFull() || in.builder.Len() == paxos.MaxBatchCommands-1 && in.stepsBeforeSets()
 }
 
 // addNext adds the next command to the batch or refuses it, and reports false if that must
@@ -397,8 +397,11 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 		return false
 	}
 	if d.Propose != nil {
-		in.builder.Add(d.Propose)
 		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(in.decodeProposal(d.Propose)), d.GrowthBytes)
+		if in.stepsBeforeSets() {
+			in.addStepBeforeSets(f, c.Holding)
+		}
+		in.builder.Add(d.Propose)
 		f.add(w, c.Holding, c.Cost)
 	}
 	return true

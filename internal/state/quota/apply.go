@@ -169,7 +169,7 @@ func (m *Machine) change(j *job) {
 
 func (m *Machine) runWrite(j *job) {
 	stamp := m.stamp
-	m.isLong = isLongTransaction(j.Parts)
+	m.sparesTombstones = isLongTransaction(j.Parts)
 	switch m.stamp = m.timeOfJob(j); {
 	case m.needsRunner(j.Parts):
 		m.out = command.AppendNeedsRunner(m.out)

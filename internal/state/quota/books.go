@@ -180,13 +180,20 @@ func (a *account) save(rec *recorder, c *cell) {
 	a.write(rec, a.append(a.encoded[:0]), max(a.found, command.Time(0).PlusMs(a.open.end+idleMs)))
 }
 
-// deleteBooks runs a KindDel with FlagBooks.
+// deleteBooks runs a KindDel with FlagBooks. Under an open advance a long key keeps empty books, since only those may have its name.
 func (e *evaluator) deleteBooks(op *command.Op, c *cell) {
-	record := decodeRemembered(e.table.Get(e.booksKeyOf(op)))
-	if !e.booksLeaveKeyAlone() && record.deadline > c.now && len(record.contents(command.TypeBooks)) > 0 {
+	a := account{record: e.booksKeyOf(op)}
+	record := decodeRemembered(e.table.Get(a.record))
+	hadPeriod := record.deadline > c.now && len(record.contents(command.TypeBooks)) > 0
+	if hadPeriod && !e.booksLeaveKeyAlone() {
 		c.change()
 	}
-	e.forget(e.booksKeyOf(op))
+	if !MayBeDigested(op.Key) || !e.deadlines.sumAfter(e.advancesOn(op.Key), c.now).positive() || record.deadline <= c.now {
+		e.forget(a.record)
+		return
+	}
+	a.write(&e.recorder, nil, record.deadline)
+	e.out = command.AppendInt(e.out, oneIf(hadPeriod))
 }
 
 // keepUntil sees that the record is there until a time, if only as empty books, which choose no calendar.

@@ -2,7 +2,6 @@ package quota
 
 import (
 	"math"
-	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -47,7 +46,7 @@ func isLongTransaction(p command.Parts) bool {
 }
 
 // findSettle is for a Finding. A tombstone without a hold needs room, and leaves the margin for small growth to others.
-// Where there is none, the settle goes to a runner as a repeat would, and is answered without one.
+// Where there is none, the settle goes to a runner as a repeat would, which answers it without one.
 func (ks *keyspace) findSettle(op *command.Op) found {
 	record := ks.holdKeyOf(op)
 	if b := ks.table.Get(record); ks.leavesUnknownHoldsOpen() || b != nil && ks.takesRoom(op.Key, decodeHold(b)) {
@@ -62,31 +61,18 @@ func (ks *keyspace) takesRoom(key []byte, h hold) bool {
 	return h.isClosed(ks.clock) || owner.owns(h, ks.clock)
 }
 
-// undoTombstonesWithoutRoom leaves out the settles that have found their names free. A runner gets
-// a command without a call if those tombstones have no room, and the command must still be answered.
-func (d *Draft) undoTombstonesWithoutRoom(c command.Command) {
-	if c.HasCall() {
-		return
+// SpareTombstones follows Start for a command whose last commit found no room. Its settles of unknown holds then write nothing.
+func (d *Draft) SpareTombstones() { d.m.sparesTombstones = true }
+
+// MadeTombstones reports whether SpareTombstones would have made the command's commit smaller.
+func (d *Draft) MadeTombstones() bool { return d.madeTombstones }
+
+// settlesNothing reports a settle that will find no hold.
+func (d *Draft) settlesNothing(op *command.Op) bool {
+	if op.Kind != command.KindSettle {
+		return false
 	}
-	free := map[[2]string]bool{}
-	for _, read := range d.expected {
-		if read.Kind == command.KindExpectHold && len(read.Facts) == 0 {
-			free[[2]string{string(read.Key), string(read.Hold)}] = true
-		}
-	}
-	for _, w := range d.writes {
-		if w.command != nil && w.command.Kind() != command.KindSettle {
-			for op := range w.command.Ops() { // whose outcome may rest on the tombstone
-				delete(free, [2]string{string(op.Key), string(op.Hold)})
-			}
-		}
-	}
-	d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
-		op, _ := w.command.Op()
-		return free[[2]string{string(op.Key), string(op.Hold)}]
-	})
-	for names := range free {
-		record := d.m.holdKey([]byte(names[0]), []byte(names[1]))
-		d.m.discard(spaceHolds, &record)
-	}
+	c := d.peek(op.Key)
+	_, open := d.m.findHold(d.m.holdKeyOf(op), &c)
+	return !open
 }

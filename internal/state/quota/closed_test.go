@@ -11,7 +11,7 @@ import (
 )
 
 func TestASettleOfNothingIsAnsweredWhereItsTombstoneHasNoRoom(t *testing.T) {
-	m, settle := NewMachine(smallConfig), parse("multi settle k never 0; get k")
+	m, settle := NewMachine(smallConfig), parse("settle k never 0")
 	admit := func(c []byte) Decision {
 		a := m.NewAdmission(0, 1)
 		a.Begin(new(Allotment), epoch, m.Summary())
@@ -28,8 +28,12 @@ func TestASettleOfNothingIsAnsweredWhereItsTombstoneHasNoRoom(t *testing.T) {
 		t.Fatalf("it gets %v", refusal)
 	}
 	before := m.Footprint()
-	commit, reply := drafted(draftOf(m, epoch, settle), settle)
-	if admit(commit).Propose == nil || apply(m, commit, epoch).NeedsRunner() || reply.String() != "[[0 0] nil]" || m.Footprint() != before {
+	d := draftOf(m, epoch, settle)
+	d.Start(ReadsOf(settle), 0)
+	d.SpareTombstones()
+	reply := d.Apply(nil, settle)
+	commit, _ := d.Commit(nil, settle, reply)
+	if admit(commit).Propose == nil || apply(m, commit, epoch).NeedsRunner() || reply.String() != "[0 0]" || m.Footprint() != before {
 		t.Errorf("a runner answers %v, and the store goes from %v to %v", reply, before, m.Footprint())
 	}
 }

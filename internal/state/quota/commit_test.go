@@ -328,3 +328,14 @@ func TestHowManyKeysACommandMayReadDoesNotDependOnTheirValues(t *testing.T) {
 		t.Error("it fails though nothing has changed")
 	}
 }
+
+func TestAValueIsLoadedThoughAnEarlierCommandRunsAfterItsEnd(t *testing.T) {
+	m, first, second := NewMachine(Config{Chunks: 1}), parse("get ahead"), parse("get k")
+	apply(m, putting(m, epoch, "k", []byte("text"), int64(at(10)/command.Millisecond)), epoch)
+	apply(m, parse("set ahead 1"), at(20))
+	d := draftOf(m, at(1), first, second)
+	drafted(d, first)
+	if commit, reply := drafted(d, second); reply.String() != `"text"` || apply(m, commit, at(1)).NeedsRunner() {
+		t.Errorf("the draft has %v", reply)
+	}
+}

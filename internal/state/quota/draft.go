@@ -40,8 +40,11 @@ type Draft struct {
 	usedTime bool
 	lives    draftLives
 	// repeated means that the part which was applied last was a repeat.
-	repeated bool
-	insists  command.Insistence
+	repeated       bool
+	madeTombstones bool
+	// sawBorrowed has the keys whose balances it has seen while those showed a held allowance.
+	sawBorrowed [][]byte
+	insists     command.Insistence
 	// lead is by how much the time of its first script comes before its own, and leadLeft that of the next.
 	lead, leadLeft command.Time
 	// versions are those that its keys began with, and watched expects the ones that it depends on.
@@ -143,13 +146,14 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 // Holds are copied as they stand at one time, which for the first command is its own. A later
 // command may run when one more has ended, and then its commit fails.
 func (d *Draft) Load(from *Machine, reads Reads, ticks int) (tooMany Reads) {
-	d.loadedAt = max(d.loadedAt, from.timeOfReads(reads, d.stamp)+command.Time(ticks)*draftStep)
+	earliest := from.timeOfReads(reads, d.stamp) + command.Time(ticks)*draftStep
+	d.loadedAt = max(d.loadedAt, earliest)
 	d.m.stamp = d.loadedAt
 	defer d.summarizeAdvances(from, reads)
 	for i := range reads {
 		switch op := &reads[i]; op.Kind {
 		case command.KindExpectKey:
-			d.loadKey(from, op.Key)
+			d.loadKey(from, op.Key, earliest)
 		case command.KindExpectHold:
 			d.loadHold(from, op)
 		case command.KindExpectID:
@@ -162,7 +166,8 @@ func (d *Draft) Load(from *Machine, reads Reads, ticks int) (tooMany Reads) {
 	return nil
 }
 
-func (d *Draft) loadKey(from *Machine, name []byte) {
+// loadKey is for a command that runs at that time or later.
+func (d *Draft) loadKey(from *Machine, name []byte, earliest command.Time) {
 	key := d.key(name)
 	if d.m.table.Get(key) != nil {
 		return
@@ -173,7 +178,7 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 		return
 	}
 	if c.kind.IsOpaque() {
-		if c.deadline() <= d.loadedAt {
+		if c.deadline() <= earliest {
 			c.data = nil
 		}
 		from.table.CheckWhole(&from.partKey)
@@ -231,6 +236,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
 	d.facts, d.pages.putBytes, d.lives.endMs = d.facts[:0], 0, 0
 	clear(d.lives.begun)
+	m.sparesTombstones, d.madeTombstones, d.sawBorrowed = false, false, nil
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.spellFacts(d.facts, op)
@@ -310,6 +316,9 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")
 	}
+	if d.setsBorrowedBalance(c) {
+		return command.AppendError(dst, command.CodeErr, textBorrowedBalance)
+	}
 	c = c.WithoutStrict()
 	d.noteDependence(c)
 	d.repeated = d.isRepeat(c)
@@ -321,7 +330,10 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 		}
 	case j.Parts[0].SetsExpiry() && d.copiesOpaque(c):
 		d.expireOpaque(&j.Parts[0].Op)
+	case m.sparesTombstones && d.settlesNothing(&j.Parts[0].Op):
+		m.write(j.Parts)
 	default:
+		d.madeTombstones = d.madeTombstones || d.settlesNothing(&j.Parts[0].Op)
 		m.write(j.Parts)
 		d.writes = append(d.writes, write{command: c})
 	}
@@ -498,10 +510,11 @@ func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
 	d.applySilently(set)
 }
 
-// HasOpenHolds reports whether a key is a counter with open holds. They would be lost if it got any value but an integer, or another name.
+// HasOpenHolds reports whether a key is a counter with open holds, or is missing and has advances.
+// They would be lost if it got any value but an integer, or another name.
 func (d *Draft) HasOpenHolds(key []byte) bool {
 	c := d.peek(key)
-	return !d.m.ignoresOpenHolds() && d.m.countOpenHolds(&c) > 0
+	return !d.m.ignoresOpenHolds() && (d.m.countOpenHolds(&c) > 0 || c.is(EntryCounter) && d.m.deadlines.sumAfter(d.m.advancesOn(key), c.now).positive())
 }
 
 // IsWideCounter reports whether a key holds a counter that does not fit in 64 bits, which no op can set.
@@ -540,7 +553,6 @@ func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (comm
 		// Its reply rests on the id alone, so the writers of a busy key cannot keep it failing.
 		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID || command.IsMarkedID(op.Key) })
 	}
-	d.undoTombstonesWithoutRoom(c)
 	return d.appendCommit(dst, c, reply, reads, d.writes)
 }
 

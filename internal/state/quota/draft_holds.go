@@ -62,7 +62,7 @@ func (d *Draft) loadHold(from *Machine, op *command.Op) {
 // loadDraws singles out what the record of an id holds of the counters that have been copied.
 func (d *Draft) loadDraws(from *Machine, id []byte, record remembered) {
 	for b := range record.heldBudgets {
-		key := d.m.keyOfDraw(b)
+		key := from.keyOfDraw(b)
 		part := [2]string{string(key), string(id)}
 		if key == nil || d.standIns.left[part] {
 			continue

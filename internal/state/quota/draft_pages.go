@@ -27,11 +27,25 @@ func (d *Draft) needsPages(collectionBytes int) bool {
 
 // staysWhole reports that a collection which replaces a value gets no pages. One that format 7 has stored whole
 // stays so for as long as it can. Pages take more room, which a full store would not give it even to shrink.
-func (d *Draft) staysWhole(old *value, kind EntryKind, collectionBytes int) bool {
+func (d *Draft) staysWhole(key []byte, old *value, kind EntryKind, collectionBytes int) bool {
 	if old.kind == kind && d.needsPages(len(d.contentsOf(old))) {
 		return collectionBytes <= d.maxValueBytes
 	}
-	return old.kind != EntryPaged && !d.needsPages(collectionBytes)
+	return old.kind != EntryPaged && !d.needsPages(collectionBytes) && !d.crowdsCommit(key, old, collectionBytes)
+}
+
+// crowdsCommit reports a collection of several pages that grows, in a commit of which whole values take half.
+// It must get its pages while the commit still has room for them all.
+func (d *Draft) crowdsCommit(key []byte, old *value, collectionBytes int) bool {
+	if d.lacksPages() || collectionBytes <= collection.PageBytes || !old.kind.IsOpaque() || collectionBytes <= len(d.contentsOf(old)) {
+		return false
+	}
+	for i := range d.writes {
+		if put := &d.writes[i].put; !bytes.Equal(put.Key, key) {
+			collectionBytes += len(put.Hold)
+		}
+	}
+	return collectionBytes > command.MaxCommandBytes/2
 }
 
 // draftPages is a draft's large collections.
@@ -92,7 +106,7 @@ func (d *Draft) Pages(key []byte) []*collection.Page {
 // PutCollection is Put for a hash, a list, a set or a sorted set.
 func (d *Draft) PutCollection(key []byte, kind EntryKind, pages []*collection.Page, expiresMs int64) {
 	c := d.peek(key)
-	if d.staysWhole(&c.value, kind, collection.Bytes(pages)) {
+	if d.staysWhole(key, &c.value, kind, collection.Bytes(pages)) {
 		data := collection.Join(pages)
 		d.Put(key, kind, data, expiresMs)
 		d.pages.putBytes += len(data)

@@ -17,17 +17,17 @@ type evaluator struct {
 	reportStrays func(key []byte)
 
 	// Of the command in hand.
-	stamp     command.Time
-	late      lateness
-	out       command.Reply
-	alone     cell // of an op that is in no group of checks
-	checks    *checks
-	jointHold *jointHold
-	opened    []openedHold
-	disowned  [][]byte // the names of joint holds
-	usage     *usage.Sheet
-	isLong    bool // see isLongTransaction
-	answers   bool // its reply is asked for
+	stamp            command.Time
+	late             lateness
+	out              command.Reply
+	alone            cell // of an op that is in no group of checks
+	checks           *checks
+	jointHold        *jointHold
+	opened           []openedHold
+	disowned         [][]byte // the names of joint holds
+	usage            *usage.Sheet
+	sparesTombstones bool // its settles of unknown holds leave none
+	answers          bool // its reply is asked for
 }
 
 // write runs a command of the plan, as a write.

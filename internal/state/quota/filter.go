@@ -56,14 +56,15 @@ func FilterForChunks(at Moment) *Filter { return &Filter{at: at, kept: parseKept
 // FilterForState is for all chunks of a state, in order. What passes is canonical:
 // the same set of entries on every replica, whatever files it came from.
 func FilterForState(at Moment) *Filter {
-	return NewOwners().Filter(at)
+	return NewOwners().Filter(at, 0)
 }
 
 // Owners is what the first half of the chunks says about the second. The chunks may
 // stand at different moments, as those of a state that is being fetched do.
 type Owners struct {
-	// first is the earliest moment of any Filter, and mixed means that there was another.
+	// first is the earliest moment of any Filter, and mixed means that there was another cut. Two cuts may share a moment.
 	first        Moment
+	lastCut      uint64
 	begun, mixed bool
 	// adding is held to add an owner.
 	adding sync.Mutex
@@ -81,8 +82,9 @@ func NewOwners() *Owners { return &Owners{floors: map[command.SessionID]uint64{}
 
 // Filter is for the next chunks. Filters must see all of the first half before any
 // of the second, and no chunk of the second may be older than any of the first.
-func (o *Owners) Filter(at Moment) *Filter {
-	o.mixed = o.mixed || o.begun && at != o.first
+func (o *Owners) Filter(at Moment, cut uint64) *Filter {
+	o.mixed = o.mixed || o.begun && cut != o.lastCut
+	o.lastCut = cut
 	if !o.begun || at.Era < o.first.Era {
 		o.first, o.begun = at, true
 	}

@@ -68,6 +68,9 @@ func spellsKey(key []byte, checks int) bool {
 	return len(key) <= min(mostDrawsBytes/checks-budgetHeadBytes, math.MaxUint8)
 }
 
+// MayBeDigested reports whether some hold would have only a KeyDigest of the key.
+func MayBeDigested(key []byte) bool { return !spellsKey(key, command.MaxChecks) }
+
 // appendBudgetDraw is for a hold with so many checks.
 func (ks *keyspace) appendBudgetDraw(dst []byte, d *draw, op *command.Op, checks int, ofFormat8 bool) []byte {
 	dst = le.AppendUint64(dst, uint64(d.amount)|uint64(oneIf(!ofFormat8))*hasAdvance)
@@ -76,7 +79,7 @@ func (ks *keyspace) appendBudgetDraw(dst []byte, d *draw, op *command.Op, checks
 		dst = append(append(dst, byte(len(op.Key))), op.Key...)
 	} else {
 		hash, digest := ks.hashKeys.positions[spaceKeys].Sum(op.Key), DigestOfKey(op.Key)
-		if d.held == 0 && d.advanced > 0 && op.UsesBooks() { // it may have no counter
+		if d.advanced > 0 && op.UsesBooks() { // its books outlast the advance, and its counter may not
 			hash = ks.hashKeys.positions[spaceOnce].Sum(ks.booksKeyOf(op).Name)
 		}
 		dst = append(append(append(dst, 0), le.AppendUint64(nil, hash)[8-keyHashBytes:]...), digest[:]...)
@@ -279,13 +282,15 @@ type HeldPart struct {
 	Deadline   command.Time
 	Amount     int64
 	Generation uint64
+	// Advanced is what it has of the key's allowance and overdraft besides, whatever becomes of the counter.
+	Advanced int64
 }
 
 // HeldParts yields those of an id that is the name of a joint hold.
 func (e *Entry) HeldParts(yield func(HeldPart) bool) {
 	record := e.remembered()
-	for b := range record.heldBudgets {
-		part := HeldPart{Key: b.spelledKey(), Deadline: record.end(), Amount: b.held(), Generation: b.draw().generation}
+	for b := range record.openBudgets {
+		part := HeldPart{Advanced: b.advanced(), Key: b.spelledKey(), Deadline: record.end(), Amount: b.held(), Generation: b.draw().generation}
 		if part.Key == nil {
 			part.Digest = b.digest()
 		}

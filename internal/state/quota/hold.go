@@ -185,7 +185,7 @@ func (e *evaluator) settle(op *command.Op, c *cell) {
 		c.change()
 		c.balance = balance
 		e.deadlines.leave(&c.holds, h)
-	} else if !h.isClosed(e.clock) && !e.isLong && !e.leavesUnknownHoldsOpen() {
+	} else if !h.isClosed(e.clock) && !e.sparesTombstones && !e.leavesUnknownHoldsOpen() {
 		e.closeHold(key, c.now)
 	}
 	e.out = command.AppendInts(e.out, oneIf(open), int64(balance.lo))

@@ -49,3 +49,19 @@ func TestLivesAreLimitedHoweverTheyAreWrapped(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAdvanceOfALongKeyIsListedWithoutItsCounterOrItsPeriods(t *testing.T) {
+	m, key := NewMachine(Config{Chunks: 1}), fmt.Sprintf("%0300d", 0)
+	for _, line := range []string{"plan set p 9 0 1000", "set " + key + " 5", "hold h 1000 spend 12 " + key + "=p", "del " + key + " books", "del " + key} {
+		apply(m, parse(line), epoch)
+		m = restore(t, m.config, snapshot(m))
+	}
+	m.Barrier(at(1))
+	_, items := m.List(command.Listing{Of: command.Holds, Count: 100}, at(1))
+	if len(items) != 1 || apply(m, command.ReleaseOf(items[0]), at(1)).String() != "[1]" {
+		t.Fatalf("the holds are %q", items)
+	}
+	if spent, _ := apply(m, parse("spend 9 "+key+"=p"), at(1)).Spent(); !spent.Granted {
+		t.Error("the allowance is still held")
+	}
+}

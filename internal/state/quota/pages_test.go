@@ -137,11 +137,11 @@ func putOnePage(m *Machine) {
 // A state that is being fetched has its keys from an earlier moment than its pages.
 func TestAPageThatIsNewerThanItsHeadIsSpared(t *testing.T) {
 	m, owners := NewMachine(worldConfig), NewOwners()
-	owners.Filter(snapshot(m).at)
+	owners.Filter(snapshot(m).at, 1)
 	putOnePage(m)
 	later := snapshot(m)
 	name, value, _ := CutEntry(slices.Concat(later.chunks[worldConfig.Chunks:]...))
-	if owners.Filter(later.at).Append(nil, name, value) == nil {
+	if owners.Filter(later.at, 2).Append(nil, name, value) == nil {
 		t.Error("it was dropped")
 	}
 }

@@ -284,7 +284,7 @@ func (s *spending) covered(i int, cost int64, c *cell) int64 {
 		d = &s.draws[i]
 	}
 	most := min(cost, src.allowanceLeft())
-	if s.ofFormat8 {
+	if s.e.holdsInBalance() {
 		return most
 	}
 	payable := sumOrMost(d.forfeited(), c.balance.Plus(d.held).amount())

@@ -73,3 +73,35 @@ func TestAHoldOfAllowanceChangesNoReplyAboutTheBalance(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptCannotWriteBackWhatAHoldOfFormat8HasTaken(t *testing.T) {
+	for _, f := range []format.Number{format.Eight, format.Nine} {
+		m, local := quota.NewMachine(quota.Config{Chunks: 1}), new(Local)
+		run := func(args string) command.Reply {
+			return local.Run(m, new(Builder).Eval([]byte("return redis.call("+args+")"), [][]byte{[]byte("k"), []byte("h")}, nil, false), epoch)
+		}
+		m.SetFormat(format.Eight)
+		local.Run(m, command.SetPlan([]byte("pro"), &command.Plan{Allowance: 1000}).Append(nil), epoch)
+		run("'SET', 'k', 20")
+		run("'TH.HOLD', 'h', 9000, 'SPEND', 'k', 500, 'PLAN', 'pro'")
+		m.SetFormat(f)
+		topUp := run("'SET', 'k', redis.call('GET', 'k') + 100")
+		run("'TH.CLOSE', 'h', 'SPEND', 'k', 100, 'PLAN', 'pro'")
+		if balance := run("'GET', 'k'").String(); topUp.Code() != command.CodeErr || balance != `"20"` {
+			t.Errorf("in format %d the top-up gets %v, and leaves %s", f, topUp, balance)
+		}
+	}
+}
+
+func TestAKeyWhoseAllowanceIsHeldStaysABudget(t *testing.T) {
+	for _, change := range []string{"'INCRBYFLOAT', 'k', 0.5", "'SET', 'k', 'text'", "'APPEND', 'k', 'x'", "'HSET', 'k', 'f', 1", "'RENAME', 'j', 'k'"} {
+		for _, existing := range []string{"'j'", "'k', 1, 'j'"} {
+			m, local := quota.NewMachine(quota.Config{Chunks: 1}), new(Local)
+			local.Run(m, command.SetPlan([]byte("pro"), &command.Plan{Allowance: 1000}).Append(nil), epoch)
+			source := "redis.call('MSET', " + existing + ", 1) redis.call('TH.HOLD', 'h', 9000, 'SPEND', 'k', 500, 'PLAN', 'pro') return redis.pcall(" + change + ")"
+			if reply := local.Run(m, new(Builder).Eval([]byte(source), words("k j h"), nil, false), epoch); !strings.HasPrefix(reply.String(), "WRONGTYPE") {
+				t.Errorf("after MSET %s, %s gets %v", existing, change, reply)
+			}
+		}
+	}
+}

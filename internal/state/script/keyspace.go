@@ -71,7 +71,7 @@ func (k *keyspace) Get(name []byte) values.Value {
 	}
 	if k.work += len(data); t >= 0 {
 		wide := kind == quota.EntryString && k.draft.IsWideCounter(k.stored(name))
-		held := kind == quota.EntryString && k.draft.HasOpenHolds(k.stored(name))
+		held := (kind == quota.EntryString || kind == quota.EntryNothing) && k.draft.HasOpenHolds(k.stored(name))
 		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide, Held: held}
 	}
 	return values.Value{Type: values.Other, ExpiresMs: expiresMs}

@@ -173,3 +173,14 @@ func BenchmarkLog(b *testing.B) {
 		})
 	}
 }
+
+func TestSixLogsThatGrowTogetherReachTheirLimit(t *testing.T) {
+	m, local := quota.NewMachine(quota.Config{Chunks: 1, OffHeap: true}), new(Local)
+	defer m.Close()
+	for i := range 400 {
+		call := new(Builder).Eval([]byte("for _, k in ipairs(KEYS) do redis.call('ZADD', k, 1, ARGV[1]) end"), words("a b c d e f"), words(fmt.Sprintf("%036d", i)), false)
+		if reply := local.Run(m, call, epoch); reply.Code() != 0 {
+			t.Fatalf("entry %d gets %v", i, reply)
+		}
+	}
+}

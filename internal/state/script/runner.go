@@ -334,6 +334,11 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 		r.waiting.release(t, false)
 		return
 	}
+	if reply.Code() == command.CodeOOM && t.madeTombstones {
+		t.reply, t.commit, t.sparesTombstones = nil, nil, true
+		r.waiting.release(t, false)
+		return
+	}
 	r.finish(t, t.answer(reply))
 }
 

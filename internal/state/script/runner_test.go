@@ -29,6 +29,8 @@ type bench struct {
 	replies map[string][]string
 	// meddle, if set, is applied before each commit.
 	meddle command.Command
+	// refuses, if set, says which commits get OOM.
+	refuses func(command.Command) bool
 }
 
 func newBench(maxBytes int) *bench {
@@ -74,6 +76,8 @@ func (b *bench) takeQueued() {
 	for c, ok := b.queue.Next(0); ok; c, ok = b.queue.Next(0) {
 		if cmd := command.Command(c.Body); cmd.HasCall() {
 			b.runner.Add(Request{Command: cmd, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline})
+		} else if b.refuses != nil && b.refuses(cmd) {
+			b.queue.Reply(c.Source, c.Tag, command.AppendError(nil, command.CodeOOM, "full"))
 		} else {
 			if b.meddle != nil {
 				b.machine.Apply([]command.Command{b.meddle}, epoch, nil)
@@ -227,4 +231,20 @@ func FuzzCalls(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestASettleClosesItsNameUnlessThatHasNoRoom(t *testing.T) {
+	settle := command.Op{Kind: command.KindSettle, Key: []byte("k"), Hold: []byte("h")}
+	reserve := command.Op{Kind: command.KindReserve, Key: settle.Key, Hold: settle.Hold, TTLMs: 9}
+	for _, full := range []bool{false, true} {
+		b := newBench(1 << 20)
+		b.refuses = func(commit command.Command) bool { return full && bytes.Contains(commit, settle.Append(nil)) }
+		b.send("ann", "return redis.call('TH.SETTLE', KEYS[1], 'h', 0)", "k")
+		for range 4 {
+			b.step()
+		}
+		if late := apply(b.machine, reserve.Append(nil), epoch); !slices.Equal(b.replies["ann"], []string{"[0 0]"}) || (late.Code() == 0) != full {
+			t.Errorf("with a full store (%v), the settle gets %v, and a later reserve %v", full, b.replies, late)
+		}
+	}
 }

@@ -53,6 +53,8 @@ type task struct {
 	yielding    bool
 	// overtaken means that it only reads, and goes on by glances.
 	overtaken bool
+	// madeTombstones is of its latest run, and sparesTombstones means that those have found no room.
+	madeTombstones, sparesTombstones bool
 	place
 
 	// What its latest run came to.

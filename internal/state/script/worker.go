@@ -68,7 +68,11 @@ func (w *worker) run(t *task) (spoiled bool) {
 	w.wants, w.part = wants{}, 0
 	w.draft.Start(t.reads, t.ticks)
 	w.draft.Insist(t.insists)
+	if t.sparesTombstones {
+		w.draft.SpareTombstones()
+	}
 	w.out = w.runParts(w.out[:0])
+	t.madeTombstones = w.draft.MadeTombstones()
 	if len(w.wants.list) > 0 { // whatever else went wrong may have come of the keys that it lacked
 		w.abortion = w.wants.reply()
 	}

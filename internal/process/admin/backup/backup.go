@@ -78,6 +78,8 @@ type opened struct {
 	lag   lag
 	// clock is the agreed one. It is known from the first entry on, unless the backup is of format 1.
 	clock command.Time
+	// ownership is known once reading has begun.
+	ownership *slot.Ownership
 }
 
 func open(source io.Reader) (b opened, err error) {
@@ -103,13 +105,12 @@ type visitor func(e *quota.Entry, hasLeft bool) error
 
 // read shows each entry of a backup, all keys before the holds unless it is of format 1.
 func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Summary, err error) {
-	var ownership *slot.Ownership
 	begin := func(c checkpoint.Cut) {
 		b.clock = c.Clock
-		ownership, _ = ownershipAt(c)
+		b.ownership, _ = ownershipAt(c)
 	}
 	counting := func(e *quota.Entry) error {
-		hasLeft := e.HasLeft(ownership)
+		hasLeft := e.HasLeft(b.ownership)
 		if !hasLeft {
 			s.count(e)
 		}
@@ -129,7 +130,7 @@ func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Su
 	s.CheckpointID, s.Digest, s.Taken = cut.ID, fmt.Sprintf("%016x", digest), utc(cut.Clock)
 	cover, _ := paxos.ParseCover(cut.Cover) // only a restore needs all of it
 	s.Format, s.LagMs = cover.Format, b.lag.by.Milliseconds()
-	s.Group = replica.DescribeGroup(ownership)
+	s.Group = replica.DescribeGroup(b.ownership)
 	return cut, s, err
 }
 

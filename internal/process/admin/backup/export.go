@@ -70,7 +70,11 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 		}
 		return writeBooks(e, write)
 	}
-	held := heldCounters{write: writeEntry, waiting: map[string]*quota.Entry{}}
+	held := heldCounters{write: writeEntry, waiting: map[string]*quota.Entry{}, longKeys: map[quota.KeyDigest][]byte{}}
+	wanted := func(key []byte) bool {
+		_, name := command.SplitKey(key)
+		return bytes.HasPrefix(name, []byte(x.Prefix)) && !(&quota.Entry{Key: key}).HasLeft(b.ownership)
+	}
 	large := largeCollections{write: held.add, waiting: map[string]*largeCollection{}}
 	cut, summary, err := b.read(progress, func(e *quota.Entry, hasLeft bool) error {
 		held.noteJointHold(e)
@@ -83,7 +87,7 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 		return large.add(e)
 	})
 	if err == nil {
-		err = cmp.Or(held.finish(cut.Clock), large.finish())
+		err = cmp.Or(held.finish(cut.Clock, wanted), large.finish())
 	}
 	if err != nil {
 		return summary, err

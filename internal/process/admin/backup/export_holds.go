@@ -13,6 +13,8 @@ type heldCounters struct {
 	waiting map[string]*quota.Entry
 	// parts wait too, since a joint hold may come before its counters.
 	parts []jointPart
+	// longKeys has those with books, which may have no counter.
+	longKeys map[quota.KeyDigest][]byte
 }
 
 type jointPart struct {
@@ -37,27 +39,35 @@ func (h *heldCounters) add(e *quota.Entry) error {
 }
 
 func (h *heldCounters) noteJointHold(e *quota.Entry) {
+	if key, isBooks := command.BooksOf(e.Key); isBooks && e.Kind == quota.EntryOnce && quota.MayBeDigested(key) {
+		h.longKeys[quota.DigestOfKey(key)] = bytes.Clone(key)
+	}
 	for part := range e.HeldParts {
 		part.Key = bytes.Clone(part.Key)
 		h.parts = append(h.parts, jointPart{part, bytes.Clone(e.Key)})
 	}
 }
 
-// finish writes all that waits, given the backup's clock.
-func (h *heldCounters) finish(clock command.Time) error {
-	byDigest := map[quota.KeyDigest]*quota.Entry{}
+// finish writes all that waits, given the backup's clock, and which keys are wanted.
+func (h *heldCounters) finish(clock command.Time, wanted func(key []byte) bool) error {
 	for _, counter := range h.waiting {
-		byDigest[quota.DigestOfKey(counter.Key)] = counter
+		h.longKeys[quota.DigestOfKey(counter.Key)] = counter.Key
 	}
 	for _, part := range h.parts {
-		counter := h.waiting[string(part.Key)]
 		if part.Key == nil {
-			counter = byDigest[part.Digest]
+			part.Key = h.longKeys[part.Digest]
 		}
-		if counter == nil || counter.Generation != part.Generation || part.Deadline <= clock {
+		counter, amount := h.waiting[string(part.Key)], part.Advanced
+		if part.Key == nil || part.Deadline <= clock || !wanted(part.Key) || counter != nil && part.Deadline <= counter.Time {
 			continue
 		}
-		if err := h.add(&quota.Entry{Kind: quota.EntryHold, Key: counter.Key, Hold: part.name, Deadline: part.Deadline, Amount: part.Amount}); err != nil {
+		if counter != nil && counter.Generation == part.Generation {
+			counter.Balance, amount = counter.Balance.Plus(-part.Amount), amount+part.Amount
+		}
+		if amount == 0 {
+			continue
+		}
+		if err := h.write(&quota.Entry{Kind: quota.EntryHold, Key: part.Key, Hold: part.name, Deadline: part.Deadline, Amount: amount}); err != nil {
 			return err
 		}
 	}

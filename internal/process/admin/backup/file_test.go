@@ -131,3 +131,27 @@ func TestSaveAsksAgainIfOnlyTheEndIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportHasWhatIsHeldOfAnAllowance(t *testing.T) {
+	t.Parallel()
+	c, long := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds}), "a:"+string(bytes.Repeat([]byte("x"), 300))
+	client := connect(t, c.Replicas[0])
+	for _, command := range [][]any{
+		{"TH.PLAN", "SET", "pro", "ALLOWANCE", 100},
+		{"SET", "a:paid", 50},
+		{"TH.HOLD", "call", 3_600_000, "SPEND", "a:paid", 120, "PLAN", "pro", "SPEND", long, 70, "PLAN", "pro", "SPEND", "b:other", 5, "PLAN", "pro"},
+	} {
+		must(t, client.Do(t.Context(), command...).Err())
+	}
+	path, _ := save(t, c.Replicas[0])
+	data, err := os.ReadFile(path)
+	must(t, err)
+	var out bytes.Buffer
+	_, err = backup.Export{Prefix: "a:"}.Write(&out, bytes.NewReader(data), unwatched)
+	must(t, err)
+	got := regexp.MustCompile(`20\d\d-[-T:.0-9]+Z`).ReplaceAll(out.Bytes(), nil)
+	want := "key,kind,value,hold,expires\na:paid,counter,30,,\na:paid,hold,120,call,\n" + long + ",hold,70,call,\n"
+	if !slices.Equal(sortedLines(got), sortedLines([]byte(want))) {
+		t.Errorf("got:\n%s", got)
+	}
+}

@@ -342,7 +342,7 @@ func (r *Reader) foldIncoming() error {
 		cut, _ := list.cut(at)
 		filter := quota.FilterForChunks(cut.Moment)
 		if allKeys && (chunk < len(keys) || at >= newestKeys) {
-			filter = owners.Filter(cut.Moment)
+			filter = owners.Filter(cut.Moment, uint64(at))
 		}
 		entries, err := r.read(list, chunk, 0, at, filter, nil)
 		if err != nil {

@@ -37,7 +37,7 @@ type Value struct {
 	ExpiresMs int64              // Unix time; zero is never
 	// Wide is true of a counter past 64 bits, which would be a mere string under another name.
 	Wide bool
-	// Held is true of a counter with open holds. Only a counter can have those, and only under its own name.
+	// Held is true of a counter with open holds, which may be missing. Only a counter can have those, and only under its own name.
 	// A value that is put with it was worked out from that counter, and keeps its holds.
 	Held bool
 }
@@ -52,7 +52,7 @@ func (v Value) ownExpiry() int64 {
 
 // mayBecome refuses a string that would cost a counter its holds.
 func (v Value) mayBecome(data []byte) error {
-	if !v.Held || bytes.Equal(data, v.Data) {
+	if !v.Held || v.Type != None && bytes.Equal(data, v.Data) {
 		return nil
 	}
 	if _, err := parseInt(data); err != nil {
@@ -203,6 +203,9 @@ type call struct {
 func (c *call) read(t Type) error {
 	if c.value = c.ks.Get(c.key); c.value.Type != t && c.value.Type != None {
 		return errWrongType
+	}
+	if c.value.Held && t != String {
+		return errHeld
 	}
 	return nil
 }
