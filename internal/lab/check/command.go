@@ -50,7 +50,7 @@ type action struct {
 	terms *terms
 }
 
-type flag uint16
+type flag uint32
 
 const (
 	flagNX flag = 1 << iota
@@ -76,6 +76,8 @@ const (
 	flagJoint
 	// flagFormat8 marks every action of an op with Format8.
 	flagFormat8
+	// flagLacksRoom goes with flagReused: see Op.
+	flagLacksRoom
 )
 
 func (a *action) has(f flag) bool { return a.flags&f != 0 }

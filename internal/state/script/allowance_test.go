@@ -87,7 +87,7 @@ func TestAScriptCannotWriteBackWhatAHoldOfFormat8HasTaken(t *testing.T) {
 		m.SetFormat(f)
 		topUp := run("'SET', 'k', redis.call('GET', 'k') + 100")
 		run("'TH.CLOSE', 'h', 'SPEND', 'k', 100, 'PLAN', 'pro'")
-		if balance := run("'GET', 'k'").String(); topUp.Code() != command.CodeErr || balance != `"20"` {
+		if balance := run("'GET', 'k'").String(); !strings.HasPrefix(topUp.String(), "ERR the balance") || balance != `"20"` {
 			t.Errorf("in format %d the top-up gets %v, and leaves %s", f, topUp, balance)
 		}
 	}

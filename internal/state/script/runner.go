@@ -335,6 +335,7 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 		return
 	}
 	if reply.Code() == command.CodeOOM && t.madeTombstones {
+		r.trace.Print(tracelog.Spared)
 		t.reply, t.commit, t.sparesTombstones = nil, nil, true
 		r.waiting.release(t, false)
 		return
