@@ -660,6 +660,11 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3019: [3019: Holds on deleted budgets could not be purged](3019-holds-on-deleted-budgets-could-not-be-purged.md)
 - 3021: [Two purges wrote more than they claimed](3021-two-purges-wrote-more-than-they-claimed.md)
 - 3030: [A held allowance is an advance](3030-a-held-allowance-is-an-advance.md)
+- 3031: [Format 8 still made strays](3031-format-8-still-made-strays.md)
+- 3032: [Holds of format 8 lost money after the activation](3032-holds-of-format-8-after-the-activation.md)
+- 3033: [Three things had relied on a held allowance's counter](3033-what-had-relied-on-the-counter.md)
+- 3034: [A fold of two cuts could drop a hold](3034-a-fold-of-two-cuts-could-drop-a-hold.md)
+- 3035: [A draft loaded a live value as empty](3035-a-draft-loaded-a-live-value-as-empty.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
 - 3081: [TLS hid a deep pipeline](3081-tls-hid-a-deep-pipeline.md)
 - 3082: [A hot key's transactions got nothing through](3082-a-hot-keys-transactions-got-nothing-through.md)
