@@ -9,6 +9,8 @@
 **Mend.** A head keeps a spare for each page that shares a record, and only a write that makes the collection larger asks for spares. A head of 0.2 gains two with each such write.
 A record for every page would be simpler. But one command may write only 64 KiB, and a limiter that pushes 5,000 equal entries fits that only because they share.
 
-**Tests.** `TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom`, `TestAHeadThatLacksSparesShrinksWithoutNewOnes`.
+The first form gave a write all its spares at once. An independent check of the mend found that `RENAME` of a long list then passed that limit, or ran out of slots and panicked in its runner. A write now gets at most 18.
+
+**Tests.** `TestTheLongestListOfEqualEntriesFitsOneWrite`, `TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom`, `TestAHeadThatLacksSparesShrinksWithoutNewOnes`.
 
 **Cost.** A list of equal entries now counts for as much room as any other of its size, and its head is up to twice as long.

@@ -109,14 +109,15 @@ func (h Head) Next(valueType byte, pages []*Page, ownBytes int) (next Head, fres
 	var taken [Slots]bool
 	lacking, distinct := 0, make(map[Digest]struct{}, len(pages))
 	for _, p := range pages {
-		if slot, stays := slots[p.sum()]; stays {
+		slot, stays := slots[p.sum()]
+		if _, seen := distinct[p.digest]; stays {
 			taken[slot] = true
-		} else {
+		} else if !seen {
 			lacking++
 		}
 		distinct[p.digest] = struct{}{}
 	}
-	spares := max(h.recordsFor(pages, ownBytes)-len(distinct), 0)
+	spares := max(h.recordsFor(pages, lacking, ownBytes)-len(distinct), 0)
 	free := h.freeSlots(&taken, lacking+spares)
 	next = append(make(Head, 0, 1+(len(pages)+spares)*listingBytes), valueType)
 	for _, p := range pages {
@@ -144,19 +145,20 @@ const mostSpares = 2
 // recordsFor is how many slots the next head has, unless its pages need more. Those that it does not use let a log
 // slide in a store that is full. Such a log begins a page at one end before it has emptied one at the other. And pages that
 // share a slot come to differ, so each has a spare. Only a collection that grows asks for new spares.
-func (h Head) recordsFor(pages []*Page, ownBytes int) int {
+func (h Head) recordsFor(pages []*Page, lacking, ownBytes int) int {
 	records, bytes := h.Records(), Bytes(pages)
 	forSize := (bytes+PageBytes-1)/PageBytes + mostSpares
 	wanted := min(max(forSize, records, len(pages)), len(pages)+mostSpares)
 	if bytes <= ownBytes {
 		return min(wanted, records)
 	}
-	// A head of version 0.2 may lack hundreds. It gets a few with each write, so that those stay small.
+	// A head may lack hundreds, if it is of version 0.2 or has just been renamed. It gets a few with each write, so that those stay small.
+	const mostForNewPages = 16
 	addedPages := len(pages)
 	for range h.Pages() {
 		addedPages--
 	}
-	return min(wanted, records+max(addedPages, 0)+mostSpares)
+	return min(wanted, records+min(max(addedPages, 0), lacking+mostForNewPages)+mostSpares)
 }
 
 // freeSlots returns at least so many that are not taken, beginning with those that the head lists.

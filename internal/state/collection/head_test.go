@@ -27,3 +27,13 @@ func TestAHeadThatLacksSparesShrinksWithoutNewOnes(t *testing.T) {
 		head = next
 	}
 }
+
+// RENAME writes all the pages under a key that has none.
+func TestTheLongestListOfEqualEntriesFitsOneWrite(t *testing.T) {
+	const entryBytes = PageBytes/2 + 1 // so that each takes a page
+	c := Open(Names, nil)
+	c.Apply(Edit{With: slices.Repeat([]Entry{{Name: make([]byte, entryBytes)}}, MaxBytes/(entryBytes+2))})
+	if _, fresh := Head(nil).Next(1, c.Pages(), 0); len(fresh) > 20 {
+		t.Errorf("it writes %d records", len(fresh))
+	}
+}
