@@ -6,8 +6,8 @@
 
 **Cause.** A single address was used as it was.
 
-**Mend.** If it is not among the voters that it leads to, `backup` asks those.
+**Mend.** If it is a follower's, `backup` asks the voters that it names.
 
-**Test.** `TestAClusterThatHasMovedIsBackedUpAndItsRetiredVotersArePromoted`.
+**Test.** `TestABackupFindsTheVotersThroughARetiredOne`.
 
 **Cost.** None.

@@ -195,7 +195,6 @@ func TestAClusterThatHasMovedIsBackedUpAndItsRetiredVotersArePromoted(t *testing
 	f.set(old[0], next)
 	f.must(next[0].client.Set(t.Context(), "n", 70, 0).Err())
 	f.run("backup moved.backup --http %s,%s"+asOps, old[0].http, old[1].http)
-	f.run("backup moved.backup --http %s"+asOps, old[0].http)
 	old[0].awaitAllOf(next[0])
 	f.await("it has a record", func() bool {
 		_, err := os.Stat(f.path(old[0].name + "/standby"))

@@ -45,6 +45,44 @@ func TestAPromotionGoesByTheFollowersLogAndNotByItsRecord(t *testing.T) {
 	}
 }
 
+func TestABackupFindsTheVotersThroughARetiredOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	old := s.found("a")[0]
+	next, _ := s.followerOf(old, "x", "replica1")
+	s.run("members set %s --http %s"+asOps, next.peer, old.http)
+	s.await("it has retired", func() bool { return old.info("role") == "follower" })
+	s.run("backup moved.backup --http %s"+asOps, old.http)
+}
+
+func TestAFenceOutlastsTheReplacementOfEveryDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	old := s.found("a")
+	promoted, _ := s.followerOf(old[0], "x", "follower0")
+	voters := append([]*host{promoted}, s.hosts("y", "z")...)
+	old[0].kill()
+	promoted.kill()
+	s.run("backup last.backup --salvage x")
+	s.run("promote last.backup %s", promoted.as(voters))
+	s.run("restore last.backup %s", voters[1].as(voters))
+	s.run("restore last.backup %s", voters[2].as(voters))
+	startVoters(voters)
+	awaitReady(voters...)
+
+	replaced := voters[1]
+	replaced.kill()
+	s.must(os.RemoveAll(s.path(replaced.name)))
+	replaced.start(replaced.as(voters), "replica1")
+	s.await("the new disk has the fence", func() bool {
+		_, err := os.Stat(s.path(replaced.name + "/fences"))
+		return err == nil
+	})
+	promoted.kill()
+	startVoters(old)
+	old[0].exitsWith("have been promoted")
+}
+
 func TestAFenceOutlastsAChangeOfVoters(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

@@ -34,6 +34,8 @@ const (
 	// These prepare a change of members.
 	kindInvitation
 	kindCandidacy
+	// kindFences is for a voter that has had no folder, from format 9 on. One with none asks for them.
+	kindFences
 )
 
 // hasEpoch is added to the kind if the sender's epoch follows the format. The first is left out.
@@ -132,6 +134,12 @@ func (s *sender) sendBulletin(to int, b *follow.Bulletin) {
 	s.env.Send(to, w, false)
 }
 
+func (s *sender) sendFences(to int, fences []follow.Fence) {
+	w := s.begin(kindFences)
+	follow.WriteFences(&w, fences)
+	s.env.Send(to, w, false)
+}
+
 // isFollowers reports whether a frame is of a kind that followers send. No other of theirs is worth parsing.
 func isFollowers(frame []byte) bool {
 	return len(frame) > 0 && slices.Contains([]byte{kindReport, kindStreamRequest, kindCandidacy}, frame[0]&^hasEpoch)
@@ -178,6 +186,8 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 		f.body = &invitation{roster.Read(r)}
 	case kindCandidacy:
 		f.body = readCandidacy(r)
+	case kindFences:
+		f.body = follow.ReadFences(r)
 	case kindDetour:
 		f.body, err = readDetour(r, data, decoder)
 	default:

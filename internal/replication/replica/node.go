@@ -306,6 +306,7 @@ func (n voter) receive(from int, f *Frame) {
 	if b, ok := f.body.(*beacon.Beacon); ok {
 		n.tellKeptTime(from, f.name.Cluster, b)
 		n.hearBeacon(from, f.name, b)
+		n.askForFences(from, f.name)
 		return
 	}
 	if m, ok := f.body.(*detour); ok {
@@ -326,6 +327,8 @@ func (n voter) receive(from int, f *Frame) {
 		}
 	case *invitation:
 		n.hearInvitation(from, m)
+	case []follow.Fence:
+		n.hearFences(from, m)
 	case *candidacy:
 		n.hearCandidacy(from, m)
 	case *catchup.Request:

@@ -115,6 +115,8 @@ type Handover struct {
 	child lineage.Name
 	// fences are the clusters that this one has replaced. The list only grows.
 	fences []follow.Fence
+	// fenceAsks is how many more times each voter is to be asked for its own.
+	fenceAsks [paxos.MaxReplicas]int
 }
 
 func (s *Settings) lone() bool { return s.Handover.Duties().Lone() }

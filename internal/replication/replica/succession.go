@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
@@ -13,7 +14,7 @@ import (
 )
 
 // Each voter keeps calling the clusters that its own has replaced, so that they stop. Every later voter
-// is a follower first, and learns of those clusters then. So the calls outlast any change of voters.
+// is a follower first, and learns of those clusters then. A voter that has lost its folder asks the others.
 
 // fencesFile holds the Handover's fences.
 const fencesFile = "fences"
@@ -22,7 +23,13 @@ const fencesFile = "fences"
 func (s *Server) recallFences() {
 	folder := s.settings.Folder
 	saved, unread := readFences(folder)
-	own, _ := label.Read(folder, s.settings.Formats)
+	own, noLabel := label.Read(folder, s.settings.Formats)
+	if noLabel != nil {
+		const asks = 8 // since frames may be lost
+		for voter := range s.settings.Handover.fenceAsks {
+			s.settings.Handover.fenceAsks[voter] = asks
+		}
+	}
 	fences := saved
 	// A promotion that never got as far as the new label deposes nobody.
 	old, err := readStandby(folder)
@@ -58,6 +65,23 @@ func (n *Node) keepFences(more ...follow.Fence) {
 		n.Handover.fences = fences
 		n.background(LogWorker, func() error { return writeFences(n.Folder, fences) }, func() {})
 	}
+}
+
+// askForFences follows a voter's beacon. Only a process that began without a folder
+// asks, or an operator could not end the calls by deleting the file from each in turn.
+func (n *Node) askForFences(voter int, name lineage.Name) {
+	h := n.Handover
+	if h.fenceAsks[voter] > 0 && n.standing != blank && name == n.Name() && h.format.Get() >= format.Nine {
+		h.fenceAsks[voter]--
+		n.sender.sendFences(voter, nil)
+	}
+}
+
+func (n *Node) hearFences(from int, fences []follow.Fence) {
+	if len(fences) == 0 && len(n.Handover.fences) > 0 {
+		n.sender.sendFences(from, n.Handover.fences)
+	}
+	n.keepFences(fences...)
 }
 
 func writeFences(folder disk.Folder, fences []follow.Fence) error {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -29,9 +28,6 @@ func saveSeen(ctx context.Context, client status.Client, addrs []string, view st
 	}
 	defer to.close()
 	to.wantsWholeStore = !alone
-	if voters := view.Addresses(); len(addrs) == 1 && len(voters) > 0 && !slices.Contains(voters, addrs[0]) {
-		addrs = voters // it was of a process that only knows them
-	}
 	addrs, skipped := client.OfOneCluster(ctx, addrs)
 	for _, err := range skipped {
 		fmt.Fprintln(os.Stderr, "leaving out", err)

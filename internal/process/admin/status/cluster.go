@@ -43,7 +43,7 @@ func withoutForeigners(answers []Answer) []Answer {
 // OfOneCluster returns those of some replicas' addresses that lead to the cluster which most
 // of them do. It is for whoever is about to act on any one of them. skipped says why each other was left out.
 func (c Client) OfOneCluster(ctx context.Context, addrs []string) (kept []string, skipped []error) {
-	if len(addrs) == 1 {
+	if len(addrs) == 1 && !isFollowers(c.Gather(ctx, addrs, 0)[0]) {
 		return addrs, nil
 	}
 	answers := c.gatherVoters(ctx, addrs, 0)
