@@ -11,6 +11,8 @@ A record for every page would be simpler. But one command may write only 64 KiB,
 
 The first form gave a write all its spares at once. An independent check of the mend found that `RENAME` of a long list then passed that limit, or ran out of slots and panicked in its runner. A write now gets at most 18.
 
+**What remains.** `ZINCRBY` can split a full page, and so need a record once the spares are used. The free bytes are then spread over all the pages, and one write cannot gather them. Paying for that in advance would double every large collection's room. Neither was built.
+
 **Tests.** `TestTheLongestListOfEqualEntriesFitsOneWrite`, `TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom`, `TestAHeadThatLacksSparesShrinksWithoutNewOnes`.
 
 **Cost.** A list of equal entries now counts for as much room as any other of its size, and its head is up to twice as long.

@@ -9,6 +9,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
@@ -62,6 +63,9 @@ func upgradeOfFullStores(t *testing.T, previous, this release) {
 			c.Replicas[0].Kill()
 
 			c.start(c.Replicas[0], this)
+			if previous.newest == format.First && f.name == "holds" {
+				expectNoMargin(t, c)
+			}
 			f.goOn(t, c, 0)
 			mustRun(t, c.activation(this.newest)...)
 			f.goOn(t, c, 20)
@@ -78,6 +82,7 @@ func upgradeOfFullStores(t *testing.T, previous, this release) {
 func (f filling) fill(t *testing.T, client *redis.Client) {
 	ctx := localtest.Context(t)
 	must(t, client.Set(ctx, "b", 1<<40, 0).Err())
+	must(t, client.RPush(ctx, "small", 1).Err())
 	if f.since >= format.Eight {
 		must(t, client.Do(ctx, "TH.PLAN", "SET", "p", "ALLOWANCE", 100, "EVERY", "MONTH").Err())
 	}
@@ -103,4 +108,14 @@ func (f filling) goOn(t *testing.T, c cluster, first int) {
 			t.Fatal(reply)
 		}
 	}
+}
+
+func expectNoMargin(t *testing.T, c cluster) {
+	knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", func() error {
+		err := connect(t, c.Replicas[0]).RPush(t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
+		if !redis.HasErrorPrefix(err, "OOM") {
+			must(t, err)
+		}
+		return err
+	})
 }

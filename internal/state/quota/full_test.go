@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -19,6 +20,11 @@ func slideList(t *testing.T, m *Machine, dropped, added, serial int) need {
 	list, _ := listIn(d, key)
 	list.Apply(collection.Edit{To: dropped})
 	list.Apply(collection.Edit{From: list.Len(), To: list.Len(), With: slices.Repeat([]collection.Entry{{Name: fmt.Appendf(nil, "%015d", serial)}}, added)})
+	return commitList(t, m, d, key, list)
+}
+
+func commitList(t *testing.T, m *Machine, d *Draft, key []byte, list *collection.Collection) need {
+	t.Helper()
 	d.PutCollection(key, EntryList, list.Pages(), 0)
 	commit, fits := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
 	needed := m.Find(nil, commit, epoch).greatest()
@@ -39,6 +45,27 @@ func TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom(t *testing.T) {
 			t.Fatalf("step %d needs room", step)
 		}
 	}
+}
+
+// ZINCRBY moves an entry so.
+func TestMovingAnEntryOfALargeCollectionNeedsNoRoom(t *testing.T) {
+	m, key := NewMachine(Config{Chunks: 2, OffHeap: true}), []byte("log")
+	defer m.Close()
+	for serial := range 100 {
+		slideList(t, m, 0, 50, serial)
+	}
+	knownbug.Expect(t, "A full store can refuse to move a member of a large sorted set.", func() error {
+		for move := range 2000 {
+			d := startOn(NewDraft(), m, epoch, key)
+			list, _ := listIn(d, key)
+			from, to := move*397%2400, 2500+move*631%2400
+			list.Apply(collection.Edit{From: from, To: from + 1}, collection.Edit{From: to, To: to, With: []collection.Entry{{Name: fmt.Appendf(nil, "%015d", move)}}})
+			if commitList(t, m, d, key, list) != needNothing {
+				return fmt.Errorf("move %d needs room", move)
+			}
+		}
+		return nil
+	})
 }
 
 func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {
