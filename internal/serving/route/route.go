@@ -256,7 +256,7 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 	}
 	replies := answer.Replies
 	if len(r.inUse) > 1 {
-		replies = blameGroup(replies)
+		replies = s.confineWithdrawn(blameGroup(replies))
 	}
 	if replies = s.gather(replies); len(replies) > 0 {
 		s.Deliver(replies)

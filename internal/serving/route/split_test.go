@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,7 +148,25 @@ func TestAWithdrawalIsNotLeftToTheWrongGroup(t *testing.T) {
 		s.run(5 * time.Millisecond)
 		s.connect(1).expect(ran, "7")
 		s.expect(neverRan, command.Withdrawn.String())
-		s.expect(s.submit(numbered(2)), command.Withdrawn.String())
+		s.expect(s.submit(numbered(2)), replyCopyWithdrawn.String())
+	}
+}
+
+// Another edge's withdrawal has reached the parent, and not yet the child, where a copy may still run.
+func TestAParentsWithdrawalDoesNotSpeakForItsChild(t *testing.T) {
+	s, id := newSplitting(t), command.NewSessionID(command.Time(zero.UnixNano()), 1)
+	s.plan()
+	release := s.hold()
+	late := s.submit(command.AppendNumbered(nil, command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 7}.Append(nil), id, 1, 0))
+	s.run(time.Millisecond)
+	s.pass(slot.VerbCede)
+	s.parent.store.Do(command.AppendWithdrawal(nil, id, 1, 0))
+	s.parent.ownership = nil // a machine looks at the session before the slot
+	release()
+	s.parent.answer(s.now)
+	s.router.Flush(s.now, func(int, *session.Effects) {})
+	if got := s.replies[late]; !strings.HasPrefix(got, "TRYAGAIN") || got == command.Withdrawn.String() {
+		t.Errorf("the late copy gets %q", got)
 	}
 }
 

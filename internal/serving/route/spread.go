@@ -127,3 +127,21 @@ func (all *spread) merged(next command.Reply) command.Reply {
 	}
 	return all.reply
 }
+
+var replyCopyWithdrawn = command.AppendError(nil, command.CodeTryAgain, "the command was withdrawn in one group; this copy of it did not run")
+
+// confineWithdrawn rewords one group's reply to a late copy of a withdrawn command. Withdrawn would tell a Go client that
+// no copy runs anywhere, and only all groups together can say that: the key may have gone to a child meanwhile.
+func (s *Source) confineWithdrawn(replies submit.Pack) submit.Pack {
+	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
+		if command.Reply(reply).IsWithdrawn() {
+			return replies.Rewritten(func(tag uint64, reply []byte) []byte {
+				if command.Reply(reply).IsWithdrawn() && s.spread[tag] == nil {
+					return replyCopyWithdrawn
+				}
+				return reply
+			})
+		}
+	}
+	return replies
+}
