@@ -698,6 +698,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3136: [An edge of 0.1 purged no joint hold](3136-an-edge-of-0-1-purged-no-joint-hold.md)
 - 3137: [A slow election made a group seem down](3137-a-slow-election-made-a-group-seem-down.md)
 - 3138: [A split that was killed late could not be finished](3138-a-split-that-was-killed-late-could-not-be-finished.md)
+- 3139: [A parent's withdrawal spoke for its child](3139-a-parents-withdrawal-spoke-for-its-child.md)
 - 3201: [A grown cluster trusted an old disk](3201-a-grown-cluster-trusted-an-old-disk.md)
 - 3202: [Another group erased a damaged voter](3202-another-group-erased-a-damaged-voter.md)
 - 3203: [A shrunk voter did not make its folder again](3203-a-shrunk-voter-did-not-remake-its-folder.md)
