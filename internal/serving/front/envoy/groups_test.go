@@ -2,11 +2,13 @@ package envoy
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
@@ -47,4 +49,18 @@ func TestATopUpReachesALongAccountThatHasAPlanAndATag(t *testing.T) {
 	if got := callAs(conn, "", "shop", account+" hits=11"); got != "OK\n  OK left=40" {
 		t.Errorf("got %s", got)
 	}
+}
+
+func TestARequestsLimitsShareASlotThoughAPrefixLiesInsideTheirDomain(t *testing.T) {
+	store := &slot.Store{Prefixes: []string{annsAccount}}
+	all := command.AppendGroup(nil, command.KindAll, 2)
+	for _, key := range []string{annsAccount, "shop:team=red"} {
+		all = command.Op{Kind: command.KindDebit, Key: []byte(key), N: 1}.Append(all)
+	}
+	knownbug.Expect(t, "A prefix of --together inside an Envoy domain can get its requests refused for good.", func() error {
+		if store.Of(inOneSlot(store, all)) == slot.Crossed {
+			return errors.New("the limits of one request lie in two slots")
+		}
+		return nil
+	})
 }
