@@ -7,7 +7,7 @@
 **Cause.** A draw knew its limit only by a window's end, or by the time that had passed.
 
 **Mend.** In format 9 a limit on which a hold draws keeps the time since which it has lost no grant (`since.go`). An older draw gets nothing back, except what a bucket's turnover proves that it still lacks.
-A plain generation would not do: it cannot say which grants survived a change of period. One transaction that holds a limit, deletes it and holds it again has one time, and is still not told apart.
+A plain generation would not do: it cannot say which grants survived a change of period. A transaction that holds a limit and deletes it has one time, so that `DEL` strikes the refund from the record itself.
 
 **Test.** `TestScripts/refunds`. `lab/check` now allows no refund into a deleted bucket or sliding window.
 

@@ -106,6 +106,7 @@ func (e *evaluator) openForWrite(c *cell, key *table.Key) {
 func (e *evaluator) clear(c *cell) {
 	if c.exists() {
 		e.dropHolds(c)
+		e.dropDraws(c)
 		c.value = value{last: c.now}
 	}
 }

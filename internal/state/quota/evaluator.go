@@ -24,6 +24,7 @@ type evaluator struct {
 	checks           *checks
 	jointHold        *jointHold
 	opened           []openedHold
+	drawn            []drawnLimit
 	disowned         [][]byte // the names of joint holds
 	usage            *usage.Sheet
 	sparesTombstones bool // its settles of unknown holds leave none

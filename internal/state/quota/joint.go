@@ -197,7 +197,12 @@ func (j *jointHold) saveDraws() {
 	for _, i := range j.order.budgets {
 		b = j.e.appendBudgetDraw(b, &j.draws[i], &j.ops[i], len(j.ops), j.ofFormat8)
 	}
+	drawn := slices.DeleteFunc(j.e.drawn, func(d drawnLimit) bool { return bytes.Equal(d.name, j.record.Name) })
+	others := len(drawn)
 	for _, i := range j.order.limits {
+		if !j.ofFormat8 {
+			drawn = append(drawn, drawnLimit{j.ops[i].Key, j.record.Name, -len(b)})
+		}
 		b = j.draws[i].append(b, needs[j.ops[i].Kind], j.end)
 		if j.hasRaises(i) {
 			b = append(b, j.draws[i].raises[:]...)
@@ -205,6 +210,10 @@ func (j *jointHold) saveDraws() {
 	}
 	size += len(j.order.budgets)*spendReplyBytes + len(j.order.limits)*limitReceiptBytes
 	b = append(b, make([]byte, max(size-len(b), 0))...) // the room for its receipt
+	for i := others; i < len(drawn); i++ {
+		drawn[i].fromEnd += len(b)
+	}
+	j.e.drawn = drawn
 	j.scratch = command.AppendBytes(append(b, byte(command.TypeDraws)), b)
 	j.save(remembered{deadline, j.order.hash, j.scratch[len(b):]})
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// The two ways in which a joint hold loses one budget while it stays open.
+// The ways in which a joint hold loses one key while it stays open.
 
 // release gives back what a hold has of one budget, as if it had never drawn on it. It is for TH.PURGE.
 func (e *evaluator) release(name *table.Key, op *command.Op) {
@@ -45,11 +45,38 @@ func (e *evaluator) disown(h openedHold) {
 		return
 	}
 	b.set(draw{amount: b.draw().amount, advanced: b.advanced()})
-	e.putRemembered(&name, record)
-	if !slices.ContainsFunc(e.disowned, func(other []byte) bool { return bytes.Equal(other, h.name) }) {
-		e.disowned = append(e.disowned, h.name)
+	e.putDisowned(&name, record)
+}
+
+func (e *evaluator) putDisowned(name *table.Key, record remembered) {
+	e.putRemembered(name, record)
+	if !slices.ContainsFunc(e.disowned, func(other []byte) bool { return bytes.Equal(other, name.Name) }) {
+		e.disowned = append(e.disowned, name.Name)
 	}
 }
+
+// drawnLimit is a draw that the command in hand has saved, and how far from the end of its record that begins.
+type drawnLimit struct {
+	key, name []byte
+	fromEnd   int
+}
+
+// dropDraws is disown for a limit. One that is made again at this very time would pass for the same.
+func (e *evaluator) dropDraws(c *cell) {
+	for _, d := range e.drawn {
+		if !bytes.Equal(d.key, c.key.Name) {
+			continue
+		}
+		var name table.Key
+		e.table.Hash(&name, spaceOnce, d.name)
+		if record := decodeRemembered(bytes.Clone(e.table.Get(&name))); record.isOpenHold() {
+			limitDraw(record.reply[len(record.reply)-d.fromEnd:]).giveUpRefund()
+			e.putDisowned(&name, record)
+		}
+	}
+}
+
+func (l limitDraw) giveUpRefund() { le.PutUint64(l[8:], 0) }
 
 // endHolds follows a whole command.
 func (e *evaluator) endHolds() {
@@ -59,7 +86,7 @@ func (e *evaluator) endHolds() {
 			e.changedOnce(&e.partKey, decodeRemembered(b))
 		}
 	}
-	e.opened, e.disowned = e.opened[:0], e.disowned[:0]
+	e.opened, e.drawn, e.disowned = e.opened[:0], e.drawn[:0], e.disowned[:0]
 }
 
 // rewrittenHoldsBytes bounds what release and endHolds list. A release names one key, but writes a record that may have many.
