@@ -11,4 +11,4 @@ In format 9 every close leaves an advanced allowance alone if its own balance ca
 
 **Test.** `TestAScriptCannotWriteBackWhatAHoldOfFormat8HasTaken`, `TestScripts/advances`.
 
-**Cost.** Such a script fails until the balance is no longer negative.
+**Cost.** Such a script fails until the balance is no longer negative. The case that showed the bug requires `OK`, and so now stops at the `ERR`.

@@ -243,19 +243,17 @@ func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most nee
 	if !op.Flags.Any(command.FlagHeld) {
 		f.need = min(f.need, needSmallGrowth)
 	}
-	if most == needSmallGrowth && op.Flags.Any(command.FlagActual) && ks.advancesOn(op.Key) != 0 {
-		f.need = min(f.need, needRenewal) // the hold made no counter, and its close frees the room for one
-	}
 	if f.need = ks.needAmongCrowds(op, key, min(most, f.need)); !op.UsesBooks() {
 		return f
 	}
 	record, ofBooks := ks.booksKeyOf(op), needNew
 	f.paidBytes = max(f.paidBytes-int32(booksFootprint(op).MemoryBytes), 0)
 	if b := ks.table.Get(record); decodeRemembered(b).deadline > ks.clock {
-		if ofBooks = needSmallGrowth; most == needSmallGrowth {
-			ofBooks = needRenewal // the hold is open, and its close frees room
-		}
+		ofBooks = needSmallGrowth
 		f.paidBytes += int32(recordFootprint(spaceOnce, len(record.Name), len(b)).MemoryBytes)
+		if most == needForHold { // a raise adds nothing to them, and a close one period, for which its draw has paid
+			f.prepaidBytes += int32(booksFootprint(op).minus(recordFootprint(spaceOnce, len(record.Name), len(b))).MemoryBytes)
+		}
 	}
 	f.need = max(f.need, ks.orCrowded(min(most, ofBooks), record, op.Key, rememberedBytes+maxBooksBytes))
 	return f

@@ -85,7 +85,7 @@ func (cs *census) grant(chunk int, name []byte, weight int64) bool {
 
 func (cs *census) chunkRefuses(chunk int, n need, name []byte) bool {
 	switch eighths := cs.table.ChunkBytes(chunk) / cs.crowds.eighthBytes; {
-	case n == needRenewal: // it needs a limit too, since another replica may have swept the record
+	case n == needRenewal || n == needForHold: // it needs a limit too, since another replica may have swept the record
 		return eighths >= renewalsEndAt
 	case eighths < crowdedAt || eighths >= fullAt || cs.ledger.tenants == nil:
 		return eighths >= fullAt

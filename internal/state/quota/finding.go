@@ -20,6 +20,8 @@ const (
 	// before it is applied. A full store takes these up to a second limit, so that
 	// it goes on serving what it has, and no timing can make it grow without end.
 	needRenewal
+	// needForHold: it raises or closes an open hold, and may make one of its keys again. It has the limit of a renewal.
+	needForHold
 	// needSmallGrowth and needLargeGrowth: it makes the value of a key that exists longer,
 	// to at most Config.smallValueBytes or beyond. Each has a limit between those two.
 	needSmallGrowth
@@ -101,8 +103,8 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 	case mayCreate(op):
 		key := ks.keyOf(op)
 		f := ks.needOf(op, key)
-		if most == needSmallGrowth && ks.mayDateBucket(op, key) {
-			f.need = max(f.need, needSmallGrowth)
+		if most == needForHold && ks.mayDateBucket(op, key) {
+			f.need = max(f.need, needForHold)
 		}
 		if f.need == needNothing {
 			f.paidBytes = int32(opGrowth(op).MemoryBytes)
@@ -129,7 +131,7 @@ func (ks *keyspace) findID(p command.Parts, now command.Time, most need) (f foun
 	if f.repeat && first.deadline > now {
 		need, ofBody = needRenewal, needRenewal // it runs only if the id ends first
 	} else if ks.findOpenHold(first, body, now) {
-		need, ofBody = needRenewal, needSmallGrowth // one of its buckets or windows may have ended
+		need, ofBody = needRenewal, needForHold // one of its buckets or windows may have ended
 	}
 	f.need = ks.orCrowded(min(most, need), key, key.Name, rememberedBytes+maxReplyBytes(p[1:])+int(drawsGrowth(p[1:]).SnapshotBytes))
 	if need == needRenewal {

@@ -283,3 +283,26 @@ func TestSpendsWithAlteredBytes(t *testing.T) {
 		t.Errorf("only %d were valid", valid)
 	}
 }
+
+func TestAnOpenCallUnderAPlanNeedsNoMarginForGrowth(t *testing.T) {
+	m := NewMachine(worldConfig)
+	for _, line := range []string{"plan set p 99 0 month1", "set k 5", "hold g 999 spend 5 k=p", "hold h 999 spend 5 missing=p"} {
+		apply(m, parse(line), epoch)
+	}
+	m.Barrier(at(1))
+	sweepAll(m)
+	for _, head := range []string{"hold %s 999 ", "close %s 30000 "} {
+		if need := m.Find(nil, parse(fmt.Sprintf(head, "h")+"spend 9 missing=p"), at(2)).greatest(); need >= needSmallGrowth {
+			t.Errorf("%son a key with only an allowance has need %d", head, need)
+		}
+		c := parse(fmt.Sprintf(head, "g") + "spend 9 k=p")
+		unpaid := recordsGrowth(c.Decoded().Parts).MemoryBytes
+		for _, f := range m.Find(nil, c, at(2)) {
+			unpaid -= int64(f.paidBytes + f.prepaidBytes)
+		}
+		before := m.Footprint()
+		if apply(m, c, at(2)); unpaid != 0 || !m.Footprint().within(before) {
+			t.Errorf("%sasks a share for %d bytes, and takes the store from %v to %v", head, unpaid, before, m.Footprint())
+		}
+	}
+}
