@@ -665,6 +665,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3033: [Three things had relied on a held allowance's counter](3033-what-had-relied-on-the-counter.md)
 - 3034: [A fold of two cuts could drop a hold](3034-a-fold-of-two-cuts-could-drop-a-hold.md)
 - 3035: [A draft loaded a live value as empty](3035-a-draft-loaded-a-live-value-as-empty.md)
+- 3036: [A used margin refused open calls](3036-a-used-margin-refused-open-calls.md)
 - 3080: [A count of allocations grew with the host's load](3080-a-count-of-allocations-grew-with-the-hosts-load.md)
 - 3081: [TLS hid a deep pipeline](3081-tls-hid-a-deep-pipeline.md)
 - 3082: [A hot key's transactions got nothing through](3082-a-hot-keys-transactions-got-nothing-through.md)
