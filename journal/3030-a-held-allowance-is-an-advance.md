@@ -28,6 +28,7 @@ That lost money ([3002](3002-a-top-up-made-a-debt-of-a-hold.md)), made money, gr
 `lab/check` now keeps advances in an entry of their own, and applies the store's old rule only to commands that may have run in format 8.
 
 It found one mistake in the new code: a `DEL` in the hold's own transaction dropped the advance. `TestEstimatesAreUpperBounds` found that a close of nothing left a record for a missing key.
+An independent check found that a close charged a new period's allowance for what an expired balance had paid.
 
 ## The cost
 

@@ -188,7 +188,7 @@ func (c *clause) raise(before state, at standing, now span) (state, bool) {
 			e = e.holdingMore(hold{j.holdName, a.n, end, true}, at.format8)
 		} else if !at.format8 {
 			const roundingMs = 1000
-			id.deadline = id.deadline.later(span{min(e.deadline.lo, end.lo+longestLapsedMs), e.deadline.hi + roundingMs})
+			id.deadline = id.deadline.later(span{min(e.deadline.lo, end.lo+longestLapsedMs), min(e.deadline.hi+roundingMs, end.hi+longestLapsedMs)})
 		}
 		s[a.key] = d.add(&a, e, j, now)
 		id.draws = append(id.draws, d)

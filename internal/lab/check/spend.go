@@ -269,8 +269,9 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 	for i, src := range a.spend.sources {
 		ofBalances, held := draw{amount: drawn[i] - advanced[i]}, s[src.key].heldUnder(c.joint.holdName)
 		shares[i] = min(shares[i]+more[i], unpaid)
-		payable := min(ofBalances.amount-held+s[src.key].value.plus(held).amount(), max(shares[i]-advanced[i], 0))
-		s[src.key] = ofBalances.settleCounter(src.useAllowance(s, shares[i], payable, now), s[src.key], c.joint.holdName)
+		paid := min(ofBalances.amount-held, max(shares[i]-advanced[i], 0)) // by a balance that has gone
+		payable := min(s[src.key].value.plus(held).amount(), max(shares[i]-paid-advanced[i], 0))
+		s[src.key] = ofBalances.settleCounter(paid+src.useAllowance(s, shares[i]-paid, payable, now), s[src.key], c.joint.holdName)
 		unpaid -= shares[i]
 	}
 	return a.showsSpent(s, true, shares, at.format8, now)

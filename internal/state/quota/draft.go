@@ -483,7 +483,7 @@ func (d *Draft) runPut(put command.Op) {
 	if c.kind.IsOpaque() {
 		d.contents[le.Uint32(c.data)] = nil
 	}
-	if put.TTLMs != 0 && put.TTLMs != c.expiresMs {
+	if put.TTLMs != 0 && (put.TTLMs != c.expiresMs || put.TTLMs == d.lives.endMs && len(d.writes) == 1) {
 		d.noteExpiry(put.Key, put.TTLMs)
 	}
 	put.Hold = d.keep(put.Hold)

@@ -38,8 +38,16 @@ func (d *Draft) noteUse(key []byte) { d.usedTime = d.usedTime || d.lives.begun[s
 
 // onlyBeginsLife reports an op that does the same at any time, but for the end that it gives its key.
 func (d *Draft) onlyBeginsLife(op *command.Op) bool {
-	return d.m.format >= format.Nine && (op.Kind == command.KindExpire || op.Kind == command.KindSet) &&
-		op.TTLMs > 0 && !op.Flags.Any(command.FlagAt|command.FlagGT|command.FlagLT)
+	if d.m.format < format.Nine || op.Kind != command.KindExpire && op.Kind != command.KindSet || op.TTLMs <= 0 || op.Flags.Any(command.FlagAt) {
+		return false
+	}
+	switch old := d.peek(op.Key).expiresMs; {
+	case op.Flags.Any(command.FlagGT):
+		return old-d.nowMs() < op.TTLMs
+	case op.Flags.Any(command.FlagLT):
+		return old == 0
+	}
+	return true
 }
 
 // withLife returns a KindPut as the commit is to have it.

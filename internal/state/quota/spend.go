@@ -288,7 +288,7 @@ func (s *spending) covered(i int, cost int64, c *cell) int64 {
 		return most
 	}
 	payable := sumOrMost(d.forfeited(), c.balance.Plus(d.held).amount())
-	return min(most, max(d.advanced, src.unheldAllowance(c), cost-payable))
+	return min(most, max(d.advanced, min(src.unheldAllowance(c), cost-d.forfeited()), cost-payable))
 }
 
 // enter puts a source's cost in the books, and returns the part of it that the counter must pay.

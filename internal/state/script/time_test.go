@@ -190,6 +190,7 @@ func TestALifeBeginsWhenItsCommitRuns(t *testing.T) {
 	expire, pttl := command.Op{Kind: command.KindExpire, Key: []byte("k"), TTLMs: 5000}, command.Op{Kind: command.KindPTTL, Key: []byte("k")}
 	for before, c := range map[string]command.Command{
 		"strlen k": onValues("set k text nx px 5000"), "set k text": onValues("getex k px 5000"), "set k 1": onValues("increx k px 5000"), "hset k f 1": expire.Append(nil),
+		"set k text px 900": command.Op{Kind: expire.Kind, Key: expire.Key, TTLMs: 5000, Flags: command.FlagGT}.Append(nil), "set k old px 5000": onValues("set k new px 5000"),
 	} {
 		m, late := quota.NewMachine(quota.Config{Chunks: 1}), epoch.PlusMs(75)
 		new(Local).Run(m, onValues(before), epoch)
