@@ -18,7 +18,7 @@ func Ceiling(shareBytes int64) int64 {
 func SharesWithin(roomBytes int64) int64 { return roomBytes / (marginPart + 1) * marginPart }
 
 // StandingBytes is the proposers' standing parts together. Commands that arrive together may pass their limit by so much.
-func StandingBytes(shareBytes int64) int64 { return (Ceiling(shareBytes) - shareBytes) / 4 }
+func StandingBytes(shareBytes int64) int64 { return (Ceiling(shareBytes) - shareBytes) / 6 }
 
 // HighestLimit is the most that a [Demand]'s limit may be.
 func HighestLimit(shareBytes int64) int64 { return Ceiling(shareBytes) - StandingBytes(shareBytes) }

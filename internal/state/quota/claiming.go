@@ -66,20 +66,24 @@ func (s *claimingRule) ask(d demand) claim.Demand {
 }
 
 // limitFor keeps the limits more than the standing parts apart. So new records cannot take the
-// margin from values that grow, nor a few large values from all the small ones.
+// margin from values that grow, nor a few large values from all the small ones, nor those from the closes of holds.
 func (s *claimingRule) limitFor(n need, share int64) int64 {
-	standing := claim.StandingBytes(share)
-	large, small := share+standing*3/2, claim.HighestLimit(share)
-	if s.format < format.Nine { // a proposer of version 0.2 has twice the standing part
-		large, small = share+standing, share+2*standing
+	highest := claim.HighestLimit(share)
+	step := (highest - share) / 3
+	large, small := share+step, share+2*step
+	if s.format < format.Nine { // the standing parts of version 0.2 are half the margin
+		highest = (share + claim.Ceiling(share)) / 2
+		large, small = (share+highest)/2, highest
 	}
 	switch n {
 	case needNew:
 		return share
 	case needLargeGrowth:
 		return large
+	case needSmallGrowth:
+		return small
 	}
-	return small
+	return highest
 }
 
 func (s *claimingRule) isKept(d demand) bool { return s.takesKeptRoom != nil && s.takesKeptRoom(d) }

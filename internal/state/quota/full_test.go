@@ -95,7 +95,7 @@ func TestEachNeedLeavesSomeOfASharesMarginForTheNext(t *testing.T) {
 			first, later need
 		}{
 			{format.Eight, needNew, needSmallGrowth}, {format.Nine, needNew, needSmallGrowth},
-			{format.Nine, needNew, needLargeGrowth}, {format.Nine, needLargeGrowth, needSmallGrowth},
+			{format.Nine, needNew, needLargeGrowth}, {format.Nine, needLargeGrowth, needSmallGrowth}, {format.Nine, needSmallGrowth, needRenewal},
 		} {
 			rule := claimingRule{format: c.format}
 			if left := rule.limitFor(c.later, share) - rule.limitFor(c.first, share) - claim.StandingBytes(share); left < opGrowth(&spend).plus(booksFootprint(&spend)).MemoryBytes {
