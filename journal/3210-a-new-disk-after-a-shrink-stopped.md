@@ -6,8 +6,10 @@
 
 **The cause.** It fetched a state of the first epoch, and took that epoch's size from its flags. So the lanes of the fourth and fifth voters seemed closed.
 
-**The mend.** A folder that is formatted after a change has no size in its label, and reads the first epoch as a follower. It keeps its id there, since its marker goes by that. Version 0.2 serves from such a folder in the same way.
+**The mend.** A folder that is formatted after a change is labelled as one of seven voters. It reads the first epoch as that, or as a follower if its flags differ, and either takes every lane.
+
+**What failed first.** The label had no size at all. An independent check of the mends found that the salvage of version 0.2 then leaves the log out, which would have spoiled a roll back.
 
 **The test.** `sim.TestANewDiskJoinsAShrunkClusterWithFlagsThatAreUpToDate`.
 
-**The cost.** The salvage of version 0.2 cannot replay such a folder's log.
+**The cost.** None.

@@ -11,4 +11,4 @@ Its heartbeats stop saying that it votes after two seconds, while its beacons sa
 
 **The test.** `sim.TestAVoterWhoseDiskHangsSaysSoAndIsReplaced`.
 
-**The cost.** Its `/readyz` fails too, though it could still pass writes on. A disk that hangs during a catch-up shows in `status`, but no spare replaces it.
+**The cost.** Its `/readyz` fails too, though it could still pass writes on. For a disk that hangs during a catch-up, see [3241](3241-a-hung-disk-passed-for-a-catch-up.md).

@@ -6,16 +6,15 @@
 
 **The cause.** It borrowed its peers' floors. Those are lower bounds, which had lost one message's delay on their way to the peers, and another on the way back. The peers took the result for its time, and conceded the rest.
 
-**The mend.** A borrower adds up to two round trips, but goes no further than the peer's calendar can have got. So it errs ahead. That is the harmless side: a majority goes by its earliest machine, and the borrower concedes its excess as its readings improve.
+**The mend.** A borrower keeps a *doubt*: up to two round trips, and no more than its peers' calendars allow. It adds that to its echoes, from which the peers take the most that it may vouch for, so they concede nothing.
+It raises its floor within the doubt as its readings improve. That alone, which 2060 thought of, would come too late: the peers concede within one beacon.
 
-Entry 2060 thought of borrowing for as long as the readings improve. That was not built, because the peers concede within one beacon, and there is then nothing left to borrow.
+**What failed first.** The borrower took the upper end as its floor. That left a lag of only 3.4 ms over links of 80 ms, and passed seed 32.
+But an independent check of the mends rebooted two slow clocks of three behind a delay of 450 ms. They were a majority, and locks ended 0.45 s early.
 
-**The test.** `beacon.TestTimeIsRightOnceASlowClockHasLeftABareMajority`, which was marked as a known bug:
+**The tests.** `beacon.TestTimeIsRightOnceASlowClockHasLeftABareMajority` was marked as a known bug. Once the links take 1 ms, the lag is now under 5 ms, where it was 84. Once every clock is right there is none, where there were 40 ms.
+`TestSlowClocksThatRebootTogetherDoNotPutTimeAhead` fails with the first try.
 
-| links | lag before | lag now |
-|---|---|---|
-| 80 ms | 164 ms | 3.4 ms |
-| then 1 ms | 84 ms | 2.2 ms |
-| then every clock right | 40 ms | none |
+**What stays.** For as long as the links are slow, such a majority's time lags by up to a round trip.
 
-**The cost.** The borrower may vouch for up to a message's delay too much, for a moment. It takes other wrong clocks to make a majority with it.
+**The cost.** None is known.

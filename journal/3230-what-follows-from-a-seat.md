@@ -8,7 +8,7 @@ Independent checks found five such differences on real processes: [3201](3201-a-
 
 1. `replica.Duties` is one value, computed from the seat and the bounds in `take`. Nothing else writes those settings. Parts read them at each use, other goroutines through an atomic pointer, and the log's worker gets its part with each write.
 2. Trust passes a Stop, or goes into a marker, only as evidence: a marker, an operator's word, or the replica's own Join. That nobody doubts a disk is no evidence, since nobody ever doubts a lone one.
-3. The flags speak for the first epoch only in a folder that was formatted during it. Any other folder reads that epoch as a follower.
+3. The flags speak for the first epoch only in a folder that was formatted during it. Any other folder allows for seven voters there.
 4. A blank replica chooses a cluster before it takes a roster, and then hears no other.
 
 **Other ways.**

@@ -48,7 +48,7 @@ const (
 // The reasons that each kind of process can give.
 var (
 	ReplicaReasons  = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, Halted, DiskStalled, NoCoordinator, LogFull, NoProgress}
-	FollowerReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, StateDiffers, Halted, Unconfirmed, TooSmall}
+	FollowerReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, StateDiffers, Halted, DiskStalled, Unconfirmed, TooSmall}
 	EdgeReasons     = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing, WrongGroups}
 )
 

@@ -172,3 +172,40 @@ func TestAVoterWhoseDiskHangsSaysSoAndIsReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerAtAFirstVotersAddressIsNoSignOfItsLife(t *testing.T) {
+	withSpares(t, func(c *changes) {
+		voters, spare := c.keepOneSpare()
+		m := voters[1]
+		m.wipe()
+		m.follows = addressesOf(voters[:1])
+		m.start()
+		c.await("the spare takes no place", func() bool { return slices.Contains(c.voters(), spare) })
+	})
+}
+
+func TestAVoterWhoseDiskHangsBeforeItHasJoinedIsReplaced(t *testing.T) {
+	withSpares(t, func(c *changes) {
+		voters, spare := c.keepOneSpare()
+		m := voters[1]
+		m.kill()
+		m.diskStalledUntil = c.now + 2*timeouts.Unready
+		m.start()
+		if c.runFor(timeouts.Unready + time.Second); m.process.node.NotReady() != health.DiskStalled {
+			t.Errorf("it says %q", m.process.node.NotReady())
+		}
+		if c.runFor(c.spareAfter); !slices.Contains(c.voters(), spare) {
+			t.Error("the spare takes no place")
+		}
+	})
+}
+
+func TestAFollowerWhoseDiskHangsIsNotReady(t *testing.T) {
+	withPool(t, nil, func(c *changes) {
+		m := c.followers[0]
+		m.diskStalledUntil = c.now + 2*timeouts.Unready
+		if c.runFor(timeouts.Unready + 2*c.barrierEvery); m.process.node.NotReady() != health.DiskStalled {
+			t.Errorf("it says %q", m.process.node.NotReady())
+		}
+	})
+}

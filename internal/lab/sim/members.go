@@ -143,7 +143,7 @@ func (c *changes) aim(step string, accident func(*machine)) {
 	c.trap = func(m *machine, path string) {
 		if slices.Contains(steps, path) {
 			c.after(0, c.clients.burst)
-			c.rehearsals.hurry(0.1)
+			c.rehearsals.hurry(0.03)
 		}
 		if path != step {
 			return

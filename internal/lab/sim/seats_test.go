@@ -3,12 +3,14 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -265,6 +267,27 @@ func TestAFolderKeepsItsIDHoweverOftenItIsRebuilt(t *testing.T) {
 		c.settle()
 		if l := must(label.Read(m.disk, m.formats())); l.ID != m.id || c.reached["found its disk damaged"] == 0 {
 			t.Errorf("its label has the id %d", l.ID)
+		} else if err := roster.CheckSize(l.Replicas); err != nil {
+			t.Errorf("version 0.2 could not salvage its log: %v", err)
 		}
+	})
+}
+
+func TestAFirstVoterThatIsFoundedAgainWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 1, func(c *changes) {
+		c.mustSet(0, 1, 2)
+		alone := newWorld(plainShape(1), c.rand, nil)
+		m := alone.machines[0]
+		m.start()
+		alone.requireAnswers(alone.machines)
+		m.process.node.Notified(c.name, c.roster.Encode(), false)
+		alone.runFor(time.Second)
+		knownbug.Expect(t, "Running init on the first voter of a grown cluster, while the others are down, founds a second cluster.", func() error {
+			if m.ready() {
+				return errors.New("it serves an empty store, though the others have called it")
+			}
+			return nil
+		})
 	})
 }

@@ -100,6 +100,7 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 			if p.rejected.name != 0 {
 				b.echo, b.echoWall = p.rejected, p.rejectedWall
 			}
+			b.echoWall += e.Time.Peers().Doubt(b.sent.at)
 			send(to, b)
 		}
 	}

@@ -130,8 +130,8 @@ func TestTimeIsRightOnceASlowClockHasLeftABareMajority(t *testing.T) {
 	saved, _ := net.nodes[0].Time.LagToSave()
 	net.agreed, net.nodes[0] = net.clocks[0].Wall()-command.Second, successor(net.nodes[0])
 	net.nodes[0].Time.Recall(saved, clock.Reckoning{})
-	if net.settle(-5*time.Second, 0, 0); lag() > beaconDelay {
-		t.Errorf("time lags by %v, which is more than a message's delay", lag())
+	if net.settle(-5*time.Second, 0, 0); lag() > 2*beaconDelay+10*time.Millisecond {
+		t.Fatalf("time lags by %v, which is well over a round trip", lag())
 	}
 	net.delay = time.Millisecond
 	if net.settle(-5*time.Second, 0, 0); lag() > 5*time.Millisecond {
@@ -140,4 +140,24 @@ func TestTimeIsRightOnceASlowClockHasLeftABareMajority(t *testing.T) {
 	net.mute = nil
 	net.settle(0, 0, 0)
 	net.wantStampsOutBy(0, 0, 0)
+}
+
+func TestSlowClocksThatRebootTogetherDoNotPutTimeAhead(t *testing.T) {
+	net := newBeaconNet(t)
+	net.voting, net.agreed = true, noon
+	net.settle(0, 0, 0)
+	net.agreed = net.clocks[0].Wall() - command.Second
+	for _, id := range []int{1, 2} {
+		saved, _ := net.nodes[id].Time.LagToSave()
+		net.nodes[id] = successor(net.nodes[id])
+		net.nodes[id].Time.Recall(saved, clock.Reckoning{})
+	}
+	for _, net.delay = range []time.Duration{300 * time.Millisecond, time.Millisecond} {
+		net.settle(0, -time.Hour, -time.Hour)
+		for id, n := range net.nodes {
+			if lead := time.Duration(max(n.Time.OwnTime(), n.Time.Stamp(0)) - net.clocks[0].Wall()); lead > 0 {
+				t.Errorf("with links of %v, replica %d is %v ahead of every clock", net.delay, id, lead)
+			}
+		}
+	}
 }

@@ -48,6 +48,8 @@ type Clock struct {
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
 	floor floor
+	// floorAtMost is zero unless that was borrowed over slow links: see doubt.go.
+	floorAtMost floor
 	// ceiling is from the last Advance that had a fresh majority.
 	ceiling ceiling
 	// last is the cluster's time at the last Advance, and agreed is the agreed clock then.
@@ -198,6 +200,7 @@ func (c *Clock) Booted() bool { return c.known || c.booted }
 func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	defer c.judgeSettled(wall, now)
 	c.rememberAnchors(now)
+	c.narrowDoubt(wall, now)
 	if c.known || !c.Fresh(now) {
 		c.lackedMajorityAt = now
 		c.await(now)

@@ -86,6 +86,7 @@ func (c *Clock) Concede(wall command.Time, now time.Duration, mayServe bool) (li
 	}
 	if c.floor.at(now) > limit {
 		c.floor.time, c.floor.since = limit, now
+		c.floorAtMost = floor{}
 	}
 	// Stamps that are a little ahead can wait for the others. These would stand still for too long.
 	if c.last > limit+command.Time(floorSpread) {

@@ -188,21 +188,12 @@ func (c *Clock) borrowFloor(most command.Time, now time.Duration, calendars bool
 			return 0
 		}
 		if calendars && p.said.Starting {
-			return p.undelayed(p.vouches(now, c.readEvery), now)
+			return p.vouches(now, c.readEvery)
 		}
-		return p.undelayed(p.floor.seenFromAfar(now, c.readEvery), now)
+		return p.floor.seenFromAfar(now, c.readEvery)
 	})
 	if theirs != command.Never && min(theirs, most) > c.floor.at(now) {
 		c.floor = floor{time: min(theirs, most), since: now}
+		c.beginDoubt(most, now)
 	}
-}
-
-// undelayed adds all that a time may have lost on its way to the peer and on to here, as far as the peer's calendar may bear
-// that out. A borrower must err ahead. It gives up any excess by itself, but the others would concede whatever it lacked.
-func (p *peer) undelayed(heard command.Time, now time.Duration) command.Time {
-	if heard == 0 {
-		return 0
-	}
-	roundTrip := p.wall.latest(now) - p.wall.earliest(now)
-	return max(heard, min(heard+2*roundTrip, p.wall.latest(now)))
 }

@@ -38,10 +38,10 @@ func (r *Roll) Address(number int) string {
 	return ""
 }
 
-// Hears reports whether the process at an address has a seat, and has not fallen silent.
-func (r *Roll) Hears(now time.Duration, address string) bool {
+// HearsBehind reports whether the process at an address has a seat, has not fallen silent, and has yet to reach a base.
+func (r *Roll) HearsBehind(now time.Duration, address string, base uint64) bool {
 	return slices.ContainsFunc(r.seats[:], func(s seat) bool {
-		return s.report != nil && s.report.Address == address && now-s.heardAt <= r.Waits.DeadWhenNoisy()
+		return s.report != nil && s.report.Address == address && s.report.Base < base && now-s.heardAt <= r.Waits.DeadWhenNoisy()
 	})
 }
 

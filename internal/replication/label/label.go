@@ -26,7 +26,7 @@ const File = "label"
 type Label struct {
 	// Format is at least that of everything in the folder. It stays first in every format.
 	Format format.Number
-	// ID and Replicas are its owner's in the first epoch. Replicas is zero if that had ended when the folder was formatted.
+	// ID and Replicas are its owner's in the first epoch. If that had ended when the folder was formatted, Replicas is the most that there can be.
 	ID, Replicas int
 	// Salt makes this folder's log checksums differ from every other's.
 	Salt uint64
@@ -76,9 +76,6 @@ func (l Label) Role() (id, replicas int) {
 func (l Label) IsFor(id, replicas int) bool {
 	return l.ID == id && (l.Replicas == replicas || id == FollowerID)
 }
-
-// IsAFirstVoters reports whether the folder may have voted in the first epoch.
-func (l Label) IsAFirstVoters() bool { return l.ID != FollowerID && l.Replicas != 0 }
 
 // checkOwner goes by the flags until the voters have changed. From then on a voter is known by its address.
 func (l Label) checkOwner(id, replicas int, address string) error {

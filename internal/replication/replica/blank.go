@@ -137,9 +137,9 @@ func (n *Node) newLabel(name lineage.Name) label.Label {
 	l := label.Label{Format: n.Formats.Oldest, Salt: n.rand().Uint64(), Name: name}
 	l.ID, l.Replicas = n.Handover.first.inLabel()
 	if n.Handover.newest.Epoch != 0 {
-		l.ID, l.Replicas = n.Handover.labelID, 0 // the flags need not be the first epoch's, so it reads that history as a follower
+		l.ID, l.Replicas = n.Handover.labelID, paxos.MaxReplicas // the first epoch may have had more voters than the flags name
 	}
-	if !l.IsAFirstVoters() {
+	if l.ID == label.FollowerID || n.Handover.newest.Epoch != 0 {
 		l.NoteVoters(n.Handover.newest, n.Self.Address)
 	}
 	return l

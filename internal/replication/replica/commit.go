@@ -34,6 +34,8 @@ type logWriter struct {
 	spareGroup []byte
 	preparing  bool
 	lastSync   time.Duration
+	// sealedAt is when the last group began its way to the disk.
+	sealedAt time.Duration
 	// unconfirmed means that nothing on the disk may say that the group from wroteAt is durable.
 	unconfirmed bool
 	wroteAt     time.Duration
@@ -100,6 +102,7 @@ func (w *logWriter) writeNow() {
 	w.indexHistory()
 	var began, ended time.Duration
 	sealedAt := w.env.Now()
+	w.sealedAt = sealedAt
 	oneSync := w.maySyncOnce()
 	write := w.marked(func() error {
 		w.wal.AllowOneSync(oneSync)
@@ -169,6 +172,9 @@ func (w *logWriter) prepareSpare() {
 }
 
 func (w *logWriter) syncing() bool { return w.durable < w.end }
+
+// hangs reports a sync that has taken so long that nobody may count on this disk.
+func (w *logWriter) hangs() bool { return w.syncing() && w.now-w.sealedAt > timeouts.Unready }
 
 func (w *logWriter) state() checkpoint.LogState {
 	return checkpoint.LogState{End: w.end, Durable: w.durable, LastSync: w.lastSync}

@@ -125,6 +125,8 @@ func (f *follower) notReady() health.Reason {
 		return reason
 	}
 	switch {
+	case f.log.hangs():
+		return health.DiskStalled
 	case f.scout.watch.Serving(f.now) == 0:
 		return health.NoMajority
 	case !f.scout.watch.Fits(f.Bounds.Machine.Room()):

@@ -89,10 +89,11 @@ func (s *sender) begin(kind byte) wire.Writer {
 	return appendHeader(s.frame[:0], kind, s.beacons.Names.Own(), s.Handover.format.Get(), s.seat.voters.Epoch)
 }
 
-func (s *sender) sendProtocol(to int, p *paxos.Node) {
+// sendProtocol empties the outbox for a peer, even if it is to stay silent.
+func (s *sender) sendProtocol(to int, p *paxos.Node, silent bool) {
 	var ok bool
 	s.frame, ok = p.Outbox(s.begin(kindProtocol), to)
-	if ok {
+	if ok && !silent {
 		s.env.Send(to, s.frame, false)
 	}
 }

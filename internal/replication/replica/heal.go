@@ -79,7 +79,15 @@ func (n *Node) showsLife(id int) bool {
 	if p := n.paxos.Peer(id); p.Connected && n.beacons.News(id).Voting && !p.Voting && !p.Fetching {
 		return false
 	}
-	return n.paxos.HeardByAnyone(id) || n.followers.Hears(n.now, n.seat.voters.Members[id].Address)
+	return n.paxos.HeardByAnyone(id) || n.followers.HearsBehind(n.now, n.seat.voters.Members[id].Address, n.seat.voters.Since)
+}
+
+// playsDead reports that this voter's disk has hung while it was catching up. It then falls silent, or no spare would replace it.
+func (n *Node) playsDead() bool {
+	if n.standing == blank || !n.log.hangs() || !n.seatUnder(n.Handover.newest).votes() {
+		return false
+	}
+	return !n.paxos.State().Voting || n.fetcher.active() || n.scout.isBehind()
 }
 
 // choose returns the voters that there should be, or nil if no spare is due.

@@ -213,8 +213,9 @@ func (n voter) flush(evenIfNobodyWaits bool) {
 	n.tellTime()
 	n.paxos.Flush()
 	n.log.write(evenIfNobodyWaits)
+	silent := n.playsDead()
 	for to := range n.Protocol.Replicas {
-		n.sender.sendProtocol(to, n.paxos)
+		n.sender.sendProtocol(to, n.paxos, silent)
 		n.answerByDetour(to)
 	}
 }

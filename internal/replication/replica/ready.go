@@ -84,6 +84,9 @@ func (r *readiness) awaitsName() bool { return r.cameLate && !r.beacons.Names.Ow
 // notReady returns why an ordinary write cannot succeed here now, or health.None.
 func (r *readiness) notReady() health.Reason {
 	obstacle := r.obstacle()
+	if obstacle == health.Joining && r.log.hangs() {
+		return health.DiskStalled
+	}
 	if obstacle == health.Joining && r.awaitsMore() {
 		return health.Unverified
 	}

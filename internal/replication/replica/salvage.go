@@ -18,7 +18,7 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, skip []string
 	// The replica's own bounds are unknown. These hold any likely state, and cost only address space.
 	ample := 32*folderBytes + 8<<30
 	config := Config{ID: l.ID, Peers: make([]string, l.Replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: log}
-	if !l.IsAFirstVoters() {
+	if l.ID == label.FollowerID {
 		config.ID, config.Follow = 0, true
 	}
 	s, err := config.settings()

@@ -116,7 +116,7 @@ func (s *scout) amongForeigners() bool {
 // report tells the sources how this Node is, if that is due.
 func (n *Node) report() {
 	s := n.scout
-	if n.now < s.watch.Due() || n.err != nil || !s.isNeeded() {
+	if n.now < s.watch.Due() || n.err != nil || !s.isNeeded() || n.playsDead() {
 		return
 	}
 	if n.standing != blank && s.cluster != n.Name() {
