@@ -123,3 +123,15 @@ func TestAVoterThatStaysCanBeBrowsedThroughoutAChange(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowFollowersTimeGoesOnWithoutVoters(t *testing.T) {
+	withPool(t, func(c *changes) { c.all[3].skew = -time.Hour }, func(c *changes) {
+		for _, m := range c.machines {
+			m.kill()
+		}
+		c.runFor(5 * time.Second)
+		if lag := time.Duration(c.trueTime() - c.all[3].process.node.Stamp()); lag.Abs() > 20*ms {
+			t.Errorf("it is behind by %v", lag)
+		}
+	})
+}

@@ -291,3 +291,18 @@ func TestAFirstVoterThatIsFoundedAgainWhileTheOthersAreDown(t *testing.T) {
 		})
 	})
 }
+
+func TestANewDiskThatHearsItsOwnPeerIgnoresOldVotersThatCall(t *testing.T) {
+	withPool(t, nil, func(c *changes) {
+		m, old := c.all[0], roster.Of(9, []string{address(0), address(6), address(7)})
+		c.all[2].kill()
+		m.wipe()
+		m.start()
+		if c.runUntil(5*time.Second, func() bool {
+			m.process.node.Notified(lineage.Name{Founding: 1, Cluster: 1}, old.Encode(), false)
+			return m.process.node.Status().Epoch == old.Epoch
+		}) {
+			t.Fatal("it took the callers for its own cluster")
+		}
+	})
+}

@@ -89,6 +89,7 @@ func (t *Keeper) Observe(cluster command.Time, at time.Duration) {
 	by := shown - cluster - command.Time(now-at)
 	t.lag = Lag{By: by, Anywhere: Notable(by)}
 	t.calendar.Follow(cluster, cluster, at)
+	t.clock.Resume(cluster, at)
 	t.reckoning, t.reckonedAt = Reckoning{Calendar: cluster, Floor: cluster, Anchor: true}, at
 }
 
@@ -98,7 +99,6 @@ func (t *Keeper) GoOnFrom(cluster command.Time, at time.Duration) {
 	t.Observe(cluster, at)
 	t.blank, t.unchecked = false, false
 	t.clock.Recall(t.lag)
-	t.clock.Resume(cluster, at)
 	t.clock.ResumeAsAnchor(false)
 }
 

@@ -84,7 +84,7 @@ func (n *Node) considerCluster(theirs lineage.Name, r roster.Roster, dialled boo
 		n.keepFolderFrom(theirs)
 	case named:
 		// A caller may be what is left of a cluster that has been replaced, so those whom the flags name come first.
-		joined = dialled || n.lone() || n.now-n.scout.heardAt > n.Protocol.Timeouts.Stuck()
+		joined = dialled || n.lone() || n.now-n.scout.heardAt > n.Protocol.Timeouts.Stuck() && !n.beacons.Names.HearsOtherThan(n.now, theirs)
 	case dialled:
 		joined = n.considerStrangers(theirs)
 	}
