@@ -732,6 +732,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3239: [A folder that was rebuilt twice lost its marker](3239-a-rebuilt-folder-lost-its-marker.md)
 - 3240: [A follower passed for a dead voter](3240-a-follower-passed-for-a-dead-voter.md)
 - 3241: [A hung disk passed for a catch-up](3241-a-hung-disk-passed-for-a-catch-up.md)
+- 3242: [Old voters took a founder of a restored cluster](3242-old-voters-took-a-restored-founder.md)
+- 3243: [A slow follower's time went back](3243-a-followers-time-went-back.md)
 - 3301: [A refused EXEC was resent without its WATCH](3301-a-refused-exec-was-resent-without-its-watch.md)
 - 3302: [A lone refusal invited a resend](3302-a-lone-refusal-invited-a-resend.md)
 - 3303: [redis-py resends a pipeline in Cluster mode](3303-redis-py-resends-a-pipeline-in-cluster-mode.md)
