@@ -27,5 +27,5 @@ After any change those differ until the next pings, so an edge repairs only a di
 Every look at the plan must agree with the order of acknowledgements, and all groups must end alike. Its first runs ended with different plans, and passed once the stores were larger than the simulator's usual 32 KiB.
 Its seed 1129 found a mistake in this design: a change that was sent while a first split was planned still went on to the child as a command, outside the order.
 It fails with the old spreading of changes put back, and with [3104](3104-a-stalled-edge-lost-a-plan-in-a-first-split.md) put back.
-Seed 1179 ended with different plans too. Its long run had used up a child's room for sessions, so that refused the repair. This is not mended.
+Seed 1179 ended with different plans too. Its long run had used up a child's room for sessions, so that refused the repair. Copies now need no session.
 Listings, flushes and lists of voters are decided in `edge`, which does I/O, so the simulator does not run them.

@@ -1,9 +1,12 @@
 package groups
 
 import (
+	"errors"
+	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
@@ -28,4 +31,18 @@ func TestARepeatOverSeveralSlotsGetsItsReplyAfterASplit(t *testing.T) {
 	for _, g := range []gateway{edge, connect(t, child[0])} {
 		g.expect(order, "[1", closing, "[1", strings.Replace(order, "order", "other", 1), "CROSSSLOT")
 	}
+}
+
+func TestASplitFirstSaysThatScriptsWouldForgetNoIDs(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	defer keepSending(connect(t, c.Edges[0]), "EVAL return(redis.call('TH.FORGET',KEYS[1])) 1 {b}order")()
+	out, err := exec.CommandContext(localtest.Context(t), localtest.Binary(t), splitOf(c.Replicas, "--check")...).CombinedOutput()
+	knownbug.Expect(t, "`split` does not warn of scripts that call `TH.FORGET`.", func() error {
+		if err == nil {
+			return errors.New(string(out))
+		}
+		return nil
+	})
 }

@@ -107,7 +107,9 @@ func TestAParentIsRestoredFromBeforeItsSplitBesideItsChild(t *testing.T) {
 	edge, parent := connect(t, c.Edges[0]), c.Replicas[0]
 	old, ofChild := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "child")
 	edge.expect("SET {a} 100", "OK", "SET {b} 1", "OK")
+	edge.expect("TH.PLAN SET ended ALLOWANCE 1", "OK")
 	tool(t, true, "", "backup", old, "--http", parent.HTTP)
+	edge.expect("TH.PLAN DEL ended", "1", "TH.PLAN SET new ALLOWANCE 7", "OK")
 	child := follow(t, c, c.Replicas)
 	tool(t, true, "is done", splitOf(c.Replicas, "--slots", "8192-16383")...)
 	edge.expect("TH.DEBIT {a} 30", "[1 70]")
@@ -122,5 +124,5 @@ func TestAParentIsRestoredFromBeforeItsSplitBesideItsChild(t *testing.T) {
 	edge.await("GET {b}", "1")
 	edge.await("DBSIZE", "2")
 	edge.expect("GET {a}", "70")
-	connect(t, parent).expect("GET {a}", "WRONGGROUP")
+	connect(t, parent).expect("GET {a}", "WRONGGROUP", "TH.SPEND {b} 0 PLAN ended", "ERR", "TH.SPEND {b}x 0 PLAN new", "[1 7")
 }

@@ -133,6 +133,7 @@ func (u *User) allowOp(r *rights, op *command.Op, whole command.Command) error {
 	switch {
 	case op.Kind == command.KindPlan && needs == Admin: // a plan may serve any key
 		return u.AllowEverywhere(op.Kind.String())
+	case op.CopiesPlan() && r.plans.names.Lacks(op.Key) == nil: // its router compares the groups' copies before it spends
 	case has == none:
 		_, name := command.SplitKey(op.Key)
 		return u.denied("has no permissions to access the '%s' key", string(name))

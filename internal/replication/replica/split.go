@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -69,7 +70,8 @@ func (a *Amendment) Advance(n *Node) error {
 }
 
 func (a *Amendment) propose(n *Node) error {
-	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}, KeepMembers: a.KeepMembers}
+	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}}
+	step.KeepMembers = a.KeepMembers && n.paxos.Format() >= format.Nine // a voter of release 0.2 could not conclude
 	if a.Verb.NamesMembers() {
 		members, obstacle := a.gather(n)
 		if obstacle != nil {

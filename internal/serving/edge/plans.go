@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-var errPlansNotLevel = errors.New("a group is down or full, or this edge's user is no admin")
+var errPlansNotLevel = errors.New("a group is down or full, a plan from format 8 must be set again, or this edge's user is no admin")
 
 // RepairPlans gives groups the changes of plans that they have missed, until the edge is closed.
 func (e *Edge) RepairPlans() {

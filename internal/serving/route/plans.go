@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -18,6 +19,13 @@ import (
 // ordersPlans reports that the groups keep versions. In an older format a change simply goes to each.
 func (r *Router) ordersPlans() bool {
 	return len(r.inUse) > 1 && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.told && g.plans.format < format.Nine })
+}
+
+var replyFormatsDiffer = command.AppendError(nil, command.CodeTryAgain, "only some groups are in format 9, so no plan can be changed; run 'tallyhouse activate 9'")
+
+// mixesFormats reports that a change would get a version in only some groups. An older one would then prevail in the others.
+func (r *Router) mixesFormats() bool {
+	return len(r.inUse) > 1 && !r.ordersPlans() && slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.format >= format.Nine })
 }
 
 // planChange is a TH.PLAN SET or DEL on its way.
@@ -40,7 +48,7 @@ func (r *Router) asPlanChange(s *Source, tag uint64, cmd command.Command) *planC
 }
 
 func (c *planChange) begin(now time.Duration, first *Group, user string) {
-	c.router.level(now, c.op.Key, nil, func(now time.Duration, lacking []*Group) {
+	c.router.level(now, levelling{name: c.op.Key, onlyFor: first}, func(now time.Duration, lacking []*Group) {
 		if len(lacking) > 0 || c.source.closed {
 			c.source.answer(c.tag, command.GroupDown)
 		} else {
@@ -59,7 +67,7 @@ func (c *planChange) finish(now time.Duration, reply command.Reply) {
 	if !c.op.Flags.Any(command.FlagPlan) { // an older format may have left the plan only in other groups
 		least = command.NewPlanCopy(1, nil)
 	}
-	c.router.level(now, c.op.Key, least, func(_ time.Duration, lacking []*Group) {
+	c.router.level(now, levelling{name: c.op.Key, least: least}, func(_ time.Duration, lacking []*Group) {
 		if len(lacking) > 0 {
 			reply = replyPartly
 		}
@@ -67,35 +75,51 @@ func (c *planChange) finish(now time.Duration, reply command.Reply) {
 	})
 }
 
-// level has then called with the groups that may still lack the highest copy. Copies without
-// a version have no order. If those differ, they are left as they are, or else replaced by least.
-func (r *Router) level(now time.Duration, name []byte, least command.PlanCopy, then func(now time.Duration, lacking []*Group)) {
+// levelling says what to level.
+type levelling struct {
+	name []byte
+	// least, if set, replaces copies that have no version.
+	least command.PlanCopy
+	// onlyFor, if set, is the one group that needs the highest copy.
+	onlyFor *Group
+	// forUse lets equal hashes do, if the Router's user may not read the plan.
+	forUse bool
+}
+
+// level has then called with the groups that may still lack the newest plan. If copies without a version differ, that may be any.
+func (r *Router) level(now time.Duration, l levelling, then func(now time.Duration, lacking []*Group)) {
 	asked := r.inUse
 	var lacking []*Group
 	end := func(now time.Duration) {
 		if slices.Equal(asked, r.inUse) {
 			then(now, lacking)
 		} else { // a child may have been founded with an old copy
-			r.level(now, name, least, then)
+			r.level(now, l, then)
 		}
 	}
-	r.askEach(now, asked, command.GetPlanCopy(name), func(now time.Duration, replies []command.Reply) {
-		highest := highestCopy(replies, least)
+	r.askEach(now, asked, command.GetPlanCopy(l.name), func(now time.Duration, replies []command.Reply) {
+		highest := highestCopy(replies, l.least)
 		var behind []*Group
+		differs := map[*Group]bool{}
 		for i, reply := range replies {
-			if own := reply.PlanCopy(); own == nil {
-				lacking = append(lacking, asked[i])
-			} else if own.Compare(highest) < 0 {
-				behind = append(behind, asked[i])
+			switch own, g := reply.PlanCopy(), asked[i]; {
+			case l.forUse && reply.Code() == command.CodeNoPerm && r.PlanDifferences() == nil:
+			case own == nil:
+				lacking = append(lacking, g)
+			case l.onlyFor != nil && l.onlyFor != g:
+			case highest == nil && l.onlyFor == nil && slices.ContainsFunc(replies, func(other command.Reply) bool { return other.PlanCopy() != nil && other.PlanCopy().Compare(own) != 0 }):
+				lacking = append(lacking, g)
+			case own.Compare(highest) < 0:
+				behind, differs[g] = append(behind, g), !bytes.Equal(own.Plan(), highest.Plan())
 			}
 		}
 		if len(behind) == 0 {
 			end(now)
 			return
 		}
-		r.askEach(now, behind, command.PutPlanCopy(name, highest), func(now time.Duration, replies []command.Reply) {
+		r.askEach(now, behind, command.PutPlanCopy(l.name, highest), func(now time.Duration, replies []command.Reply) {
 			for i, reply := range replies {
-				if reply.Code() != 0 {
+				if reply.Code() != 0 && differs[behind[i]] {
 					lacking = append(lacking, behind[i])
 				}
 			}

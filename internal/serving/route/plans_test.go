@@ -190,3 +190,58 @@ func TestAScriptDoesNotReachARestoredGroupBeforeItsPlans(t *testing.T) {
 		return nil
 	})
 }
+
+func refusingCopies(code command.Code, reads bool) func(command.Command) command.Reply {
+	return func(cmd command.Command) command.Reply {
+		if cmd.CopiesPlan() && cmd.IsRead() == reads {
+			return command.AppendError(nil, code, "refused")
+		}
+		return nil
+	}
+}
+
+func TestARouterThatMayNotReadPlansUsesThoseWhoseHashesAgree(t *testing.T) {
+	w := newPlanned(t)
+	for _, g := range w.groups {
+		g.store.Do(allow(5))
+		g.refuses = refusingCopies(command.CodeNoPerm, true)
+	}
+	w.groups[2].name = 99
+	w.groups[2].LinkUp(w.now, 0, w.groups[2].pong(), w.groups[2].ownership)
+	w.expectAllowance(5)
+}
+
+func TestAPlanThatAFullGroupLacksCanBeDeleted(t *testing.T) {
+	w := newPlanned(t)
+	w.groups[1].refuses = refusingCopies(command.CodeOOM, false)
+	w.groups[2].refuses = w.groups[1].refuses
+	w.await(w.submit(allow(5)), "UNKNOWN")
+	w.await(w.submit(command.DeletePlan(pro).Append(nil)), "1")
+}
+
+func TestNoPlanIsChangedWhileOnlySomeGroupsKeepVersions(t *testing.T) {
+	w := newWorld(t, "")
+	w.groups[0].format, w.groups[1].format, w.groups[2].format = format.Eight, format.Nine, format.Eight
+	w.connect(0, 1, 2).await(w.submit(allow(5)), "TRYAGAIN only some groups")
+}
+
+func TestCopiesThatDifferAndHaveNoVersionsAreNotUsed(t *testing.T) {
+	w := newPlanned(t)
+	for i, g := range w.groups {
+		op, _ := allow(int64(100 + i)).Op()
+		g.store.Do(command.PutPlanCopy(pro, command.NewPlanCopy(0, op.Facts)).Append(nil))
+	}
+	w.groups[1].name, w.groups[1].plansHash = 99, 101
+	w.connect(1).await(w.say("TH.SPEND c 50 PLAN pro"), replyPlansDiffer.String())
+	w.await(w.submit(allow(5)), "OK")
+	w.expectAllowance(5)
+}
+
+func TestAnIDThatOneGroupHasForgottenGetsNoRefusal(t *testing.T) {
+	w := newPlanned(t)
+	w.expect(w.incr(1), "1")
+	w.expect(w.say("TH.HOLD call 60000 DEBIT c 1"), "[1")
+	w.expect(w.say("TH.ONCE call 60000 INCR b"), "1")
+	w.expect(w.send(command.KindForget, "call"), "UNKNOWN")
+	w.expect(w.send(command.KindForget, "call"), "ERR")
+}

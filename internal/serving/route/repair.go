@@ -55,9 +55,9 @@ func (r *Router) PlanDifferences() (differences []uint64) {
 	return differences
 }
 
-// LevelPlan has done called in a later Flush, with whether every group has got as far as it can.
+// LevelPlan has done called in a later Flush, with whether every group has the newest.
 func (r *Router) LevelPlan(now time.Duration, name []byte, done func(ok bool)) {
-	r.level(now, name, nil, func(_ time.Duration, lacking []*Group) { done(len(lacking) == 0) })
+	r.level(now, levelling{name: name}, func(_ time.Duration, lacking []*Group) { done(len(lacking) == 0) })
 }
 
 // reviewPlans begins a doubt or ends it.
@@ -112,7 +112,7 @@ func (r *Router) levelFor(now time.Duration, s *Source) {
 	count, names, lacking := len(s.held.queue), r.doubtedPlans(commands), map[string][]*Group{}
 	for _, name := range names {
 		levelled := r.levelled
-		r.level(now, []byte(name), nil, func(now time.Duration, groups []*Group) {
+		r.level(now, levelling{name: []byte(name), forUse: true}, func(now time.Duration, groups []*Group) {
 			if len(levelled) >= mostLevelled {
 				clear(levelled)
 			}

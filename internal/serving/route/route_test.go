@@ -46,6 +46,8 @@ type fakeGroup struct {
 	// ignores, if set, picks the commands that get no reply. perStep, if set, is how many get one in a millisecond.
 	ignores func(command.Command) bool
 	perStep int
+	// refuses, if set, may return a refusal.
+	refuses func(command.Command) command.Reply
 	unread  submit.Pack
 	pinged  bool
 }
@@ -112,6 +114,8 @@ func (g *fakeGroup) answer(now time.Duration) {
 		g.unread = rest
 		if refusal := g.ownership.Refusal(cmd); refusal != nil {
 			g.Input().Receive(now, 0, submit.Pack(nil).Append(tag, refusal))
+		} else if g.refuses != nil && g.refuses(cmd) != nil {
+			g.Input().Receive(now, 0, submit.Pack(nil).Append(tag, g.refuses(cmd)))
 		} else if g.ignores == nil || !g.ignores(cmd) {
 			g.Input().Receive(now, 0, submit.Pack(nil).Append(tag, g.store.Do(cmd)))
 		}
@@ -364,4 +368,10 @@ func TestAWithdrawalNeedsOnlyItsOwnGroup(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAWithdrawalGetsTheOutcomeOfAnyGroup(t *testing.T) {
+	w, id := newWorld(t, "").connect(0, 1, 2), command.NewSessionID(command.Time(zero.UnixNano()), 1)
+	w.expect(w.submit(command.AppendNumbered(nil, command.Op{Kind: command.KindIncrBy, Key: []byte(keys[2]), N: 7}.Append(nil), id, 1, 0)), "7")
+	w.expect(w.submit(command.AppendWithdrawal(nil, id, 1, 0)), "7")
 }

@@ -77,7 +77,7 @@ func (r *Router) follow(parent *Group, child slot.Child) {
 		if len(child.Addresses) == 0 || r.wasGiven(child.Born) || len(r.groups) >= 2*slot.MaxGroups {
 			return
 		}
-		if child.State != slot.Planned && r.mayHaveBeenGivenAChild() {
+		if child.State != slot.Planned && r.mayHaveBeenGiven(child) {
 			return
 		}
 		g := r.Reach(child.Addresses)
@@ -94,9 +94,11 @@ func (r *Router) follow(parent *Group, child slot.Child) {
 // isNamedBy reports that a group tells of a child at one of this one's addresses.
 func (g *Group) isNamedBy(parent *Group) bool {
 	o := parent.claim.Ownership
-	return o != nil && slices.ContainsFunc(o.Children, func(c slot.Child) bool {
-		return slices.ContainsFunc(c.Addresses, func(address string) bool { return slices.Contains(g.addresses, address) })
-	})
+	return o != nil && slices.ContainsFunc(o.Children, g.isAt)
+}
+
+func (g *Group) isAt(child slot.Child) bool {
+	return slices.ContainsFunc(child.Addresses, func(address string) bool { return slices.Contains(g.addresses, address) })
 }
 
 // disowns reports that this very cluster planned a child, and has since undone or replaced it.
@@ -106,12 +108,16 @@ func (g *Group) disowns(cluster, born uint64) bool {
 		cluster == slot.ChildName(g.claim.Cluster, born)
 }
 
-// mayHaveBeenGivenAChild reports that a silent group of the list may be the successor of whoever runs at some child's first addresses.
-// One that is needed for slots of which nobody else knows cannot be that.
-func (r *Router) mayHaveBeenGivenAChild() bool {
+// mayHaveBeenGiven reports that a silent group of the list may be the successor of whoever runs at a child's first addresses.
+// One at another child's addresses, or that is needed for slots of which nobody else knows, cannot be that.
+func (r *Router) mayHaveBeenGiven(child slot.Child) bool {
 	unheard := 0
 	for _, g := range r.groups {
-		if g.parent == nil && !g.claim.Heard {
+		switch {
+		case g.parent != nil || g.claim.Heard:
+		case g.isAt(child):
+			return true
+		case !slices.ContainsFunc(r.groups, g.isNamedBy):
 			unheard++
 		}
 	}

@@ -34,6 +34,9 @@ func (r *Router) placeEverywhere(s *Source, user string, tag uint64, cmd command
 	if len(serving) == 0 || len(serving) < len(r.inUse) && !all.anyWillDo {
 		return command.GroupDown
 	}
+	if op, _ := cmd.Op(); op.ChangesPlan() && r.mixesFormats() {
+		return replyFormatsDiffer
+	}
 	if change := r.asPlanChange(s, tag, cmd); change != nil {
 		order := r.view.Map.Order()
 		if order == nil {
@@ -113,9 +116,9 @@ func (all *spread) merged(next command.Reply) command.Reply {
 		return next
 	case all.anyWillDo, all.withdraws, bytes.Equal(before, replyPlansDiffer):
 		return before
-	case before.Code() == 0 && next.Code() == command.CodeErr: // as for the name of a hold that is open in one group
+	case isZero(before) && next.Code() == command.CodeErr: // as for the name of a hold that is open in one group
 		return next
-	case before.Code() == command.CodeErr && next.Code() == 0:
+	case before.Code() == command.CodeErr && isZero(next):
 		return before
 	case before.Code() != next.Code():
 		return replyPartly
@@ -127,6 +130,8 @@ func (all *spread) merged(next command.Reply) command.Reply {
 	}
 	return all.reply
 }
+
+func isZero(reply command.Reply) bool { return bytes.Equal(reply, command.AppendInt(nil, 0)) }
 
 var replyCopyWithdrawn = command.AppendError(nil, command.CodeTryAgain, "the command was withdrawn in one group; this copy of it did not run")
 

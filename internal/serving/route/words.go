@@ -20,21 +20,21 @@ type word struct {
 
 // LinkUp is session.Client's, with the slots that came with the hello.
 func (g *Group) LinkUp(now time.Duration, replica int, pong session.Pong, ownership *slot.Ownership) {
-	pong = g.vet(pong, ownership)
+	pong = g.vet(now, replica, pong, ownership)
 	g.Input().LinkUp(now, replica, pong)
 	g.hear(replica, pong, ownership)
 }
 
 // Pong is session.Client's, with the last slots that the link has told of.
 func (g *Group) Pong(now time.Duration, replica int, pong session.Pong, ownership *slot.Ownership) {
-	pong = g.vet(pong, ownership)
+	pong = g.vet(now, replica, pong, ownership)
 	g.Input().Pong(now, replica, pong)
 	g.hear(replica, pong, ownership)
 }
 
 // vet leaves a stranger neither a name nor readiness, so that it gets no command and has no say.
-func (g *Group) vet(pong session.Pong, o *slot.Ownership) session.Pong {
-	pong.Cluster = g.client.NameOf(pong)
+func (g *Group) vet(now time.Duration, replica int, pong session.Pong, o *slot.Ownership) session.Pong {
+	pong.Cluster = g.client.NameOf(now, replica, pong)
 	if g.isTorn(pong.Cluster, o) || g.parent != nil && !g.mayBeChild(pong.Cluster, o) {
 		pong.Cluster, pong.Ready = 0, false
 	}

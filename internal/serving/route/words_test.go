@@ -168,3 +168,15 @@ func TestANewEdgeWithAnOldListServesNoKeyOfAForgottenChild(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAChildIsFoundWhileItsListedSiblingIsDown(t *testing.T) {
+	s, sibling := newSplit(t), newWorld(t, "").groups[2]
+	o := *s.parent.ownership
+	o.Ranges = slot.Set{slot.Part(0, 4)}
+	o.Children = append([]slot.Child{{Born: 1, State: slot.Released, Ranges: slot.Set{slot.Part(1, 4)}, Addresses: []string{"sibling:1"}}}, o.Children...)
+	s.parent.ownership = &o
+	s.restart(s.parent, sibling)
+	sibling.addresses = []string{"sibling:1"}
+	s.connect(0).run(untilDown)
+	s.connect(2).expect(s.incr(2), "1")
+}

@@ -94,7 +94,7 @@ func (c *Client) setClock(l *link) {
 func (c *Client) chooseCluster(now time.Duration) {
 	chosen := c.commonCluster()
 	if given := c.config.Cluster; given != 0 && !c.isCopyOf(chosen, given) {
-		chosen = given
+		chosen = c.byNameAlone(given)
 	}
 	if chosen == c.cluster {
 		return

@@ -11,7 +11,7 @@ import (
 func (s *script) connectToEdges(second uint64, replicas ...int) {
 	for _, i := range replicas {
 		pong := Pong{Clock: epoch.Add(s.now), Ready: true, Cluster: ourCluster, Format: format.First, Members: []Member{{1, 5}, {2, second}}}
-		pong.Cluster = s.NameOf(pong)
+		pong.Cluster = s.NameOf(s.now, i, pong)
 		s.LinkUp(s.now, i, pong)
 	}
 }
@@ -63,4 +63,25 @@ func TestARefusalIsMadeSureThroughAnEdgeWithGroups(t *testing.T) {
 	}
 	s.reply(withdrawal, command.Withdrawn)
 	s.wantAnswer(tag, command.CodeOOM)
+}
+
+func TestAnEdgeThatIsDownDoesNotOutvoteTheRestoreOfAGroup(t *testing.T) {
+	s := unlinked(t, 2)
+	s.connectToEdges(6, 0, 1)
+	s.LinkDown(s.now, 1)
+	tag := s.submit(add("k"))
+	s.takeOne()
+	s.connectToEdges(99, 0)
+	s.wait(ms)
+	if s.wantAnswer(tag, command.CodeUnknown); !s.Ready() {
+		t.Error("it uses no edge")
+	}
+}
+
+func TestAStoresNameAloneChoosesNoCopyOfIt(t *testing.T) {
+	s := unlinked(t, 3)
+	s.config.Cluster = ourCluster
+	if s.connectToEdges(99, 2); s.Ready() {
+		t.Error("it uses the first copy that answers")
+	}
 }

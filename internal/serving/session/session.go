@@ -71,6 +71,7 @@ func (c *Client) number(now time.Duration, cmd *pending) {
 		if cmd.holding.Guest != command.Nobody && body.MayNeedRunner() {
 			cmd.sentFor = cmd.holding.Guest
 		}
+	case body.CopiesPlan(): // it may run twice, and so needs no room for a session
 	case body.Kind() != command.KindNumbered:
 		if cmd.chain != nil {
 			cmd.session = cmd.chain.session

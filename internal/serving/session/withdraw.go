@@ -21,7 +21,7 @@ func (l *link) takesChains() bool { return l.said.Format >= format.Eight }
 // withdraws reports whether the link's server takes a withdrawal of a command.
 // An edge with groups gives one group's reply to that, so it cannot speak for a command that all must run.
 func (l *link) withdraws(cmd *pending) bool {
-	return l.takesChains() || len(l.said.Members) > 0 && !command.Command(cmd.body).IsForEveryGroup()
+	return l.takesChains() && !command.Command(cmd.body).CopiesPlan() || len(l.said.Members) > 0 && !command.Command(cmd.body).IsForEveryGroup()
 }
 
 // hearVerdict passes a verdict on if no copy can run, and otherwise sets out to make sure of that.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -56,9 +57,14 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	}
 	var s restored
 	cut, summary, err := b.read(progress, func(e *quota.Entry, _ bool) error {
-		s.add(e)
+		if len(r.Beside) == 0 || !isPlan(e) {
+			s.add(e)
+		}
 		return nil
 	})
+	if err == nil && len(r.Beside) > 0 {
+		err = s.addPlansOf(r.Beside[0])
+	}
 	if err == nil && r.Rewind == nil {
 		err = b.lag.confirm(summary.Taken, time.Now())
 	}
@@ -122,6 +128,31 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	return summary, found(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
 		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })
 	})
+}
+
+func isPlan(e *quota.Entry) bool {
+	_, ok := command.PlanOf(e.Key)
+	return ok && e.Kind == quota.EntryOnce
+}
+
+// addPlansOf takes those of a child's backup. The parent's own may have been deleted before the split, which leaves no record.
+func (s *restored) addPlansOf(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	b, err := open(file)
+	if err != nil {
+		return err
+	}
+	_, _, err = b.read(func(int, int) {}, func(e *quota.Entry, _ bool) error {
+		if isPlan(e) {
+			s.add(e)
+		}
+		return nil
+	})
+	return err
 }
 
 // firstGeneration is older than any that a machine would give a set of holds.

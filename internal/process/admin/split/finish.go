@@ -55,7 +55,7 @@ Before a machine is replaced, also give
 		child.list(func(c roster.Contact) string { return c.HTTP }),
 		child.list(func(c roster.Contact) string { return c.Address }),
 		child.list(func(c roster.Contact) string { return c.Clients }), s.parent.ownership.Name)
-	if !s.parent.ownership.Unconcluded() { // a voter of release 0.2 has taken the release
+	if !s.parent.ownership.Unconcluded() { // as in format 8
 		return nil
 	}
 	return s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbConclude})
