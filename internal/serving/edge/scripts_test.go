@@ -129,8 +129,12 @@ func TestScriptsWaitForAReplicaAsLongAsACommandWould(t *testing.T) {
 		},
 	} {
 		var ready atomic.Bool
+		ready.Store(true)
 		replicas := new(library.Library)
 		e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{Scripts: replicas})}})
+		await(t.Context(), e.Ready)
+		ready.Store(false)
+		await(t.Context(), func() bool { return !e.Ready() })
 		began := time.Now()
 		time.AfterFunc(100*time.Millisecond, func() { ready.Store(true) })
 		if !succeeds(e, replicas) && time.Since(began) < timeouts.DefaultDeadline {
