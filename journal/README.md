@@ -700,6 +700,17 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3137: [A slow election made a group seem down](3137-a-slow-election-made-a-group-seem-down.md)
 - 3138: [A split that was killed late could not be finished](3138-a-split-that-was-killed-late-could-not-be-finished.md)
 - 3139: [A parent's withdrawal spoke for its child](3139-a-parents-withdrawal-spoke-for-its-child.md)
+- 3140: [An edge with prefixes refused every plan](3140-an-edge-with-prefixes-refused-every-plan.md)
+- 3141: [A repair brought a deleted plan back](3141-a-repair-brought-a-deleted-plan-back.md)
+- 3142: [A repair spread an older plan](3142-a-repair-spread-an-older-plan.md)
+- 3143: [A full group locked a new plan](3143-a-full-group-locked-a-new-plan.md)
+- 3144: [A Go client stopped after a group's restore](3144-a-go-client-stopped-after-a-groups-restore.md)
+- 3145: [TH.FORGET was refused and had forgotten](3145-th-forget-was-refused-and-had-forgotten.md)
+- 3146: [A child that was down hid its sibling](3146-a-child-that-was-down-hid-its-sibling.md)
+- 3147: [A restored group spent by a plan of format 8](3147-a-restored-group-spent-by-a-plan-of-format-8.md)
+- 3148: [A named Go client began with a copy](3148-a-named-go-client-began-with-a-copy.md)
+- 3149: [A spender's edge refused equal plans](3149-a-spenders-edge-refused-equal-plans.md)
+- 3150: [A split failed at its end beside an old voter](3150-a-split-failed-at-its-end-beside-an-old-voter.md)
 - 3201: [A grown cluster trusted an old disk](3201-a-grown-cluster-trusted-an-old-disk.md)
 - 3202: [Another group erased a damaged voter](3202-another-group-erased-a-damaged-voter.md)
 - 3203: [A shrunk voter did not make its folder again](3203-a-shrunk-voter-did-not-remake-its-folder.md)
