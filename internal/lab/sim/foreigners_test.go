@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
@@ -226,8 +227,15 @@ func TestReplicasThatStartBesideACopyThatRanFurtherAndRestarted(t *testing.T) {
 }
 
 // bringCopyBack is like meetCopy, with a copy that runs, and so tells the others all that they ask. It reports whether they believe it.
+// In the newest format the copy's cold start gives it away, so only format 8 tries the other signs.
 func bringCopyBack(t *testing.T, originalsRestart, longAgo bool) error {
-	s := newStory(strictShape())
+	return errors.Join(bringCopyBackIn(t, format.Eight, originalsRestart, longAgo), bringCopyBackIn(t, format.Supported.Newest, originalsRestart, longAgo))
+}
+
+func bringCopyBackIn(t *testing.T, f format.Number, originalsRestart, longAgo bool) error {
+	shape := strictShape()
+	shape.foundedIn = f
+	s := newStory(shape)
 	s.setScene()
 	var copies []*disktest.Memory
 	for _, m := range s.machines {
