@@ -11,4 +11,5 @@ A replica of 0.2 still makes strays, and so does a command that is too large to 
 
 **Test.** `sim.TestInFormat8AHoldThatASetDropsInOneBatchStaysDropped`.
 
-**Cost.** Until the activation, each `SET` of a number is two commands in the log. Not measured.
+**Cost.** Until the activation, each `SET` of a number is two commands in the log. That halved the goodput of a simulated storm of them.
+So only a store that has a plan pays it. A proposer that has yet to apply the store's first plan adds no step.

@@ -9,24 +9,29 @@ import (
 )
 
 func TestInFormat8AHoldThatASetDropsInOneBatchStaysDropped(t *testing.T) {
-	s := plainShape(3)
+	rng := rand.New(rand.NewPCG(1, 0))
+	s := plainShape(3).withRealBounds(rng) // so that one batch holds the story
 	s.foundedIn = format.Eight
-	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+	w := newWorld(s, rng, nil)
 	result := w.run(1, func() {
 		w.healAll()
 		m := w.machines[0]
 		w.insist(m, func() spoken { return setPlan("pro", 100, 0, command.MaxPeriodMs) })
-		var batch []command.Command
-		for _, line := range []string{
-			"INCRBY k 10", "TH.RESERVE k r 10 60000", "TH.HOLD a 60000 SPEND k 50 PLAN pro", "SET k 100", "TH.HOLD b 60000 SPEND k 5 PLAN pro", "TH.SETTLE k r 0",
-		} {
-			batch = append(batch, typed("%s", line).command)
+		story := []string{
+			"TH.RESERVE k%d r 0 60000", "TH.HOLD a%[1]d 60000 SPEND k%[1]d 50 PLAN pro", "SET k%d 100", "TH.HOLD b%[1]d 70000 SPEND k%[1]d 5 PLAN pro",
+			"TH.SETTLE k%d r 0",
 		}
-		var settled string
-		w.submitRaw(m, batch, func(replies []command.Reply) { settled = replies[len(batch)-1].String() })
-		w.runUntil(recoveryLimit, func() bool { return settled != "" })
-		if settled != "[0 95]" {
-			w.failf("the settle got %s", settled)
+		for key := range 30 {
+			var commands []command.Command
+			for _, line := range story {
+				commands = append(commands, typed(line, key).command)
+			}
+			var settled string
+			w.submitRaw(m, commands, func(replies []command.Reply) { settled = replies[len(commands)-1].String() })
+			w.runUntil(recoveryLimit, func() bool { return settled != "" })
+			if settled != "[0 95]" {
+				w.failf("the settle on key %d got %s", key, settled)
+			}
 		}
 	})
 	for _, err := range result.Failures {

@@ -8,7 +8,11 @@ import (
 )
 
 // stepsBeforeSets reports that a command may bring another into its batch: see [quota.StepBeforeSets].
-func (in *intake) stepsBeforeSets() bool { return in.executor.Summary().Format == format.Eight }
+// Without a plan, no SET drops a hold.
+func (in *intake) stepsBeforeSets() bool {
+	s := in.executor.Summary()
+	return s.Format == format.Eight && s.Plans != 0
+}
 
 // addStepBeforeSets is for the command in hand, which is about to be added and has been counted. Nobody
 // waits for the step. A command that is too large to have one beside it goes alone.
