@@ -51,20 +51,28 @@ func (u *User) PlansOfScripts(database int) (plans command.PlanList, needed bool
 	return r.plansIn(database), r.role == Spend && len(r.owns) > 0
 }
 
-// ConfinePlans is for calls that came ready made. One that claims a plan which the user lacks is left with none.
-func (u *User) ConfinePlans(cmd command.Command) {
+// ConfinePlans is for a command that came ready made. If its calls claim plans that the user lacks, it returns a copy without those, and otherwise nil.
+func (u *User) ConfinePlans(cmd command.Command) (confined command.Command) {
 	r := u.current()
-	if r.role != Spend || !cmd.HasCall() {
-		return
+	if r.role != Spend || len(r.owns) == 0 || !cmd.HasCall() {
+		return nil
 	}
-	cmd.TakePlansFrom(func(call command.Call) bool {
-		for key := range call.Keys() {
-			if database, _ := command.SplitKey(key); r.plansIn(database).Lacks(call.UsablePlans()) != nil {
-				return true
-			}
+	for part := range cmd.Parts() {
+		if call, ok := part.Call(); ok && r.plansFor(call).Lacks(call.UsablePlans()) != nil {
+			return cmd.Relist(func(call command.Call) command.PlanList { return call.UsablePlans().Within(r.plansFor(call)) })
 		}
-		return false
-	})
+	}
+	return nil
+}
+
+// plansFor returns a spender's, if it has them in the databases of all the call's keys.
+func (r *rights) plansFor(call command.Call) command.PlanList {
+	for key := range call.Keys() {
+		if database, _ := command.SplitKey(key); !slices.Contains(r.plans.databases, database) {
+			return nil
+		}
+	}
+	return r.plans.names
 }
 
 func readPlanLeave(plans, databases form.Field) (leave planLeave, err error) {

@@ -66,15 +66,14 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		m.Waits("edge_command_duration_seconds", "Time from a command's arrival at this edge to its outcome, with the queue and the way to the replicas.", stats.Waits)
 	})
 	b := backend{
-		Backend:       e,
-		Browser:       e,
-		notReady:      untilDone(ctx, e.NotReady),
-		presence:      e.Presence,
-		format:        e.Format,
-		beforeFormat9: e.HasOldGroup,
-		votersHTTP:    e.VotersHTTP,
-		follows:       func() bool { return false },
-		info:          func() []resp.Field { return edgeInfo(e.Stats()) },
+		Backend:    e,
+		Browser:    e,
+		notReady:   untilDone(ctx, e.NotReady),
+		presence:   e.Presence,
+		format:     e.Format,
+		votersHTTP: e.VotersHTTP,
+		follows:    func() bool { return false },
+		info:       func() []resp.Field { return edgeInfo(e.Stats()) },
 
 		announcement: announcement,
 	}

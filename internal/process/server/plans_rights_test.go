@@ -41,9 +41,14 @@ func TestAScriptHasOnlyItsUsersPlansOnEveryPort(t *testing.T) {
 			}
 		}
 		for _, calls := range []script.Builder{{}, {ListsPlans: true, Plans: command.NewPlanList("free", "max")}} {
-			call := calls.Eval([]byte(spend), [][]byte{[]byte("own:k")}, [][]byte{[]byte("max")}, false)
-			if got := fmt.Sprint(rawClient(t, p, "acme")(call)); !strings.Contains(got, "NOPERM") {
-				t.Errorf("%s: a call that claims %q gave %s", p.Name, calls.Plans, got)
+			for _, plan := range []string{"free", "max"} {
+				call := calls.Eval([]byte(spend), [][]byte{[]byte("own:k")}, [][]byte{[]byte(plan)}, false)
+				inTransaction := append(command.AppendGroup(nil, command.KindMulti, 1), call...)
+				for granted, cmd := range map[string]command.Command{"[1]": call, "[[1]]": inTransaction} {
+					if got := fmt.Sprint(rawClient(t, p, "acme")(cmd)); plan == "free" && got != granted || plan == "max" && !strings.Contains(got, "NOPERM") {
+						t.Errorf("%s: under %s, a call that claims %q gave %s", p.Name, plan, calls.Plans, got)
+					}
+				}
 			}
 		}
 	}

@@ -60,15 +60,14 @@ type Config struct {
 type backend struct {
 	submit.Backend
 	submit.Browser
-	fence         submit.Fence // nil on an edge
-	notReady      func() health.Reason
-	presence      func() *submit.Presence
-	format        func() format.Number
-	beforeFormat9 func() bool // nil on a replica, which runs its own scripts
-	info          func() []resp.Field
-	replica       admin.Replica // nil on an edge
-	votersHTTP    func() []string
-	splitter      admin.Splitter
+	fence      submit.Fence // nil on an edge
+	notReady   func() health.Reason
+	presence   func() *submit.Presence
+	format     func() format.Number
+	info       func() []resp.Field
+	replica    admin.Replica // nil on an edge
+	votersHTTP func() []string
+	splitter   admin.Splitter
 	// announcement is nil on a replica.
 	announcement *resp.Announcement
 	// follows reports that it takes no commands at present, even when it is ready.
@@ -173,7 +172,6 @@ func (n *node) serve(b backend) {
 		Backend:          b.Backend,
 		Browser:          b.Browser,
 		Store:            b.store,
-		BeforeFormat9:    b.beforeFormat9,
 		Fence:            b.fence,
 		Browsing:         browsing,
 		Scripts:          &n.scripts,

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -190,15 +191,19 @@ func (c *Client) sessionExpired(now time.Duration, cmd *pending, from *link, rep
 
 // encode returns a command as it goes on the wire, valid until the next call.
 func (c *Client) encode(cmd *pending, to *link) []byte {
+	body := command.Command(cmd.body)
+	if to.said.Format < format.Nine {
+		body = body.WithoutPlanLists()
+	}
 	switch s := cmd.session; {
 	case cmd.withdrawing && to.withdraws(cmd):
 		c.scratch = cmd.appendWithdrawal(c.scratch[:0])
 	case s == nil:
-		return cmd.body
+		return body
 	case cmd.chain != nil:
 		c.scratch = c.appendChained(c.scratch[:0], cmd)
 	default:
-		c.scratch = command.AppendNumbered(c.scratch[:0], cmd.body, s.id, cmd.number, s.finished.first)
+		c.scratch = command.AppendNumbered(c.scratch[:0], body, s.id, cmd.number, s.finished.first)
 	}
 	return c.scratch
 }

@@ -24,7 +24,6 @@ type Call struct {
 	ListsPlans bool
 	Plans      PlanList
 
-	lostPlans    bool
 	declarations []byte
 }
 
@@ -37,9 +36,6 @@ func (c Call) Append(dst []byte, keys [][]byte) Command {
 	}
 	if c.ListsPlans {
 		flags |= callListsPlans
-	}
-	if c.lostPlans {
-		flags |= callLostPlans
 	}
 	dst = append(le.AppendUint32(append(dst, byte(KindCall)), uint32(c.Owner)), flags)
 	dst = le.AppendUint64(append(dst, make([]byte, arrivalBytes)...), c.Trail) // no arrival yet
@@ -93,7 +89,7 @@ func (c Call) MayWrite() bool {
 func (r *Reader) callHead() (c Call) {
 	if head := r.Take(4 + 1 + arrivalBytes + trailBytes); head != nil {
 		c.Owner, c.Trail = Owner(le.Uint32(head)), le.Uint64(head[len(head)-trailBytes:])
-		c.ReadOnly, c.ListsPlans, c.lostPlans = head[4]&callReadOnly != 0, head[4]&callListsPlans != 0, head[4]&callLostPlans != 0
+		c.ReadOnly, c.ListsPlans = head[4]&callReadOnly != 0, head[4]&callListsPlans != 0
 	}
 	c.Program = r.Bytes()
 	if c.ListsPlans {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -33,42 +34,81 @@ func (l PlanList) has(name []byte) bool {
 	return false
 }
 
+// Within returns the plans that another list has too.
+func (l PlanList) Within(other PlanList) PlanList {
+	var both []string
+	for _, pair := range [...][2]PlanList{{l, other}, {other, l}} {
+		for name := range bytes.SplitSeq(pair[0], []byte("@")) {
+			if pair[1].has(name) && !slices.Contains(both, string(name)) {
+				both = append(both, string(name))
+			}
+		}
+	}
+	return NewPlanList(both...)
+}
+
 // A call's flags follow its owner. Until format 9 is in force, a runner may take any of them for callReadOnly.
 const (
 	callFlagsAt = 1 + 4
 
 	callReadOnly   = 1
 	callListsPlans = 2 // a PlanList follows the program
-	callLostPlans  = 4 // it has no plans, whatever it lists
 )
 
 // UsablePlans are those under which the call may spend.
 func (c Call) UsablePlans() PlanList {
-	switch {
-	case c.lostPlans:
-		return nil
-	case c.ListsPlans:
+	if c.ListsPlans {
 		return c.Plans
 	}
 	return EveryPlan
 }
 
-// TakePlansFrom takes all plans from the calls of a valid command that claim too many, in place.
-func (c Command) TakePlansFrom(claimsTooMany func(Call) bool) {
+// Relist returns a copy of a valid command whose calls have other plans. It is still the same command to its session.
+func (c Command) Relist(plansOf func(Call) PlanList) Command {
+	var parts []byte
+	headBytes := len(c)
 	for part := range c.Parts() {
-		if call, ok := part.Call(); ok && claimsTooMany(call) {
-			part[callFlagsAt] |= callLostPlans
+		headBytes -= len(part)
+		if call, ok := part.Call(); ok {
+			parts = appendRelisted(parts, part, plansOf(call))
+		} else {
+			parts = append(parts, part...)
 		}
 	}
+	return slices.Concat(c[:headBytes], parts)
 }
 
-// Anonymize wipes out what the processes on a call's way may change, which can differ from one copy to the next.
+func appendRelisted(dst []byte, call Command, plans PlanList) []byte {
+	r, start := NewReader(call), len(dst)
+	r.Take(callTrailAt + trailBytes)
+	r.Bytes() // the program
+	dst = append(dst, call[:r.at]...)
+	if call[callFlagsAt]&callListsPlans != 0 {
+		r.Bytes()
+	}
+	dst[start+callFlagsAt] &^= callListsPlans
+	if !bytes.Equal(plans, EveryPlan) {
+		dst[start+callFlagsAt] |= callListsPlans
+		dst = AppendBytes(dst, plans)
+	}
+	return append(dst, r.Rest()...)
+}
+
+// WithoutPlanLists returns a valid command as a release before format 9 spells it. It copies only one that has a list.
+func (c Command) WithoutPlanLists() Command {
+	if !c.HasCall() {
+		return c
+	}
+	for part := range c.Parts() {
+		if part.Kind() == KindCall && part[callFlagsAt]&callListsPlans != 0 {
+			return c.Relist(func(Call) PlanList { return EveryPlan })
+		}
+	}
+	return c
+}
+
+// Anonymize wipes out what Restrict and Retrail change, which can differ from one copy to the next.
 func (c Command) Anonymize() {
 	c.Restrict(func(Owner) Owner { return Nobody }, func([]byte) Access { return AccessRead })
 	c.Retrail(func(uint64) uint64 { return 0 })
-	for part := range c.Parts() {
-		if part.Kind() == KindCall {
-			part[callFlagsAt] &^= callLostPlans
-		}
-	}
 }

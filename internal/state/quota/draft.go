@@ -631,5 +631,5 @@ func (d *Draft) identity(c command.Command) uint64 {
 // identityOfCall is the same for every copy of a call.
 func (ks *keyspace) identityOfCall(c command.Command) uint64 {
 	c.Anonymize()
-	return ks.fingerprint(c)
+	return ks.fingerprint(c.WithoutPlanLists())
 }

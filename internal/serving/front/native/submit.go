@@ -109,6 +109,8 @@ func (c *serverConn) submit(commands submit.Pack) (rest submit.Pack, err error) 
 		if objection := c.vet(cmd); objection != nil {
 			c.auditDenial(objection)
 			commands, err = after, c.refuse(tag, c.refusalFor(objection))
+		} else if confined := c.user.ConfinePlans(cmd); confined != nil {
+			commands, err = after, c.submitConfined(tag, confined)
 		} else if free := c.allowance.await(cost(cmd)); free == 0 {
 			commands, err = after, c.refuse(tag, replyNoRoom)
 		} else {
@@ -125,17 +127,17 @@ func (c *serverConn) submit(commands submit.Pack) (rest submit.Pack, err error) 
 // are sound and fit. That is normally the whole frame, and copies nothing.
 func (c *serverConn) submitRun(commands submit.Pack, free int) (rest submit.Pack) {
 	_, first, rest, _ := commands.Next()
-	c.guardPlans(first)
+	c.auditPlan(first)
 	count, total, untimed := 1, cost(first), len(first)
 	for {
 		_, cmd, after, ok := rest.Next()
 		if untimed >= timedBytes && c.out.Conn.Overdue() {
 			break
 		}
-		if untimed = untimed%timedBytes + len(cmd); !ok || total+cost(cmd) > free || c.vet(cmd) != nil {
+		if untimed = untimed%timedBytes + len(cmd); !ok || total+cost(cmd) > free || c.vet(cmd) != nil || c.user.ConfinePlans(cmd) != nil {
 			break
 		}
-		c.guardPlans(cmd)
+		c.auditPlan(cmd)
 		count, total, rest = count+1, total+cost(cmd), after
 	}
 	c.allowance.reserve(count, total)

@@ -28,8 +28,6 @@ type Config struct {
 	Fence submit.Fence
 	// Browsing has the turns at the Browser, for a process in which Native takes them too.
 	Browsing *share.Turns
-	// BeforeFormat9, if set, reports that the Backend's replicas may be of a release before that format.
-	BeforeFormat9 func() bool
 	// Scripts is for a process that shares them with others.
 	Scripts *library.Library
 	// Loop serves the connections. Without one, each has goroutines of its own.

@@ -28,13 +28,10 @@ func (r *request) builder() *script.Builder {
 	return &r.calls
 }
 
-// scriptBuilder is builder for a script, which carries its user's plans once every runner can read them.
+// scriptBuilder is builder for a script, which carries its user's plans.
 func (r *request) scriptBuilder() *script.Builder {
 	b := r.builder()
 	b.Plans, b.ListsPlans = r.user.PlansOfScripts(r.database)
-	if isOld := r.server.config.BeforeFormat9; isOld != nil && isOld() {
-		b.ListsPlans = false
-	}
 	return b
 }
 

@@ -1,0 +1,25 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestOnlyAReplicaInFormat9IsSentACallsPlans(t *testing.T) {
+	keys := [][]byte{[]byte("k")}
+	bare := command.Call{Program: []byte("program")}.Append(nil, keys)
+	listing := command.Call{Program: []byte("program"), ListsPlans: true, Plans: command.NewPlanList("free")}.Append(nil, keys)
+	for f, want := range map[format.Number]command.Command{format.Eight: bare, format.Nine: listing} {
+		s := newScriptIn(t, f, Config{Replicas: 1})
+		s.submit(listing)
+		if _, sent, _ := s.waitForOne().command.Numbering(); len(sent) != len(want) || sent.Validate() != nil {
+			t.Errorf("in format %d it sent %q, want %q", f, []byte(sent), []byte(want))
+		}
+	}
+	if stripped := listing.WithoutPlanLists(); !slices.Equal(stripped, bare) {
+		t.Errorf("without its list the call is %q", []byte(stripped))
+	}
+}
