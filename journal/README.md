@@ -671,6 +671,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3082: [A hot key's transactions got nothing through](3082-a-hot-keys-transactions-got-nothing-through.md)
 - 3083: [An activation stopped the followers](3083-an-activation-stopped-the-followers.md)
 - 3084: [A pause refuses a pipeline of long values](3084-a-pause-refuses-a-pipeline-of-long-values.md)
+- 3090: [What the mends cost](3090-what-the-mends-cost.md)
 - 3101: [An edge took a parent for its child](3101-an-edge-took-a-parent-for-its-child.md)
 - 3102: [A new edge took one group for the store](3102-a-new-edge-took-one-group-for-the-store.md)
 - 3103: [An edge went back to a replaced child](3103-an-edge-went-back-to-a-replaced-child.md)
