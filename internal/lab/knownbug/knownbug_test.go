@@ -37,9 +37,9 @@ func TestATestFailsOnceItsBugIsGone(t *testing.T) {
 
 func TestTheDocumentsAndTheTestsKnowTheSameIssues(t *testing.T) {
 	listed, tested := listedIssues(t), testedIssues(t)
-	for title := range listed {
-		if tested[title] == "" {
-			t.Errorf("no test expects the known issue %q", title)
+	for title, entry := range listed {
+		if (tested[title] == "") != strings.HasSuffix(entry, "no test yet)") {
+			t.Errorf("the known issue %q must either have a test that expects it, or say that it has none", title)
 		}
 	}
 	for title, path := range tested {
