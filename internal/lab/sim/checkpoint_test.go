@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
@@ -70,19 +71,23 @@ var schedules = map[string]schedule{
 func TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	want := repliesUnder(t, plainShape(5), func(*rand.Rand) []string { return nil })
-	restless := plainShape(5)
-	restless.scrubPeriod, restless.barrierEvery, restless.cleanupPace = 500*ms, 70*ms, 1
-	for name, schedule := range schedules {
-		for _, shape := range []shape{plainShape(5), restless} {
-			for i, got := range repliesUnder(t, shape, schedule) {
-				if got != want[i] {
-					t.Errorf("with %s, %s; with no checkpoint, %s", name, got, want[i])
-					break
+	fromFormat8(t, func(t *testing.T, f format.Number) {
+		plain := plainShape(5)
+		plain.foundedIn = f
+		want := repliesUnder(t, plain, func(*rand.Rand) []string { return nil })
+		restless := plain
+		restless.scrubPeriod, restless.barrierEvery, restless.cleanupPace = 500*ms, 70*ms, 1
+		for name, schedule := range schedules {
+			for _, shape := range []shape{plain, restless} {
+				for i, got := range repliesUnder(t, shape, schedule) {
+					if got != want[i] {
+						t.Errorf("with %s, %s; with no checkpoint, %s", name, got, want[i])
+						break
+					}
 				}
 			}
 		}
-	}
+	})
 }
 
 // repliesUnder sends one history through replica 4, a command at each step of

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
@@ -81,34 +82,41 @@ func relayed(s spoken) spoken {
 }
 
 func TestAScriptWhoseCommitIsHeldUpRunsAgain(t *testing.T) {
-	const life = 400 * ms
-	withLagTrial(t, func(t *lagTrial) {
-		write, releasedAt := t.holdUp(t.machines[4], relayed(psetex("k", life)), 60*ms)
-		t.requireWholeLife(write, releasedAt, life)
+	fromFormat8(t, func(t *testing.T, f format.Number) {
+		const life = 400 * ms
+		shape := plainShape(5)
+		shape.foundedIn = f
+		withShapedLagTrial(t, shape, func(t *lagTrial) {
+			write, releasedAt := t.holdUp(t.machines[4], relayed(psetex("k", life)), 60*ms)
+			t.requireWholeLife(write, releasedAt, life)
+		})
 	})
 }
 
 // The replica stops between the script's run and its proposal, so the batch itself is not late. A frozen one learns the time first.
 func TestAScriptThatWasDraftedBeforeAPauseRunsAgain(t *testing.T) {
-	const life = 400 * ms
-	for stoppedFor, frozen := range map[time.Duration]bool{200 * ms: false, 95 * ms: true} {
-		shape := plainShape(5)
-		shape.deadline = time.Second // as in production
-		withShapedLagTrial(t, shape, func(t *lagTrial) {
-			m, s := t.machines[4], relayed(psetex("k", life))
-			t.scripted = true
-			m.process.observer = &pauseAtDraft{observer: m.process.observer, process: m.process}
-			write := t.dial(m).send(s.args, s.command)
-			if t.runFor(stoppedFor); !m.process.paused || write.reply != nil {
-				t.failf("it did not stop at its draft")
-			}
-			if frozen { // its calendar has run on, and it believes its peers
-				m.gained, m.skew = m.gained-stoppedFor, m.skew+stoppedFor
-			}
-			m.process.resume()
-			t.requireWholeLife(write, t.now, life-timeouts.LateStamp)
-		})
-	}
+	fromFormat8(t, func(t *testing.T, f format.Number) {
+		const life = 400 * ms
+		for stoppedFor, frozen := range map[time.Duration]bool{200 * ms: false, 95 * ms: true} {
+			shape := plainShape(5)
+			shape.foundedIn = f
+			shape.deadline = time.Second // as in production
+			withShapedLagTrial(t, shape, func(t *lagTrial) {
+				m, s := t.machines[4], relayed(psetex("k", life))
+				t.scripted = true
+				m.process.observer = &pauseAtDraft{observer: m.process.observer, process: m.process}
+				write := t.dial(m).send(s.args, s.command)
+				if t.runFor(stoppedFor); !m.process.paused || write.reply != nil {
+					t.failf("it did not stop at its draft")
+				}
+				if frozen { // its calendar has run on, and it believes its peers
+					m.gained, m.skew = m.gained-stoppedFor, m.skew+stoppedFor
+				}
+				m.process.resume()
+				t.requireWholeLife(write, t.now, life-timeouts.LateStamp)
+			})
+		}
+	})
 }
 
 // pauseAtDraft pauses a process when it has first run a script.

@@ -50,24 +50,27 @@ func TestALateCopyOfAJointHoldIsJudgedAsOfItsArrival(t *testing.T) {
 }
 
 func TestTheLongestReceiptFitsInItsHoldsRecord(t *testing.T) {
-	for _, check := range []string{"debit k%d %d", "take k%d %d 9223372036854775807 3162240000000", "window k%d %d 9223372036854775807 3162240000000"} {
-		for _, checks := range []int{1, command.MaxChecks} {
-			m := NewMachine(Config{Chunks: 1})
-			recordBytes := func(kind command.Kind, amount int64) int64 {
-				var parts []command.Command
-				for i := range checks {
-					parts = append(parts, parse(fmt.Sprintf(check, i, amount)))
+	fromFormat8(t, func(t *testing.T, f format.Number) {
+		for _, check := range []string{"debit k%d %d", "take k%d %d 9223372036854775807 3162240000000", "window k%d %d 9223372036854775807 3162240000000"} {
+			for _, checks := range []int{1, command.MaxChecks} {
+				m := NewMachine(Config{Chunks: 1})
+				m.SetFormat(f)
+				recordBytes := func(kind command.Kind, amount int64) int64 {
+					var parts []command.Command
+					for i := range checks {
+						parts = append(parts, parse(fmt.Sprintf(check, i, amount)))
+					}
+					if reply := apply(m, jointOf(kind, "r", 1000, parts...), epoch); reply.Code() != 0 {
+						t.Fatal(reply)
+					}
+					return m.table.Usage(spaceOnce).ValueBytes
 				}
-				if reply := apply(m, jointOf(kind, "r", 1000, parts...), epoch); reply.Code() != 0 {
-					t.Fatal(reply)
+				if open, closed := recordBytes(command.KindHold, 0), recordBytes(command.KindClose, math.MaxInt64/2); closed > open {
+					t.Errorf("with %d of %q, the hold takes %d bytes and its receipt %d", checks, check, open, closed)
 				}
-				return m.table.Usage(spaceOnce).ValueBytes
-			}
-			if open, closed := recordBytes(command.KindHold, 0), recordBytes(command.KindClose, math.MaxInt64/2); closed > open {
-				t.Errorf("with %d of %q, the hold takes %d bytes and its receipt %d", checks, check, open, closed)
 			}
 		}
-	}
+	})
 }
 
 func TestOpenHoldsAreRaisedAndClosedWhereNothingNewIsTaken(t *testing.T) {

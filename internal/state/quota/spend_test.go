@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -221,24 +222,27 @@ func TestCustomersAreServedWhereNothingNewIsTaken(t *testing.T) {
 
 func TestNewCustomersCallsAreClosedWhereNothingNewIsTaken(t *testing.T) {
 	t.Parallel()
-	for room, l := range map[string]*lanes{"store": newLanes(leastConfig), "share": newTenantsLanes(sharing(testShareBytes, "a:"))} {
-		call := func(verb string, i int) command.Reply {
-			return l.do(parse(fmt.Sprintf("%s a:%d 999999 spend 5 a:%0100[2]d=a:pro", verb, i)))
-		}
-		l.do(parse("plan set a:pro 9 0 month1"))
-		open := 0
-		for call("hold", open).Code() == 0 {
-			open++
-		}
-		if reply := call("hold", open); open < 100 || reply.Code() != command.CodeOOM {
-			t.Fatalf("after %d holds in a %s, one more gets %v", open, room, reply)
-		}
-		for i := range open {
-			if reply := call("close", i); reply.Code() != 0 {
-				t.Fatalf("in a full %s, close %d of %d gets %v", room, i, open, reply)
+	fromFormat8(t, func(t *testing.T, f format.Number) {
+		for room, l := range map[string]*lanes{"store": newLanes(leastConfig), "share": newTenantsLanes(sharing(testShareBytes, "a:"))} {
+			l.m.SetFormat(f)
+			call := func(verb string, i int) command.Reply {
+				return l.do(parse(fmt.Sprintf("%s a:%d 999999 spend 5 a:%0100[2]d=a:pro", verb, i)))
+			}
+			l.do(parse("plan set a:pro 9 0 month1"))
+			open := 0
+			for call("hold", open).Code() == 0 {
+				open++
+			}
+			if reply := call("hold", open); open < 100 || reply.Code() != command.CodeOOM {
+				t.Fatalf("after %d holds in a %s, one more gets %v", open, room, reply)
+			}
+			for i := range open {
+				if reply := call("close", i); reply.Code() != 0 {
+					t.Fatalf("in a full %s, close %d of %d gets %v", room, i, open, reply)
+				}
 			}
 		}
-	}
+	})
 }
 
 // The key has no counter that would remember the time.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -41,19 +42,22 @@ func TestACommandHasOneTimeOnAllItsKeys(t *testing.T) {
 }
 
 func TestADroppedHoldNeverJoinsALaterSet(t *testing.T) {
-	const steps = "set k 9; reserve k old 1 50; del k; set k 9; reserve k new 2 50; settle k old 0"
-	parts := strings.Split(steps, "; ")
-	for cut := range parts { // into two transactions with one stamp
-		m := NewMachine(worldConfig)
-		if cut > 0 {
-			apply(m, parse("multi "+strings.Join(parts[:cut], "; ")), epoch)
+	fromFormat8(t, func(t *testing.T, f format.Number) {
+		const steps = "set k 9; reserve k old 1 50; del k; set k 9; reserve k new 2 50; settle k old 0"
+		parts := strings.Split(steps, "; ")
+		for cut := range parts { // into two transactions with one stamp
+			m := NewMachine(worldConfig)
+			m.SetFormat(f)
+			if cut > 0 {
+				apply(m, parse("multi "+strings.Join(parts[:cut], "; ")), epoch)
+			}
+			reply := apply(m, parse("multi "+strings.Join(parts[cut:], "; ")), epoch)
+			reloaded := apply(restore(t, worldConfig, snapshot(m)), parse("get k"), epoch)
+			if !strings.HasSuffix(reply.String(), "[0 7]]") || reloaded.String() != `"7"` {
+				t.Errorf("cut before %q: got %v, and a restart finds %v", parts[cut], reply, reloaded)
+			}
 		}
-		reply := apply(m, parse("multi "+strings.Join(parts[cut:], "; ")), epoch)
-		reloaded := apply(restore(t, worldConfig, snapshot(m)), parse("get k"), epoch)
-		if !strings.HasSuffix(reply.String(), "[0 7]]") || reloaded.String() != `"7"` {
-			t.Errorf("cut before %q: got %v, and a restart finds %v", parts[cut], reply, reloaded)
-		}
-	}
+	})
 }
 
 func TestOnlyACommitThatUsedTheTimeFailsAtABarrier(t *testing.T) {
