@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
@@ -74,9 +75,13 @@ func TestModelAcceptsTheStoresSlidingWindows(t *testing.T) {
 		TH.HOLD J T SLIDE W N 12 160; TH.HOLD J T SLIDE W N 12 160; TH.CLOSE J SLIDE W N 12 160; TH.CLOSE J SLIDE W 0 12 160`, ";"))
 }
 
+func TestModelAcceptsTheStoresPlans(t *testing.T) { wantPlansAccepted(t, format.Supported.Newest) }
+
+func TestModelAcceptsTheStoresPlansInFormat8(t *testing.T) { wantPlansAccepted(t, format.Eight) }
+
 // P and Q are plans, and B, R and W all budgets.
-func TestModelAcceptsTheStoresPlans(t *testing.T) {
-	wantAccepted(t, strings.Split(`TH.PLAN SET P ALLOWANCE N OVERDRAFT N EVERY 200; TH.PLAN DEL Q; TH.ADD W N; TH.ADD R N; SET B N PX T; DEL R; GET R; GET W;
+func wantPlansAccepted(t *testing.T, f format.Number) {
+	wantAcceptedIn(t, f, strings.Split(`TH.PLAN SET P ALLOWANCE N OVERDRAFT N EVERY 200; TH.PLAN DEL Q; TH.ADD W N; TH.ADD R N; SET B N PX T; DEL R; GET R; GET W;
 		TH.SPEND R N PLAN P; TH.SPEND B N THEN R PLAN P THEN W UPTO; TH.SPEND R N PLAN P THEN W PLAN Q; TH.ONCE H 150 TH.SPEND B 2 THEN R PLAN P;
 		TH.ALL SPEND R N PLAN P THEN W DEBIT B N; TH.RESERVE R H N T;
 		TH.HOLD J T SPEND B N THEN R PLAN P THEN W; TH.HOLD J T SPEND B 9 THEN R PLAN P THEN W UPTO; TH.HOLD J T SPEND R N PLAN P THEN W DEBIT B N;
@@ -93,9 +98,14 @@ func TestModelAcceptsBalancesThatAreSetUnderHolds(t *testing.T) {
 
 // wantAccepted begins each recording with the openings.
 func wantAccepted(t *testing.T, templates []string, openings ...string) {
+	wantAcceptedIn(t, format.Supported.Newest, templates, openings...)
+}
+
+func wantAcceptedIn(t *testing.T, f format.Number, templates []string, openings ...string) {
 	var now atomic.Int64
 	now.Store(1_800_000_000e9)
 	backend := submittest.New(submittest.Options{Now: func() time.Time { return time.Unix(0, now.Load()) }})
+	backend.SetFormat(f)
 	server := resp.NewServer(resp.Config{Backend: backend, Browser: backend})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -115,7 +125,7 @@ func wantAccepted(t *testing.T, templates []string, openings ...string) {
 		var ops []check.Op
 		for i := range 16 {
 			at := now.Add(1 + random.Int64N(60e6))
-			op := check.Op{Conn: 1, Call: at, Return: at, Args: fillTemplate(templates, random, strconv.FormatUint(seed, 10), at)}
+			op := check.Op{Conn: 1, Call: at, Return: at, Format8: f <= format.Eight, Args: fillTemplate(templates, random, strconv.FormatUint(seed, 10), at)}
 			if i < len(openings) {
 				op.Args = fillTemplate(openings[i:i+1], random, strconv.FormatUint(seed, 10), at)
 			}

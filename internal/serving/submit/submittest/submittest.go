@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
@@ -45,6 +46,13 @@ func New(options Options) *Backend {
 		options.Now = time.Now
 	}
 	return &Backend{options: options, machine: quota.NewMachine(quota.Config{Chunks: 4, FeedBytes: 64 << 10})}
+}
+
+// SetFormat moves it from the newest format to another.
+func (b *Backend) SetFormat(f format.Number) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.machine.SetFormat(f)
 }
 
 // Do runs one command at once, for a test to set up or look at the state.
