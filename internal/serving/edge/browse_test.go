@@ -57,7 +57,11 @@ func TestAFloodOfQuestionsAboutScriptsGetsNoCountRefused(t *testing.T) {
 
 func TestBrowsingWaitsForAReplicaAsLongAsACommandWould(t *testing.T) {
 	var ready atomic.Bool
+	ready.Store(true)
 	e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{})}})
+	await(t.Context(), e.Ready) // or it would wait for the map of groups instead
+	ready.Store(false)
+	await(t.Context(), func() bool { return !e.Ready() })
 	began := time.Now()
 	if _, err := e.Keys(t.Context()); err == nil || time.Since(began) < timeouts.DefaultDeadline {
 		t.Errorf("with no replica ready, it returned %v after %v", err, time.Since(began))

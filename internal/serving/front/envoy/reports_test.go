@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,8 +50,9 @@ func TestReportsThatCouldNotRunAreChargedLaterAndOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, metered, Config{})
+			var tries atomic.Int64
 			f.backend.observe = func(terms submit.Terms) {
-				if !terms.Persistent {
+				if tries.Add(1); !terms.Persistent {
 					t.Error("a report was sent on terms that can leave it in doubt")
 				}
 			}
@@ -62,6 +64,8 @@ func TestReportsThatCouldNotRunAreChargedLaterAndOnce(t *testing.T) {
 					t.Fatalf("a report got %s", got)
 				}
 			}
+			before := tries.Load()
+			eventually(t, "a try from the backlog has failed too", func() bool { return tries.Load() >= before+3 || !f.server.reports.unfinished() })
 			if waiting := f.server.reports.backlog.waiting(); waiting != 100 {
 				t.Errorf("%d reports wait", waiting)
 			}
