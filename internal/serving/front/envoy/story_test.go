@@ -66,7 +66,7 @@ func TestStoriesOfCalls(t *testing.T) {
 				f.clock.Add(int64(length))
 			case "break":
 				d.ScanArgs(t, "with", &word)
-				code := map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM, "NOPERM": command.CodeNoPerm, "UNKNOWN": command.CodeUnknown}[word]
+				code := map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM, "NOPERM": command.CodeNoPerm, "UNKNOWN": command.CodeUnknown, "WRONGTYPE": command.CodeWrongType}[word]
 				f.backend.change(func(b *faulty) { b.broken[d.Input] = code })
 			case "shed":
 				f.backend.change(func(b *faulty) { b.shed = strings.Fields(d.Input) })
