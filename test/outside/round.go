@@ -29,6 +29,7 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 		return err
 	}
 	stage := episodes.NewStage(c, ld, l, r.seed)
+	stage.FailFast = r.failFast
 	var faults, changes []episodes.Episode
 	for _, e := range r.episodes {
 		if e.ChangesVoters() {

@@ -43,6 +43,9 @@ type Stage struct {
 	ledger *ledger.Ledger
 	dice   *rand.Rand
 
+	// FailFast ends the waits for service once a promise is broken, since a wrecked cluster may never serve again.
+	FailFast bool
+
 	// These are drawn anew for each episode.
 	r   []int // the replicas; half of the time the coordinator is first
 	few int   // 1 or 2
@@ -94,8 +97,11 @@ func (s *Stage) allServe() bool {
 	since, late := ledger.Now(), 0
 	served := cluster.Eventually(4*s.Patience, func() bool {
 		late = slices.IndexFunc(everybody, func(id int) bool { return !s.load.Probes.AnsweredSince(id, since) || !s.isReady(id) })
-		return late < 0
+		return late < 0 || s.givesUp()
 	})
+	if s.givesUp() {
+		return false
+	}
 	if !served {
 		return s.ledger.Of(37, 38, 45).Expect(false, "after the faults' end, process %d does not serve or is not ready: %s", late, s.Info(late))
 	}
@@ -103,6 +109,8 @@ func (s *Stage) allServe() bool {
 	s.goClientsReturn()
 	return true
 }
+
+func (s *Stage) givesUp() bool { return s.FailFast && len(s.ledger.Broken()) > 0 }
 
 // goClientsReturn waits for the end of their pause between two dials. Until then they are
 // still in the last outage, and their errors say nothing about the next fault.
@@ -146,8 +154,11 @@ func (s *Stage) judgeService(promises ledger.Promises, hold time.Duration, ids [
 	since := ledger.Now()
 	time.Sleep(hold)
 	cluster.Eventually(s.Patience, func() bool {
-		return !slices.ContainsFunc(ids, func(id int) bool { return !s.load.Probes.AnsweredSince(id, since) })
+		return s.givesUp() || !slices.ContainsFunc(ids, func(id int) bool { return !s.load.Probes.AnsweredSince(id, since) })
 	})
+	if s.givesUp() {
+		return
+	}
 	for _, id := range ids {
 		gap, why := s.load.Probes.LongestGap(id, since), ""
 		served := gap < s.Patience && s.load.Probes.AnsweredSince(id, since)
