@@ -42,9 +42,8 @@ type Draft struct {
 	// repeated means that the part which was applied last was a repeat.
 	repeated       bool
 	madeTombstones bool
-	// sawBorrowed has the keys whose balances it has seen while those showed a held allowance.
-	sawBorrowed [][]byte
-	insists     command.Insistence
+	borrowed       borrowedBalances
+	insists        command.Insistence
 	// lead is by how much the time of its first script comes before its own, and leadLeft that of the next.
 	lead, leadLeft command.Time
 	// versions are those that its keys began with, and watched expects the ones that it depends on.
@@ -236,7 +235,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
 	d.facts, d.pages.putBytes, d.lives.endMs = d.facts[:0], 0, 0
 	clear(d.lives.begun)
-	m.sparesTombstones, d.madeTombstones, d.sawBorrowed = false, false, nil
+	m.sparesTombstones, d.madeTombstones, d.borrowed = false, false, borrowedBalances{}
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.spellFacts(d.facts, op)
@@ -316,9 +315,7 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")
 	}
-	if d.setsBorrowedBalance(c) {
-		return command.AppendError(dst, command.CodeErr, textBorrowedBalance)
-	}
+	d.noteBorrowed(c)
 	c = c.WithoutStrict()
 	d.noteDependence(c)
 	d.repeated = d.isRepeat(c)
@@ -437,6 +434,7 @@ func (d *Draft) Get(key []byte) (kind EntryKind, data []byte, expiresMs int64) {
 	d.noteUse(key)
 	switch c := d.peek(key); {
 	case c.kind == EntryCounter:
+		d.seeBalance(key)
 		return EntryString, c.balance.AppendDecimal(nil), c.expiresMs
 	case c.kind.IsOpaque():
 		return d.m.shownKind(&c), d.contentsOf(&c.value), c.expiresMs
@@ -541,6 +539,9 @@ func (d *Draft) Delete(key []byte) { d.applySilently(command.Op{Kind: command.Ki
 
 func (d *Draft) applySilently(op command.Op) {
 	c, start := op.Append(nil), len(d.m.out)
+	if op.Kind == command.KindSet {
+		d.noteBorrowed(c)
+	}
 	d.m.write(d.m.planAlone(c).Parts)
 	d.writes, d.m.out = append(d.writes, write{command: c}), d.m.out[:start]
 }

@@ -24,24 +24,41 @@ func StepBeforeSets(c *command.Decoded) command.Command {
 	return command.AppendWatch(nil, keys, func([]byte) bool { return false })
 }
 
-const textBorrowedBalance = "the balance that was read shows a held allowance as a debt, which SET would keep; use INCRBY, or try again later"
+// borrowedBalances follows one command of a draft on counters that holds of format 8 have taken below zero.
+type borrowedBalances struct {
+	seen     [][]byte
+	anyIsSet bool
+}
 
-// setsBorrowedBalance reports a SET that would drop holds of format 8, though the script or the watcher has seen the
-// balance without them. It may be a top-up, which would lose what they hold. It also notes what the command sees.
-func (d *Draft) setsBorrowedBalance(c command.Command) bool {
+// SetsBorrowedBalance reports that the command has set a balance which it, or its watcher, had seen with a held
+// allowance as a debt. That may be a top-up, which would lose what is held, so the command must be aborted.
+func (d *Draft) SetsBorrowedBalance() bool { return d.borrowed.anyIsSet }
+
+func (d *Draft) isBorrowed(key []byte) bool {
+	c := d.peek(key)
+	return c.holds.borrowed && c.balance.less(Int128{})
+}
+
+func (d *Draft) hasSeenBorrowed(key []byte) bool {
+	return slices.ContainsFunc(d.borrowed.seen, func(other []byte) bool { return bytes.Equal(other, key) })
+}
+
+// seeBalance comes before a key's balance is shown.
+func (d *Draft) seeBalance(key []byte) {
+	if d.isBorrowed(key) && !d.hasSeenBorrowed(key) {
+		d.borrowed.seen = append(d.borrowed.seen, bytes.Clone(key))
+	}
+}
+
+// noteBorrowed comes before any command runs in the draft.
+func (d *Draft) noteBorrowed(c command.Command) {
 	for op := range c.Ops() {
-		key := d.peek(op.Key)
-		if !key.holds.borrowed || !key.balance.less(Int128{}) {
-			continue
+		if op.Kind == command.KindSet && !op.Flags.Any(command.FlagNX) {
+			watched := slices.ContainsFunc(d.watched, func(w command.Op) bool { return bytes.Equal(w.Key, op.Key) })
+			d.borrowed.anyIsSet = d.borrowed.anyIsSet || d.hasSeenBorrowed(op.Key) || watched && d.isBorrowed(op.Key)
 		}
-		isKey := func(other []byte) bool { return bytes.Equal(other, op.Key) }
-		seen := slices.ContainsFunc(d.sawBorrowed, isKey) || slices.ContainsFunc(d.watched, func(w command.Op) bool { return isKey(w.Key) })
-		if op.Kind == command.KindSet && seen && !op.Flags.Any(command.FlagNX) {
-			return true
-		}
-		if op.Kind != command.KindSet && !seen {
-			d.sawBorrowed = append(d.sawBorrowed, bytes.Clone(op.Key))
+		if op.ShowsValue() || needs[op.Kind] == EntryCounter && op.Kind != command.KindAdd && !op.SetsExpiry() {
+			d.seeBalance(op.Key)
 		}
 	}
-	return false
 }

@@ -85,6 +85,14 @@ func TestAScriptCannotWriteBackWhatAHoldOfFormat8HasTaken(t *testing.T) {
 		run("'SET', 'k', 20")
 		run("'TH.HOLD', 'h', 9000, 'SPEND', 'k', 500, 'PLAN', 'pro'")
 		m.SetFormat(f)
+		for _, read := range []string{"'GET', 'k'", "'GETEX', 'k'", "'GETDEL', 'k'", "'GETSET', 'k', 0", "'GETRANGE', 'k', 0, -1"} {
+			for _, write := range []string{"SET", "GETSET"} {
+				topUp := run("'" + write + "', 'k', redis.call(" + read + ") + redis.call('INCRBY', 'h', 100)")
+				if other := run("'GET', 'h'").String(); !strings.HasPrefix(topUp.String(), "ERR the balance") || other != "nil" {
+					t.Fatalf("in format %d, %s and %s get %v, and the other key has %s", f, read, write, topUp, other)
+				}
+			}
+		}
 		topUp := run("'SET', 'k', redis.call('GET', 'k') + 100")
 		run("'TH.CLOSE', 'h', 'SPEND', 'k', 100, 'PLAN', 'pro'")
 		if balance := run("'GET', 'k'").String(); !strings.HasPrefix(topUp.String(), "ERR the balance") || balance != `"20"` {
