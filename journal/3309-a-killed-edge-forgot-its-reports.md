@@ -20,3 +20,6 @@ A sum is sent only once a read of its key has been answered. Otherwise it would 
 **The tests** are `TestTheReportsOfAKilledEdgeAreChargedOnceOrCounted` and those of package `leftover`.
 
 **The cost** is one atomic add for each call with reports, a small write for each report that is kept, and a read before each sum. None is measured. An edge that is killed and never replaced leaves two files until the reboot.
+
+**An independent check of the mend** found that reports which came before the edge knew its cluster were charged to any other. Such a sum now names the edge's `--replicas` and `--cluster`, and a process with others counts it as `refused`, even if they lead to the same cluster. The test is `TestReportsForAnUnknownClusterGoOnlyByTheSameRoute`.
+Two more of its finds are open. The files have no age, so a much later process charges what was charged by hand. And an edge that starts while the last is stopping never looks at its files again.

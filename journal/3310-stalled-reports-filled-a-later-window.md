@@ -20,3 +20,5 @@ An edge only estimates the time, and groups may differ. So if a command lapses i
 **The tests** are `envoy.TestAReportThatStallsCountsInNoLaterWindow`, `TestAReportIsChargedThoughItsDateIsWrongOrUnwelcome` and `quota.TestAChargeThatHasLapsedChangesNothing`.
 
 **The cost.** Such an op has ten more bytes. A call with reports that stalls for over a second, past its window's end, now fails as in an outage, where it was answered late. The time is not measured.
+
+**An independent check of the mend** found that a call's second round got a fresh date. Every round is now dated from the call's arrival (`TestASecondRoundKeepsItsCallsDate`). That is still when the edge read the call, so reports that wait in the sockets of a paused edge can count in a later window.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"net"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin"
@@ -77,7 +79,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 
 		announcement: announcement,
 	}
-	stopGRPC, err := n.serveGRPC(b, e, own.GRPC, own.Rules)
+	stopGRPC, err := n.serveGRPC(b, e, own.GRPC, own.Rules, own.route())
 	if err != nil {
 		return err
 	}
@@ -105,7 +107,7 @@ func (n *node) name() string {
 
 // serveGRPC opens the front end for Envoy, if there is to be one. stop waits for the
 // calls in progress.
-func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop func(), err error) {
+func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir, route string) (stop func(), err error) {
 	if addr == "" {
 		return func() {}, nil
 	}
@@ -136,6 +138,7 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop f
 		IdleTimeout:      n.Limits.IdleTimeout,
 		Now:              b.Now,
 		Cluster:          func() uint64 { return e.Presence().Cluster },
+		Route:            route,
 		TakesDates:       func() bool { return !e.HasOldGroup() },
 		Metrics:          n.metrics,
 		Log:              n.Log,
@@ -155,6 +158,11 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop f
 		return server.Serve(ctx, counted)
 	})
 	return func() { cancel(); <-stopped }, nil
+}
+
+// route is the same for edges that look for their cluster in the same places.
+func (c EdgeConfig) route() string {
+	return c.Cluster + " " + strings.Join(slices.Sorted(slices.Values(c.Replicas)), ",")
 }
 
 // credentials reads the file each time, so that the secret can be rotated.

@@ -100,7 +100,7 @@ func (c *charging) ask(r round, done func(error)) {
 		done(err)
 	}
 	if c.dater != nil {
-		c.dater.ask(c.line, c.caller, commands, answered)
+		c.dater.ask(c.line, c.caller, c.arrived, commands, answered)
 	} else {
 		c.line.Ask(c.caller, commands, answered)
 	}

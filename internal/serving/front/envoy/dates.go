@@ -22,22 +22,21 @@ type dater struct {
 	pausedUntil atomic.Int64
 }
 
-// ask is Line.Ask for commands that have reports among them.
-func (d *dater) ask(line *ask.Line, caller ask.Caller, commands []command.Command, done func([]command.Reply, error)) {
-	began := time.Now()
-	if !slices.ContainsFunc(commands, mayLapse) || !d.config.TakesDates() || began.UnixNano() < d.pausedUntil.Load() {
+// ask is Line.Ask for commands that have reports among them. Their dates count from when they came.
+func (d *dater) ask(line *ask.Line, caller ask.Caller, came time.Time, commands []command.Command, done func([]command.Reply, error)) {
+	if !slices.ContainsFunc(commands, mayLapse) || !d.config.TakesDates() || time.Now().UnixNano() < d.pausedUntil.Load() {
 		line.Ask(caller, commands, done)
 		return
 	}
-	dated, now := make([]command.Command, len(commands)), d.config.Now()
+	dated, at := make([]command.Command, len(commands)), d.config.Now().Add(-time.Since(came))
 	for i, cmd := range commands {
-		dated[i] = withDates(cmd, now)
+		dated[i] = withDates(cmd, at)
 	}
 	line.Ask(caller, dated, func(replies []command.Reply, err error) {
 		var misdated []int
 		for i, reply := range replies {
 			switch lapsed := string(reply) == string(command.Lapsed); {
-			case lapsed && time.Since(began) > timeouts.LateUsage/2:
+			case lapsed && time.Since(came) > timeouts.LateUsage/2:
 				replies[i] = didNotRun
 			case lapsed, reply.RefusesLapsing(): // its group's time is ahead of ours, or something on the way is older
 				misdated = append(misdated, i)

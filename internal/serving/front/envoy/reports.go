@@ -85,7 +85,9 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, arrived time.Time,
 			continue
 		}
 		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.now().Add(-time.Since(arrived)))
-		s.ID.Cluster = r.cluster()
+		if s.ID.Cluster = r.cluster(); s.ID.Cluster == 0 {
+			s.ID.Route = r.config.Route
+		}
 		if reason, err := vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if !r.backlog.add(s) {

@@ -126,7 +126,10 @@ func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 	r := s.reports
 	s.ask(caller, one.look(), func(err error) {
 		cluster := r.cluster()
-		mayBeAnothers := one.ID.inherited && one.ID.Cluster != 0 && one.ID.Cluster != cluster
+		mayBeAnothers := one.ID.inherited && one.ID.Cluster != cluster
+		if one.ID.Cluster == 0 {
+			mayBeAnothers = one.ID.Route != r.config.Route
+		}
 		switch {
 		case grpcCode(err) == codes.Unavailable, mayBeAnothers && cluster == 0:
 			r.backlog.putBack(one)
@@ -148,7 +151,7 @@ func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 }
 
 func (s *sender) ask(caller ask.Caller, cmd command.Command, done func(error)) {
-	s.reports.dater.ask(s.line, caller, []command.Command{cmd}, func(replies []command.Reply, err error) {
+	s.reports.dater.ask(s.line, caller, time.Now(), []command.Command{cmd}, func(replies []command.Reply, err error) {
 		if err == nil {
 			err = ask.Failure(replies[0])
 		}

@@ -70,6 +70,8 @@ type Config struct {
 	Now func() time.Time
 	// Cluster names the backend's, or is zero while that is not known.
 	Cluster func() uint64
+	// Route says where the edge looks for its cluster. It stands for the cluster until that is known.
+	Route string
 	// TakesDates reports whether the backend may know charges that lapse. By default it may.
 	TakesDates func() bool
 	Metrics    prometheus.Registerer

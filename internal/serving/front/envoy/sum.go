@@ -36,6 +36,8 @@ type sumID struct {
 	Window int64
 	// Cluster is the one that the edge last knew when the reports came, or zero.
 	Cluster uint64
+	// Route is Config.Route of the process that they came to.
+	Route string
 	// inherited means that they came to an earlier process.
 	inherited bool
 }
