@@ -39,7 +39,7 @@ func TestASplitFirstSaysThatScriptsWouldForgetNoIDs(t *testing.T) {
 	c := localtest.Start(t, oneCluster(1))
 	defer keepSending(connect(t, c.Edges[0]), "EVAL return(redis.call('TH.FORGET',KEYS[1])) 1 {b}order")()
 	out, err := exec.CommandContext(localtest.Context(t), localtest.Binary(t), splitOf(c.Replicas, "--check")...).CombinedOutput()
-	knownbug.Expect(t, "`split` does not warn of scripts that call `TH.FORGET`.", func() error {
+	knownbug.Expect(t, "`split` does not warn of scripts that call `TH.FORGET`.", "have 0% of", func() error {
 		if err == nil {
 			return errors.New(string(out))
 		}

@@ -71,7 +71,7 @@ func TestAHoldThatWasOpenAtASplitIsForgottenOnceItIsClosed(t *testing.T) {
 	tool(t, true, "The split is done", splitOf(c.Replicas)...)
 	edge.expect("TH.FORGET call", "ERR", "TH.CLOSE call DEBIT {a} 5", "[1", "TH.FORGET call", "1")
 	connect(t, c.Replicas[0]).expect("TH.LIST IDS call 0", "[0 []]")
-	knownbug.Expect(t, "The name of a hold that was open at a split stays taken in the other group.", func() error {
+	knownbug.Expect(t, "The name of a hold that was open at a split stays taken in the other group.", "used for another command", func() error {
 		if got := edge.ask("TH.ONCE call 60000 INCR {b}"); got != "1" {
 			return errors.New(got)
 		}

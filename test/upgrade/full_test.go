@@ -111,7 +111,7 @@ func (f filling) goOn(t *testing.T, c cluster, first int) {
 }
 
 func expectNoMargin(t *testing.T, c cluster) {
-	knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", func() error {
+	knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "OOM", func() error {
 		err := connect(t, c.Replicas[0]).RPush(t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
 		if !redis.HasErrorPrefix(err, "OOM") {
 			must(t, err)

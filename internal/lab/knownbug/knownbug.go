@@ -4,19 +4,26 @@
 // is gone, so that the known issues cannot outlive what they describe.
 package knownbug
 
-import "testing"
+import (
+	"regexp"
+	"testing"
+)
 
 // Expect runs check, which must return an error that says how the promise was broken.
-// Whatever else goes wrong, such as a cluster that does not start, check reports
-// through the test as usual, so that it is not taken for the bug.
+// That error must match the regular expression symptom, which names the failure and bounds
+// its size. Any other error fails the test: it is another bug, or this one has got worse.
 //
 // The title is the bug's heading in docs/known-issues.md, or the bold beginning of its entry in docs/assumptions.md.
 // It must be a string literal, since this package's test compares the two lists.
-func Expect(t testing.TB, title string, check func() error) {
+func Expect(t testing.TB, title, symptom string, check func() error) {
 	t.Helper()
-	if err := check(); err != nil {
+	err := check()
+	switch {
+	case err == nil:
+		t.Errorf("the known issue %q did not show. If it is mended, make this an ordinary test, and take it out of the documents", title)
+	case !regexp.MustCompile(symptom).MatchString(err.Error()):
+		t.Errorf("the known issue %q should fail like %q, but: %v", title, symptom, err)
+	default:
 		t.Logf("expected failure: %s %v", title, err)
-		return
 	}
-	t.Errorf("the known issue %q did not show. If it is mended, make this an ordinary test, and take it out of the documents", title)
 }

@@ -25,12 +25,13 @@ type verdict struct {
 
 func (v *verdict) Errorf(string, ...any) { v.failed = true }
 
-func TestATestFailsOnceItsBugIsGone(t *testing.T) {
-	for _, symptom := range []error{errors.New("a wrong answer"), nil} {
+func TestATestFailsOnceItsBugIsGoneOrDiffers(t *testing.T) {
+	late := errors.New("late by 3ms")
+	for _, outcome := range []error{late, errors.New("late by 3s"), errors.New("a wrong answer"), nil} {
 		v := &verdict{TB: t}
-		Expect(v, "A bug.", func() error { return symptom })
-		if v.failed != (symptom == nil) {
-			t.Errorf("with the symptom %v, failed is %t", symptom, v.failed)
+		Expect(v, "A bug.", `late by \dms`, func() error { return outcome })
+		if v.failed != (outcome != late) {
+			t.Errorf("with the outcome %v, failed is %t", outcome, v.failed)
 		}
 	}
 }

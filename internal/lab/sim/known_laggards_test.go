@@ -48,7 +48,7 @@ func TestADiskThatHasOnlyVotedForWhatCopiesLack(t *testing.T) {
 	if !joined && !errors.Is(w.err, paxos.ErrForked) {
 		t.Fatalf("it has neither joined nor stopped: %v", w.err)
 	}
-	knownbug.Expect(t, "After most disks were put back, a replica does not miss a command from its own last few milliseconds.", func() error {
+	knownbug.Expect(t, "After most disks were put back, a replica does not miss a command from its own last few milliseconds.", "it has joined the copies", func() error {
 		if joined {
 			return errors.New("it has joined the copies")
 		}
@@ -72,7 +72,7 @@ func TestAKillAfterAnOverloadThatLeftAReplicaBehind(t *testing.T) {
 	victim.kill()
 	killedAt := d.now
 	d.requireAnswers(d.machines[1:2])
-	knownbug.Expect(t, "After a long overload, losing one replica can stop service for seconds.", func() error {
+	knownbug.Expect(t, "After a long overload, losing one replica can stop service for seconds.", `for (\d(\.\d+)?s|\d+ms)`, func() error {
 		if waited := d.now - killedAt; waited > time.Second {
 			return fmt.Errorf("a write waited for %v", waited)
 		}
@@ -102,7 +102,7 @@ func TestAReplicaWhoseLoadOutlastsTheLogs(t *testing.T) {
 	if w.err != nil {
 		t.Fatal(w.err)
 	}
-	knownbug.Expect(t, "A replica that takes longer to load than the logs last does not rejoin under traffic.", func() error {
+	knownbug.Expect(t, "A replica that takes longer to load than the logs last does not rejoin under traffic.", `installed \d states`, func() error {
 		if !m.ready() {
 			return fmt.Errorf("it has installed %d states", w.reached["installed a snapshot"])
 		}

@@ -193,5 +193,5 @@ func TestAKeyThatIsHeldUpAndLosesItsProposer(t *testing.T) {
 
 func TestAKeyFromAFrozenPairThatLosesItsProposer(t *testing.T) {
 	lost := lifeLostWithItsProposer(t, func(t *lagTrial) { t.freeze(300*ms, t.machines[3:]...) }, func(*lagTrial) {})
-	knownbug.Expect(t, "A write that two frozen machines took as they woke can end early, if its replica then crashes.", func() error { return requireNoLoss(lost) })
+	knownbug.Expect(t, "A write that two frozen machines took as they woke can end early, if its replica then crashes.", `lost 3\d\dms`, func() error { return requireNoLoss(lost) })
 }

@@ -23,7 +23,7 @@ func TestABareMajorityServesAgainAfterAReboot(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "crash 34", "wait 100ms", "restart 2")
 		serves := s.waitFor(s.machines[2].ready)
-		knownbug.Expect(t, "With two replicas down, a reboot of a third stops service.", func() error {
+		knownbug.Expect(t, "With two replicas down, a reboot of a third stops service.", "three sound replicas are connected, and answer nothing", func() error {
 			if !serves {
 				return errors.New("three sound replicas are connected, and answer nothing")
 			}
@@ -117,7 +117,7 @@ func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "crash *", "cut 01 <> 3", "cut 2 <> 4", "start *")
 		serves := s.waitFor(s.machines[2].ready)
-		knownbug.Expect(t, "After all replicas have rebooted, one of them must reach all the others.", func() error {
+		knownbug.Expect(t, "After all replicas have rebooted, one of them must reach all the others.", "all five run on sound disks, three of them are connected, and they answer nothing", func() error {
 			if !serves {
 				return errors.New("all five run on sound disks, three of them are connected, and they answer nothing")
 			}

@@ -150,7 +150,7 @@ func TestFastClocksThatAreSetBackByLessThanTheStop(t *testing.T) {
 		t.serve(t.machines)
 		lag = -t.mostLead
 	})
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
+	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", `lags by (9\.\d+|10)s`, func() error {
 		if lag > mostGain {
 			return fmt.Errorf("time lags by %v", lag)
 		}
@@ -264,7 +264,7 @@ func TestANewDiskJoinsThoughOneLinkIsBroken(t *testing.T) {
 		joined = t.runUntil(10*time.Second, func() bool { return m.process != nil && m.process.node.Status().Role == replica.RoleVoter })
 		t.wantNoLoss()
 	})
-	knownbug.Expect(t, "A new disk joins only once it has working links with a majority of the others.", func() error {
+	knownbug.Expect(t, "A new disk joins only once it has working links with a majority of the others.", "it joined only when the link was mended", func() error {
 		if !joined {
 			return errors.New("it joined only when the link was mended")
 		}

@@ -283,7 +283,7 @@ func TestAFirstVoterThatIsFoundedAgainWhileTheOthersAreDown(t *testing.T) {
 		alone.requireAnswers(alone.machines)
 		m.process.node.Notified(c.name, c.roster.Encode(), false)
 		alone.runFor(time.Second)
-		knownbug.Expect(t, "Running init on the first voter of a grown cluster, while the others are down, founds a second cluster.", func() error {
+		knownbug.Expect(t, "Running init on the first voter of a grown cluster, while the others are down, founds a second cluster.", "it serves an empty store, though the others have called it", func() error {
 			if m.ready() {
 				return errors.New("it serves an empty store, though the others have called it")
 			}

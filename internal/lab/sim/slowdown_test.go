@@ -79,7 +79,7 @@ func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
 			t.Errorf("at %d MiB a second, p99 more than doubled", speed>>20)
 		}
 	}
-	knownbug.Expect(t, "Cleanup can more than double p99.", func() error {
+	knownbug.Expect(t, "Cleanup can more than double p99.", `to \d\.\d+ms`, func() error {
 		const littleToSpare = 25 << 20
 		if usual, during := checkpointSlowdown(t, littleToSpare); during > 2*usual {
 			return fmt.Errorf("p99 went from %v to %v", usual, during)

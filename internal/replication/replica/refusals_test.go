@@ -27,7 +27,7 @@ func TestAKeyThatWasJustMadeInAFullShareWorksThroughEveryReplica(t *testing.T) {
 			}
 		}
 		reply := s.ask(4, command.Op{Kind: command.KindIncrBy, Key: []byte("a:new" + long + "0"), N: 1}.Append(nil))
-		knownbug.Expect(t, "A key that has just taken the last room can get `OOM` through another replica.", func() error {
+		knownbug.Expect(t, "A key that has just taken the last room can get `OOM` through another replica.", "gets OOM", func() error {
 			if strings.HasPrefix(reply, "OOM") {
 				return fmt.Errorf("a key that exists gets %s", reply)
 			}

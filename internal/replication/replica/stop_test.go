@@ -76,7 +76,7 @@ func TestAStopOfAllAtOnceSavesABurst(t *testing.T) {
 	for save, began := new(lastSave), s.now; !save.advance(n) && s.now-began < time.Second; {
 		s.step()
 	}
-	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", func() error {
+	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", `replay 1?\d{1,6} bytes`, func() error {
 		if bytes := n.log.unsavedBytes(); bytes > alwaysReplayableBytes {
 			return fmt.Errorf("the next start must replay %d bytes", bytes)
 		}

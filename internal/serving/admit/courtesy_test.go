@@ -27,7 +27,7 @@ func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
 	if err := besideALoader(t, "lone"); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "On a busy host, a bulk load makes way only for other users of its own edge.", func() error { return besideALoader(t, "loader") })
+	knownbug.Expect(t, "On a busy host, a bulk load makes way only for other users of its own edge.", `^\d\d? of \d+ requests`, func() error { return besideALoader(t, "loader") })
 }
 
 // The other user's requests are old when they come, so nothing that the loader does can help.

@@ -16,7 +16,7 @@ func TestOneWriteThatWaitedForAnAcknowledgementIsDeep(t *testing.T) {
 	f.Begin(sentAt, Backlog{})
 	f.Add(sentAt, 2, 16_384, true)
 	f.Add(sentAt+delayedAck, 8, 83_926, false)
-	knownbug.Expect(t, "A pause can get a pipeline of long values refused.", func() error {
+	knownbug.Expect(t, "A pause can get a pipeline of long values refused.", "100 KB in one write is not deep", func() error {
 		var terms submit.Terms
 		if f.Describe(&terms); !terms.Deep {
 			return errors.New("100 KB in one write is not deep")

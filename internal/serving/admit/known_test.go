@@ -24,7 +24,7 @@ func TestLoadersThatPaceThemselvesAreNotRefused(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "A loader that sends at its own pace can be refused.", func() error {
+			knownbug.Expect(t, "A loader that sends at its own pace can be refused.", `^[1-6]?\d{1,4} of \d+ commands were refused`, func() error {
 				m := newModel(t)
 				loaders := load(m)
 				if m.run(4 * second); loaders.refusals > 0 {

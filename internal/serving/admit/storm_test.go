@@ -342,7 +342,7 @@ func TestALoaderThatASlowProgramFeedsIsNotRefused(t *testing.T) {
 // It sends just what the loader above does.
 func TestAGatewayThatLooksLikeALoaderGetsOutOfAStorm(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", func() error {
+	knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", ` 0 0 0\]$`, func() error {
 		m := newModel(t)
 		g := m.add(1, &group{rate: during(0, second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
 		if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
@@ -434,7 +434,7 @@ func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
 	if !d.outgrows(capacity) {
 		t.Error("a growing backlog was not suspected")
 	}
-	knownbug.Expect(t, "A slight overload is noticed late.", func() error {
+	knownbug.Expect(t, "A slight overload is noticed late.", "a growing backlog was not taken for one in eight intervals", func() error {
 		if !d.overloaded {
 			return errors.New("a growing backlog was not taken for one in eight intervals")
 		}

@@ -183,7 +183,7 @@ func TestAScriptDoesNotReachARestoredGroupBeforeItsPlans(t *testing.T) {
 	}
 	w.submit(command.Call{Program: []byte("a spend under the plan")}.Append(nil, [][]byte{[]byte(keys[1])}))
 	w.run(20 * time.Millisecond)
-	knownbug.Expect(t, "A script can spend by an old plan just after its group is restored.", func() error {
+	knownbug.Expect(t, "A script can spend by an old plan just after its group is restored.", "it would run under the allowance of the backup", func() error {
 		if reached {
 			return errors.New("it would run under the allowance of the backup")
 		}

@@ -249,7 +249,7 @@ func TestAPipelineThatBeginsInAStallIsOnlySlowed(t *testing.T) {
 	w.terms.Deep = true
 	w.incr(1)
 	w.run(2 * timeouts.GroupDown)
-	knownbug.Expect(t, "A pipeline that begins as a group stalls can be refused.", func() error {
+	knownbug.Expect(t, "A pipeline that begins as a group stalls can be refused.", "^UNKNOWN", func() error {
 		if w.replies[first] != "" {
 			return errors.New(w.replies[first])
 		}
@@ -270,7 +270,7 @@ func TestAGroupThatSlowsDownHoldsUpNobody(t *testing.T) {
 		}
 		w.run(time.Millisecond)
 	}
-	knownbug.Expect(t, "A very slow group delays the others on a shared connection.", func() error {
+	knownbug.Expect(t, "A very slow group delays the others on a shared connection.", `for 1?\d\d ms`, func() error {
 		if ms := (len(w.replies) - slices.Index(w.replies, "")) / each; ms > 50 {
 			return fmt.Errorf("the oldest command has waited for %d ms", ms)
 		}
@@ -362,7 +362,7 @@ func TestAWithdrawalNeedsOnlyItsOwnGroup(t *testing.T) {
 	w.run(untilDown)
 	withdrawal := w.submit(command.AppendWithdrawal(nil, command.NewSessionID(command.Time(zero.UnixNano()), 1), 1, 0))
 	w.run(5 * time.Millisecond)
-	knownbug.Expect(t, "With groups, a Go client can get UNKNOWN where OOM is due.", func() error {
+	knownbug.Expect(t, "With groups, a Go client can get UNKNOWN where OOM is due.", "^TRYAGAIN", func() error {
 		if w.replies[withdrawal] != command.Withdrawn.String() {
 			return errors.New(w.replies[withdrawal])
 		}

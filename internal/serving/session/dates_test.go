@@ -261,7 +261,7 @@ func TestATryGetsItsReplyAsTheReplicaThatIsAheadReturnsToAnEdge(t *testing.T) {
 	if got := tryThroughAnEdge(10 * ms); got != ok.Code() {
 		t.Fatalf("it gets %v even if the replicas agree", got)
 	}
-	knownbug.Expect(t, "A Go client behind an edge can get `UNKNOWN` when a replica that is ahead returns.", func() error {
+	knownbug.Expect(t, "A Go client behind an edge can get `UNKNOWN` when a replica that is ahead returns.", "nothing was frozen, and the try got UNKNOWN", func() error {
 		if tryThroughAnEdge(80*ms) == command.CodeUnknown {
 			return errors.New("nothing was frozen, and the try got UNKNOWN")
 		}
@@ -276,7 +276,7 @@ func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
 	tag := s.submit(try())
 	sent := s.takeOne()
 	s.reply(sent, ok)
-	knownbug.Expect(t, "After an edge was frozen, an id can outlast its end by about a tenth of a second.", func() error {
+	knownbug.Expect(t, "After an edge was frozen, an id can outlast its end by about a tenth of a second.", "a try that was dated before the freeze got its reply", func() error {
 		if _, once, _ := sent.command.Numbering(); time.Unix(0, int64(once.Arrival())).Before(epoch.Add(s.now+s.leap)) && s.answers[tag].Code() == ok.Code() {
 			return errors.New("a try that was dated before the freeze got its reply")
 		}

@@ -51,7 +51,7 @@ func TestInFormat7NothingPilesUpBehindARefusalInDoubt(t *testing.T) {
 	s.reply(later, ok)
 	s.wait(time.Second)
 	s.refuseAll(tag, command.CodeOOM)
-	knownbug.Expect(t, "Until format 8 is activated, a write that is due `OOM` can get `UNKNOWN` around a crash.", func() error {
+	knownbug.Expect(t, "Until format 8 is activated, a write that is due `OOM` can get `UNKNOWN` around a crash.", "got UNKNOWN", func() error {
 		if got := s.answers[tag]; got.Code() != command.CodeOOM {
 			return fmt.Errorf("it got %v", got)
 		}

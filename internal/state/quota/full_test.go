@@ -54,7 +54,7 @@ func TestMovingAnEntryOfALargeCollectionNeedsNoRoom(t *testing.T) {
 	for serial := range 100 {
 		slideList(t, m, 0, 50, serial)
 	}
-	knownbug.Expect(t, "A full store can refuse to move a member of a large sorted set.", func() error {
+	knownbug.Expect(t, "A full store can refuse to move a member of a large sorted set.", "needs room", func() error {
 		for move := range 2000 {
 			d := startOn(NewDraft(), m, epoch, key)
 			list, _ := listIn(d, key)

@@ -17,7 +17,7 @@ func errUnlessReplyBegins(m *Machine, line string, stamp command.Time, want stri
 }
 
 func TestACloseAfterTwoDaysCountsOnce(t *testing.T) {
-	knownbug.Expect(t, "A close over a day after its hold lapsed counts twice in a long limit.", func() error {
+	knownbug.Expect(t, "A close over a day after its hold lapsed counts twice in a long limit.", `gets \[0 \[1 20 `, func() error {
 		m := NewMachine(worldConfig)
 		apply(m, parse("hold h 1000 slide s 40 100 864000000"), epoch)
 		return errUnlessReplyBegins(m, "close h 30000 slide s 40 100 864000000", at(48*hourMs), "[0 [1 60 ")
@@ -25,7 +25,7 @@ func TestACloseAfterTwoDaysCountsOnce(t *testing.T) {
 }
 
 func TestEveryRaiseGoesBackToItsOwnStep(t *testing.T) {
-	knownbug.Expect(t, "A sliding window can refuse what fits after a hold with many raises.", func() error {
+	knownbug.Expect(t, "A sliding window can refuse what fits after a hold with many raises.", `gets \[0 98000 `, func() error {
 		m := NewMachine(worldConfig)
 		for step := range int64(16) {
 			apply(m, parse(fmt.Sprint("hold h 9000 slide s ", 1000*(step+1), " 99000 1600")), at(100*step))
@@ -39,7 +39,7 @@ func TestEveryRaiseGoesBackToItsOwnStep(t *testing.T) {
 }
 
 func TestASettleInALongTransactionClosesItsName(t *testing.T) {
-	knownbug.Expect(t, "A late reserve can open after a settle that had no room.", func() error {
+	knownbug.Expect(t, "A late reserve can open after a settle that had no room.", `gets \[1 59\]`, func() error {
 		m := NewMachine(worldConfig)
 		apply(m, parse("multi settle k h 0"+strings.Repeat("; incrby k 1", command.MaxChecks)), epoch)
 		return errUnlessReplyBegins(m, "reserve k h 5 1000", epoch, "ERR")
@@ -47,7 +47,7 @@ func TestASettleInALongTransactionClosesItsName(t *testing.T) {
 }
 
 func TestTheHeldOverdraftOfADeletedLongKeyIsListed(t *testing.T) {
-	knownbug.Expect(t, "A held overdraft cannot be purged once its long key is deleted.", func() error {
+	knownbug.Expect(t, "A held overdraft cannot be purged once its long key is deleted.", "0 holds are listed", func() error {
 		m, key := NewMachine(worldConfig), strings.Repeat("k", 300)
 		for _, line := range []string{"plan set p 0 9 1000", "hold h 1000 spend 5 a=p " + key, "del " + key} {
 			apply(m, parse(line), epoch)

@@ -276,7 +276,7 @@ func TestAFloodRefusesNoHeldUpRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
 	}
 	callAs(conn, "", "shop", "staff="+strings.Repeat("x", 100<<10))
 	stream.SendMsg(makeRequest("shop", "staff=ann"))
-	knownbug.Expect(t, "In a flood, a call whose request is held up is refused, whatever its rules are.", func() error {
+	knownbug.Expect(t, "In a flood, a call whose request is held up is refused, whatever its rules are.", "got OVER_LIMIT", func() error {
 		var response rls.RateLimitResponse
 		switch got := describe(&response, stream.RecvMsg(&response)); {
 		case strings.HasPrefix(got, "OVER_LIMIT"):
@@ -429,7 +429,7 @@ func TestACallThatEnvoyGivesUpOnGetsNobodyPastALimit(t *testing.T) {
 	defer close(heldUp)
 	f.backend.observe = func(submit.Terms) { <-heldUp }
 	client := rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil))
-	knownbug.Expect(t, "A flood can make Envoy give up on its calls, and admit the requests.", func() error {
+	knownbug.Expect(t, "A flood can make Envoy give up on its calls, and admit the requests.", "DeadlineExceeded", func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
 		_, err := client.ShouldRateLimit(ctx, makeRequest("shop", "user=ann"))

@@ -57,7 +57,7 @@ func TestARequestsLimitsShareASlotThoughAPrefixLiesInsideTheirDomain(t *testing.
 	for _, key := range []string{annsAccount, "shop:team=red"} {
 		all = command.Op{Kind: command.KindDebit, Key: []byte(key), N: 1}.Append(all)
 	}
-	knownbug.Expect(t, "A prefix of --together inside an Envoy domain can get its requests refused for good.", func() error {
+	knownbug.Expect(t, "A prefix of --together inside an Envoy domain can get its requests refused for good.", "the limits of one request lie in two slots", func() error {
 		if store.Of(inOneSlot(store, all)) == slot.Crossed {
 			return errors.New("the limits of one request lie in two slots")
 		}

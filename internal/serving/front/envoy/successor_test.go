@@ -58,7 +58,7 @@ func TestASecondRoundKeepsItsCallsDate(t *testing.T) {
 
 func TestAnEdgeTakesOverFromOneThatEndsAfterItsStart(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "An edge that starts while the last is stopping does not take over its reports.", func() error {
+	knownbug.Expect(t, "An edge that starts while the last is stopping does not take over its reports.", "the report is not charged", func() error {
 		first, dir := withAReport(t, "")
 		next := startIn(t, dir, 1)
 		next.listen(t)
@@ -71,7 +71,7 @@ func TestAnEdgeTakesOverFromOneThatEndsAfterItsStart(t *testing.T) {
 }
 
 func TestReportsThatWereLeftLongAgoAreNotCharged(t *testing.T) {
-	knownbug.Expect(t, "A much later edge can charge reports that were charged by hand.", func() error {
+	knownbug.Expect(t, "A much later edge can charge reports that were charged by hand.", "a report is charged a month after it was left", func() error {
 		first, dir := withAReport(t, "")
 		dir = asIfKilled(t, first, dir)
 		files, _ := filepath.Glob(filepath.Join(dir, "*"))

@@ -21,7 +21,7 @@ func TestATenantIsToldNoOtherTenantsPrefix(t *testing.T) {
 	l := connect(t, &Server{Backend: mirror{}, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers, Presence: func() *submit.Presence { return presence }}, reader)
 	l.Ping()
 	told := (<-l.pongs).Ownership.Prefixes
-	knownbug.Expect(t, "Any user can learn the prefixes that are kept together.", func() error {
+	knownbug.Expect(t, "Any user can learn the prefixes that are kept together.", "told .*globex:", func() error {
 		if slices.Contains(told, "globex:") {
 			return fmt.Errorf("a reader of shop: was told %q", told)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheGateSaysWhenASlidingWindowsOldestHitLeaves(t *testing.T) {
-	knownbug.Expect(t, "The gate overstates the wait for a sliding window.", func() error {
+	knownbug.Expect(t, "The gate overstates the wait for a sliding window.", "t is 63,", func() error {
 		var passed atomic.Int64
 		store := submittest.New(submittest.Options{Now: func() time.Time { return time.Unix(1_800_000_000+passed.Load(), 0) }})
 		f := startWith(t, Config{Backend: store, Browser: store})
