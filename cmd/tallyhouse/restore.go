@@ -21,6 +21,7 @@ func restoreCommand() *cobra.Command {
 		group   int
 		alone   bool
 		beside  []string
+		whole   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
@@ -32,13 +33,14 @@ or a place that "backup s3://bucket/prefix --list" shows.
 
 For a store with several groups, FILE is the folder that "backup" made. Its files must
 cover every slot once. With --alone, FILE is one group's, such as a salvaged one.
-If the group has been split since, and its child runs on, --beside leaves that its slots.`,
+A group needs --beside, to learn of later splits and plans from those that run on, or else --whole-store.
+A backup from before a cluster's first split needs --beside too, if the child runs on.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Beside: beside, Rewind: rewind.given(cmd)}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Beside: beside, WholeStore: whole, Rewind: rewind.given(cmd)}
 			if cmd.Flags().Changed("group") {
 				target.Group = &group
 			}
@@ -58,7 +60,10 @@ If the group has been split since, and its child runs on, --beside leaves that i
 	// This lets one group be salvaged or resized while the others run. It is off so that one file is not taken for a
 	// whole store's backup. There is no gain to measure; journal/1780 has the reasons.
 	cmd.Flags().BoolVar(&alone, "alone", false, "restore one group of a store from its own file, without the other groups' files")
-	cmd.Flags().StringSliceVar(&beside, "beside", nil, "backup `files` of the running groups that were split from this one after FILE was taken; the same on every replica")
+	cmd.Flags().StringSliceVar(&beside, "beside", nil, "new backup `files` of running groups: all that were split from this one after FILE was taken, or else any one; the same on every replica")
+	// This lets a group be restored with no look at the others. It is off because a group that runs on may have this one's slots or
+	// newer plans; turn it on for a drill, or when every group goes back. There is no gain to measure; journal/3700 has the reasons.
+	cmd.Flags().BoolVar(&whole, "whole-store", false, "your word that every group of this store is being restored, and none runs on")
 	rewind.declare(cmd)
 	// This lets the release before run the new cluster. It is off because commands then keep that release's meanings; turn it on
 	// for a restore in the middle of an upgrade. There is no gain to measure; journal/1421 has the reasons.

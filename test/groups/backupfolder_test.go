@@ -19,7 +19,7 @@ func TestABackupsFilesHaveTheirGroupsNumbers(t *testing.T) {
 	c, folder := localtest.Start(t, threeGroups(1)), t.TempDir()
 	tool(t, true, "", "backup", folder, "--http", c.Replicas[2].HTTP+"/"+c.Replicas[0].HTTP+"/"+c.Replicas[1].HTTP)
 	for number := range 3 {
-		restored := tool(t, true, "", "restore", folder, "--group", fmt.Sprint(number), "--id=0", "--peers=127.0.0.1:1", "--data", t.TempDir(), "--marker-dir", t.TempDir())
+		restored := tool(t, true, "", "restore", folder, "--whole-store", "--group", fmt.Sprint(number), "--id=0", "--peers=127.0.0.1:1", "--data", t.TempDir(), "--marker-dir", t.TempDir())
 		slots := regexp.MustCompile(`slots \S+`).FindAllString(restored, 1)[0]
 		tool(t, true, slots, "backup", "--verify", filepath.Join(folder, fmt.Sprintf("group-%d.backup", number)))
 	}

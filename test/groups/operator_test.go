@@ -104,7 +104,7 @@ func TestAStoreIsBackedUpAndRestoredWhole(t *testing.T) {
 	must(t, os.Link(aside, aside+".backup"))
 	restore(false, "overlap", folder, "--group", "1")
 	must(t, os.Remove(last))
-	restore(true, "slots 5461-10921", folder, "--group", "1")
+	restore(true, "slots 5461-10921", folder, "--group", "1", "--beside", backUpAlone(t, c.Replicas[0]))
 	must(t, c.Start(localtest.Context(t)))
 	edge.await("GET {c}", "70")
 	edge.expect("INCR {c}", "71", "GET {a}", "71")

@@ -48,7 +48,7 @@ func TestARestoredGroupGetsTheChangesOfPlansThatItHasMissed(t *testing.T) {
 	c.Edges[0].Kill()
 	lost.Kill()
 	must(t, os.RemoveAll(lost.Dir))
-	tool(t, true, "", "restore", folder, "--group", "0", "--data", lost.Dir, "--id", "0", "--peers", lost.Peer)
+	tool(t, true, "", "restore", folder, "--group", "0", "--data", lost.Dir, "--id", "0", "--peers", lost.Peer, "--whole-store") // which is untrue
 	must(t, errors.Join(lost.Start(), lost.WaitReady(localtest.Context(t))))
 	backwards := c.Replicas[2].HTTP + "/" + c.Replicas[1].HTTP + "/" + lost.HTTP
 	tool(t, true, "groups 0 and 1 have different plans", "status", "--http", backwards)

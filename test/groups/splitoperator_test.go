@@ -118,7 +118,9 @@ func TestAParentIsRestoredFromBeforeItsSplitBesideItsChild(t *testing.T) {
 	must(t, os.RemoveAll(parent.Dir))
 	tool(t, true, "", "backup", ofChild, "--alone", "--http", child[0].HTTP)
 	restore := []string{"restore", old, "--data", parent.Dir, "--id", "0", "--peers", parent.Peer, "--beside"}
-	tool(t, false, "does not come from a split", append(restore, old)...)
+	tool(t, false, "is no group", append(restore, old)...)
+	stranger := backUpAlone(t, localtest.Start(t, oneCluster(1)).Replicas[0])
+	tool(t, false, "split from another cluster", restoreOf(parent, stranger, "--beside", ofChild)...)
 	tool(t, true, "with slots 0-8191", append(restore, ofChild)...)
 	must(t, c.Start(localtest.Context(t)))
 	edge.await("GET {b}", "1")

@@ -90,7 +90,9 @@ func TestASplitThatIsKilledAfterItsReleaseIsOnlyFinished(t *testing.T) {
 	defer between.Close()
 	exec.CommandContext(ctx, localtest.Binary(t), "split", "--watch", "200ms", "--http", between.Listener.Addr().String()).Run()
 
-	follow(t, c, c.Replicas) // a standby
+	standby := follow(t, c, c.Replicas)
+	tool(t, false, "is unfinished", splitOf(c.Replicas, "--slots", "0-4095")...)
+	tool(t, false, "is unfinished", splitOf(c.Replicas, "--to", standby[0].Peer)...)
 	if out := tool(t, true, "/"+child[0].HTTP, splitOf(c.Replicas)...); strings.Contains(out, "now belong") {
 		t.Errorf("it has split again:\n%s", out)
 	}

@@ -28,6 +28,9 @@ func TestUpgrades(t *testing.T) {
 			if previous.newest >= format.Eight {
 				t.Run("of a promoted follower", func(t *testing.T) { promoteInAnUpgrade(t, previous, this) })
 			}
+			if previous.newest == format.Eight {
+				t.Run("and a split", func(t *testing.T) { splitInAnUpgrade(t, previous, this) })
+			}
 			t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
 		})
 	}

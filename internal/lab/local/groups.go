@@ -50,7 +50,7 @@ func (c Config) restoring() (verbs [][]string, err error) {
 		return [][]string{{"restore", c.Backup}}, err
 	}
 	for group := range c.Groups {
-		verbs = append(verbs, []string{"restore", c.Backup, "--group", strconv.Itoa(group)})
+		verbs = append(verbs, []string{"restore", c.Backup, "--whole-store", "--group", strconv.Itoa(group)})
 	}
 	return verbs, err
 }

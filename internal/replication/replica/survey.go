@@ -21,6 +21,8 @@ type SurveyAnswer struct {
 	Cluster uint64      `json:"cluster"`
 	ID      int         `json:"id"`
 	Survey  slot.Survey `json:"survey"`
+	// SawHolds means that it has looked for the holds that span slots, which release 0.2 does not.
+	SawHolds bool `json:"saw_holds"`
 }
 
 // surveyor counts the commands that the front ends submit. It is no part of the state.
@@ -85,6 +87,7 @@ func (s *Server) Survey(ctx context.Context, watch, linger time.Duration) (answe
 		}
 	case slot.Counted:
 		unclosed, err = s.awaitCloses(ctx, untilCrossed, &v.ownership.Store)
+		answer.SawHolds = true
 		next = &surveyor{ownership: v.ownership, seen: slot.NewSurvey()}
 	}
 	if err == nil && answer.Survey.Crossed.Count == 0 {

@@ -174,7 +174,7 @@ func TestTheNameOfAHoldThatIsOpenInOneGroupIsRefusedForGood(t *testing.T) {
 	w.expect(w.send(command.KindForget, "call"), "ERR the id is an open hold")
 }
 
-func TestAScriptDoesNotReachARestoredGroupBeforeItsPlans(t *testing.T) {
+func TestAScriptDoesNotReachAPromotedGroupBeforeItsPlans(t *testing.T) {
 	w, reached := newPlanned(t), false
 	restoreWithAnOldPlan(w, 1)
 	w.groups[1].ignores = func(cmd command.Command) bool {
@@ -183,9 +183,9 @@ func TestAScriptDoesNotReachARestoredGroupBeforeItsPlans(t *testing.T) {
 	}
 	w.submit(command.Call{Program: []byte("a spend under the plan")}.Append(nil, [][]byte{[]byte(keys[1])}))
 	w.run(20 * time.Millisecond)
-	knownbug.Expect(t, "A script can spend by an old plan just after its group is restored.", "it would run under the allowance of the backup", func() error {
+	knownbug.Expect(t, "A script can spend by an old plan just after its group's standby is promoted.", "it would run under the allowance that the standby had", func() error {
 		if reached {
-			return errors.New("it would run under the allowance of the backup")
+			return errors.New("it would run under the allowance that the standby had")
 		}
 		return nil
 	})

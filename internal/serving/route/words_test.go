@@ -161,7 +161,7 @@ func TestANewEdgeWithAnOldListServesNoKeyOfAForgottenChild(t *testing.T) {
 	s.restart(s.parent)
 	again := s.connect(0).incr(2)
 	s.run(5 * time.Millisecond)
-	knownbug.Expect(t, "A group that is restored from before its split can serve its child's keys.", "the counter has counted to 1 in both", func() error {
+	knownbug.Expect(t, "A cluster that is restored from before its first split can serve its child's keys.", "the counter has counted to 1 in both", func() error {
 		if s.replies[again] == "1" {
 			return errors.New("the counter has counted to 1 in both")
 		}

@@ -42,26 +42,34 @@ func (f family) yields(late, heir int) bool {
 	return false
 }
 
-// Beside returns the ownership of a cluster that is restored from before a split, whose child runs on with the slots that it got then.
-func (o *Ownership) Beside(child *Ownership) (*Ownership, error) {
-	if child == nil || child.Born == 0 {
-		return nil, errors.New("that group does not come from a split")
+// Beside returns the ownership of a cluster that is restored while another group runs on. That keeps the slots which
+// it has got from this one since. If there are none, it returns the same pointer.
+func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
+	if !other.IsGroup() {
+		return nil, errors.New("that cluster is no group of a store")
 	}
-	next := *cmp.Or(o, &Ownership{Store: child.Store, Ranges: Set{Part(0, 1)}})
-	if next.Name != child.Name {
-		return nil, fmt.Errorf("that group belongs to store %s, and this one to %s", child.Name, next.Name)
+	next := *cmp.Or(o, &Ownership{Store: other.Store, Ranges: Set{Part(0, 1)}})
+	if next.Name != other.Name {
+		return nil, fmt.Errorf("that group belongs to store %s, and this one to %s", other.Name, next.Name)
 	}
+	younger := other.Born > next.Born
 	gift := SetOf(func(s Slot) bool {
-		return child.Owns(s) || slices.ContainsFunc(child.Children, func(c Child) bool { return c.Ranges.Has(s) })
+		return next.Owns(s) && (other.Owns(s) || younger && slices.ContainsFunc(other.Children, func(c Child) bool { return c.Ranges.Has(s) }))
 	})
+	if len(gift) == 0 {
+		return o, nil
+	}
+	if !younger {
+		return nil, errors.New("that group has this one's slots, and does not come from a split of it")
+	}
 	if err := next.CheckGift(gift); err != nil {
 		return nil, err
 	}
-	next.Version, next.Ranges = max(next.Version, child.Born)+1, next.without(gift)
+	next.Version, next.Ranges = max(next.Version, other.Born)+1, next.without(gift)
 	at := len(next.Children)
 	if next.Splitting() { // that child must stay the last
 		at--
 	}
-	next.Children = slices.Insert(slices.Clone(next.Children), at, Child{Born: child.Born, State: Released, Ranges: gift})
+	next.Children = slices.Insert(slices.Clone(next.Children), at, Child{Born: other.Born, State: Released, Ranges: gift})
 	return &next, nil
 }

@@ -110,25 +110,33 @@ func Files(path string) (paths []string, err error) {
 
 var errEnough = errors.New("the rest is not needed")
 
-// ownershipIn reads only the head of a backup.
-func ownershipIn(path string) (ownership *slot.Ownership, err error) {
+// coverIn reads only the head of a backup.
+func coverIn(path string) (cover paxos.Cover, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return cover, err
 	}
 	defer file.Close()
 	b, err := open(file)
 	if err != nil {
-		return nil, err
+		return cover, err
 	}
 	_, err = checkpoint.ReadBackup(b.rest, func(cut checkpoint.Cut, _ int) (err error) {
-		ownership, err = ownershipAt(cut)
+		cover, err = paxos.ParseCover(cut.Cover)
 		return cmp.Or(err, errEnough)
 	}, nil)
 	if err != errEnough {
+		return cover, err
+	}
+	return cover, nil
+}
+
+func ownershipIn(path string) (*slot.Ownership, error) {
+	cover, err := coverIn(path)
+	if err != nil {
 		return nil, err
 	}
-	return ownership, nil
+	return slot.ParseOwnership(cover.Identity.Ownership)
 }
 
 func ownershipAt(cut checkpoint.Cut) (*slot.Ownership, error) {

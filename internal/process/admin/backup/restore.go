@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -37,8 +37,10 @@ type Restore struct {
 	// Group chooses one from the backup of a store. Alone takes one group's file without the others.
 	Group *int
 	Alone bool
-	// Beside are backups of the groups that have been split from this one since its own was taken.
+	// Beside are new backups of groups that run on, among them all that have been split from this one since its own was taken.
 	Beside []string
+	// WholeStore is an operator's word that no other group runs on.
+	WholeStore bool
 
 	// replaces is the record in the folder, if that is a follower's which is being promoted.
 	replaces *replica.Standby
@@ -62,14 +64,14 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		}
 		return nil
 	})
-	if err == nil && len(r.Beside) > 0 {
-		err = s.addPlansOf(r.Beside[0])
-	}
 	if err == nil && r.Rewind == nil {
 		err = b.lag.confirm(summary.Taken, time.Now())
 	}
 	if err == nil && !r.Alone {
 		err = requireWhole(restoreAll, summary.Group)
+	}
+	if err == nil {
+		err = r.requireWordOnOthers(summary)
 	}
 	if err != nil {
 		return summary, err
@@ -97,15 +99,16 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		return summary, err
 	}
 	ownership = ownership.Restored()
-	for _, path := range r.Beside {
-		child, err := ownershipIn(path)
-		if err == nil {
-			ownership, err = ownership.Beside(child)
+	if len(r.Beside) > 0 {
+		if ownership, err = r.slotsBeside(ownership, cover); err != nil {
+			return summary, err
 		}
+		plans, err := plansIn(r.Beside[0])
 		if err != nil {
-			return summary, fmt.Errorf("--beside %s: %w", path, err)
+			return summary, fmt.Errorf("--beside %s: %w", r.Beside[0], err)
 		}
-		origin, summary.Group = append(origin, ownership.Encode()...), replica.DescribeGroup(ownership)
+		s.blocks, s.lastWrite = append(s.blocks, plans.blocks...), max(s.lastWrite, plans.lastWrite)
+		origin, summary.Group = slices.Concat(origin, []byte(ownership.Encode()), plans.hash(0)), replica.DescribeGroup(ownership)
 	}
 	if ownership != nil && cover.Format < format.Eight {
 		return summary, errors.New("a group needs format 8, so leave out --keep-format")
@@ -128,31 +131,6 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	return summary, found(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
 		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })
 	})
-}
-
-func isPlan(e *quota.Entry) bool {
-	_, ok := command.PlanOf(e.Key)
-	return ok && e.Kind == quota.EntryOnce
-}
-
-// addPlansOf takes those of a child's backup. The parent's own may have been deleted before the split, which leaves no record.
-func (s *restored) addPlansOf(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	b, err := open(file)
-	if err != nil {
-		return err
-	}
-	_, _, err = b.read(func(int, int) {}, func(e *quota.Entry, _ bool) error {
-		if isPlan(e) {
-			s.add(e)
-		}
-		return nil
-	})
-	return err
 }
 
 // firstGeneration is older than any that a machine would give a set of holds.

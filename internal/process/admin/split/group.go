@@ -138,8 +138,15 @@ func (g *group) step(ctx context.Context, step replica.SplitStep) error {
 	})
 }
 
+// findings is what the voters have seen together.
+type findings struct {
+	*slot.Survey
+	// missesHolds means that some have not looked at the open holds.
+	missesHolds bool
+}
+
 // survey needs every voter that is at work. It begins again if one fails, unless that is to go unnoticed for too long.
-func (g *group) survey(ctx context.Context, d, linger time.Duration) (seen *slot.Survey, err error) {
+func (g *group) survey(ctx context.Context, d, linger time.Duration) (seen *findings, err error) {
 	err = g.await(ctx, d+timeouts.SplitStep, func() error {
 		seen, err = g.surveyOnce(ctx, d, linger)
 		return err
@@ -148,7 +155,7 @@ func (g *group) survey(ctx context.Context, d, linger time.Duration) (seen *slot
 }
 
 // surveyOnce ends as soon as any voter has had to refuse a command on trial.
-func (g *group) surveyOnce(ctx context.Context, d, linger time.Duration) (*slot.Survey, error) {
+func (g *group) surveyOnce(ctx context.Context, d, linger time.Duration) (*findings, error) {
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	type result struct {
@@ -166,11 +173,11 @@ func (g *group) surveyOnce(ctx context.Context, d, linger time.Duration) (*slot.
 		}()
 	}
 	var problems error
-	total, heard := slot.NewSurvey(), map[int]bool{}
+	total, heard := &findings{Survey: slot.NewSurvey()}, map[int]bool{}
 	for range addrs {
 		r := <-results
 		if problems = errors.Join(problems, r.err); r.err == nil && r.Cluster == g.state.Cluster && !heard[r.ID] {
-			heard[r.ID] = true
+			heard[r.ID], total.missesHolds = true, total.missesHolds || !r.SawHolds
 			total.Add(&r.Survey)
 		}
 		if total.Crossed.Count > 0 && g.ownership.Stage() == slot.StageTried {

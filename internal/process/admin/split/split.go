@@ -46,20 +46,15 @@ func (r Request) Run(ctx context.Context, client status.Client, out io.Writer) e
 	switch stage := s.parent.ownership.Stage(); {
 	case stage == slot.StageCeded && (r.Undo || r.Check):
 		return errors.New("the slots of the last split are its child's already, which cannot be undone: run 'tallyhouse split' alone to finish it")
-	case stage == slot.StageCeded:
-		s.say("finishing the split that gave away slots %s", s.parent.ownership.Leaving().Ranges)
-	case r.ChildLost:
+	case stage != slot.StageCeded && r.ChildLost:
 		return errors.New("this group keeps no keys for a child; a group that is lost after its split has ended is restored from its backup")
 	case r.Undo:
 		return s.undo(ctx)
-	case s.parent.ownership.Unconcluded() && !r.Check:
-		s.say("finishing the split that gave away slots %s", s.parent.ownership.Youngest().Ranges)
-		child, _ := s.child()
-		return s.conclude(ctx, child)
-	default:
-		if err := s.begin(ctx); s.parent.ownership.Stage() != slot.StageCeded {
-			return err
-		}
+	case stage == slot.StageCeded, s.parent.ownership.Unconcluded() && !r.Check:
+		return s.resume(ctx)
+	}
+	if err := s.begin(ctx); s.parent.ownership.Stage() != slot.StageCeded {
+		return err
 	}
 	return s.finish(ctx)
 }
@@ -154,13 +149,16 @@ func (s *run) count(ctx context.Context, c choice) (slot.Set, error) {
 	if err != nil {
 		return nil, err
 	}
+	if linger > 0 && seen.missesHolds && !s.AbandonHolds {
+		return nil, errors.New("a voter of release 0.2 cannot tell whether a split would keep holds from being closed: upgrade the voters, or give --abandon-holds")
+	}
 	if c.gift == nil {
 		c.gift = seen.Half(c.Ranges)
 	}
 	if load := seen.LoadOf(c.Ranges); load > 0 {
 		s.say("slots %s have %.0f%% of %d commands", c.gift, 100*float64(seen.LoadOf(c.gift))/float64(load), load)
 	}
-	return c.gift, errors.Join(s.judge(seen, seen.LoadOf(c.Ranges)), c.CheckGift(c.gift))
+	return c.gift, errors.Join(s.judge(seen.Survey, seen.LoadOf(c.Ranges)), c.CheckGift(c.gift))
 }
 
 func (s *run) judge(seen *slot.Survey, load uint64) error {
@@ -203,7 +201,7 @@ func (s *run) try(ctx context.Context) error {
 	if err != nil || seen.Crossed.Count+seen.Direct.Count == 0 {
 		return err
 	}
-	return s.judge(seen, 0)
+	return s.judge(seen.Survey, 0)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

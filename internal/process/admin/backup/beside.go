@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// A group's backup cannot tell which slots the group has given away since, or which plans have changed.
+// Only the groups that run on know that, so a restore takes both from new backups of theirs.
+
+// requireWordOnOthers leaves a promoted follower alone, which says for itself how much it lacks.
+func (r Restore) requireWordOnOthers(s Summary) error {
+	switch {
+	case r.WholeStore && len(r.Beside) > 0:
+		return errors.New("--whole-store says that no other group runs on, and --beside names one")
+	case s.Group == nil || r.replaces != nil || r.WholeStore || len(r.Beside) > 0:
+		return nil
+	}
+	return errors.New("this group may have been split, and plans may have changed, since its backup was taken. " +
+		"Save the groups that have been split from it since, or else any other that runs, with 'backup FILE --alone', and name those files in --beside. " +
+		"If no other group runs on, give --whole-store")
+}
+
+// slotsBeside returns what is left to a group that is restored with a cover.
+func (r Restore) slotsBeside(ownership *slot.Ownership, cover paxos.Cover) (_ *slot.Ownership, err error) {
+	for _, path := range r.Beside {
+		if ownership, err = giveWayTo(path, ownership, cover); err != nil {
+			return nil, fmt.Errorf("--beside %s: %w", path, err)
+		}
+	}
+	return ownership, nil
+}
+
+func giveWayTo(path string, ours *slot.Ownership, cover paxos.Cover) (*slot.Ownership, error) {
+	other, err := coverIn(path)
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := slot.ParseOwnership(other.Identity.Ownership)
+	if err != nil {
+		return nil, err
+	}
+	left, err := ours.Beside(theirs)
+	switch {
+	case err != nil:
+		return nil, err
+	case left != ours && other.Identity.Secrets.Entries != cover.Identity.Secrets.Entries: // which, unlike a name, outlasts a restore
+		return nil, errors.New("that group was split from another cluster")
+	case other.Format > cover.Format:
+		return nil, fmt.Errorf("that group is in format %d, so leave out --keep-format", other.Format)
+	}
+	return left, nil
+}
+
+func isPlan(e *quota.Entry) bool {
+	_, ok := command.PlanOf(e.Key)
+	return ok && e.Kind == quota.EntryOnce
+}
+
+// plansIn returns those that replace all of a restored group's own. One of them may have been deleted before a first split, which leaves no record.
+func plansIn(path string) (plans restored, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return plans, err
+	}
+	defer file.Close()
+	b, err := open(file)
+	if err != nil {
+		return plans, err
+	}
+	_, _, err = b.read(func(int, int) {}, func(e *quota.Entry, _ bool) error {
+		if isPlan(e) {
+			plans.add(e)
+		}
+		return nil
+	})
+	return plans, err
+}

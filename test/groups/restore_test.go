@@ -1,0 +1,56 @@
+package groups
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
+
+func backUpAlone(t *testing.T, p *local.Process) (file string) {
+	t.Helper()
+	file = filepath.Join(t.TempDir(), "alone")
+	tool(t, true, "", "backup", file, "--alone", "--http", p.HTTP)
+	return file
+}
+
+func restoreOf(p *local.Process, args ...string) []string {
+	return append([]string{"restore", "--data", p.Dir, "--id", "0", "--peers", p.Peer}, args...)
+}
+
+func TestAGroupIsRestoredOnlyWithTheSplitsAndPlansOfThoseThatRunOn(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, threeGroups(1))
+	edge, folder, lost := connect(t, c.Edges[0]), filepath.Join(t.TempDir(), "backup"), c.Replicas[0]
+	edge.expect("TH.PLAN SET pro ALLOWANCE 100", "OK", "SET {f} 100", "OK") // in slot 3168
+	tool(t, true, "", "backup", folder, "--http", c.List(local.HTTP))
+	child := follow(t, c, c.Group(0))
+	tool(t, true, "is done", splitOf(c.Group(0), "--slots", "0-3200")...)
+	edge.expect("TH.PLAN SET pro ALLOWANCE 5", "OK")
+
+	c.Edges[0].Kill() // or it would repair the plans
+	must(t, lost.Wipe())
+	restore := restoreOf(lost, folder, "--group", "0")
+	tool(t, false, "may have been split", restore...)
+	tool(t, false, "does not come from a split", append(restore, "--beside", filepath.Join(folder, "group-0.backup"))...)
+	running := backUpAlone(t, c.Replicas[1]) + "," + backUpAlone(t, child[0])
+	tool(t, false, "--beside names one", append(restore, "--beside", running, "--whole-store")...)
+	tool(t, true, "with slots 3201-5460", append(restore, "--beside", running)...)
+	must(t, errors.Join(lost.Start(), lost.WaitReady(localtest.Context(t))))
+	connect(t, lost).expect("GET {f}", "WRONGGROUP", "EVAL return(redis.call('TH.SPEND',KEYS[1],50,'PLAN','pro')) 1 {b}", "[0 5")
+}
+
+func TestAChildIsRestoredBesideItsParent(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	child := follow(t, c, c.Replicas)[0]
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	own := backUpAlone(t, child)
+	must(t, child.Wipe())
+	tool(t, true, "with slots 8192-16383", restoreOf(child, own, "--alone", "--beside", backUpAlone(t, c.Replicas[0]))...)
+}
