@@ -801,4 +801,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3536: [3536: An interrupted init left a folder in use](3536-an-interrupted-init-left-a-folder-in-use.md)
 - 3537: [3537: A backup did not follow one address](3537-a-backup-did-not-follow-one-address.md)
 - 3538: [3538: A full share refused a close](3538-a-full-share-refused-a-close.md)
+- 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
+- 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
 - 4100: [An expected failure names its symptom](4100-an-expected-failure-names-its-symptom.md)
