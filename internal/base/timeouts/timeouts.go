@@ -249,6 +249,9 @@ const (
 	// LateUsage is how long a report may be on its way, and still count though its window has ended. It outlasts a failover, since
 	// the call may be a request's own, which fails if it counts nowhere. After a date was refused, none is given for UndatedUsage.
 	LateUsage, UndatedUsage = time.Second, 10 * time.Second
+	// LeftUsage is how long after an edge's end another may charge the reports that it left. That outlasts
+	// a supervisor's longest pause between restarts. Later, an operator may have charged them by hand.
+	LeftUsage = time.Hour
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
 	CopyOfUsageRetry = 10 * time.Second
 	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.

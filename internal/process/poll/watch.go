@@ -20,7 +20,12 @@ import (
 
 // Watch returns a listener whose connections know how old their input can be. It returns one that is
 // not TCP, or is watched already, as it is. Whoever dials before this call may be as old as the process.
-func Watch(l net.Listener) net.Listener {
+func Watch(l net.Listener) net.Listener { return watchPort(l, false) }
+
+// WatchAges is a Watch that costs a read nothing, and ends no connection. An Arrival's Latest is the time of its read.
+func WatchAges(l net.Listener) net.Listener { return watchPort(l, true) }
+
+func watchPort(l net.Listener, agesOnly bool) net.Listener {
 	tcp, ok := l.(*net.TCPListener)
 	if !ok {
 		return l
@@ -29,10 +34,12 @@ func Watch(l net.Listener) net.Listener {
 	if err != nil {
 		return l
 	}
-	watched := &watchedListener{TCPListener: tcp, raw: raw}
-	raw.Control(askForDates)
-	raw.Control(limitHandshakes)
-	raw.Control(bequeathOptions)
+	watched := &watchedListener{TCPListener: tcp, raw: raw, agesOnly: agesOnly}
+	if !agesOnly {
+		raw.Control(askForDates)
+		raw.Control(limitHandshakes)
+		raw.Control(bequeathOptions)
+	}
 	watched.look()
 	return watched
 }
@@ -40,7 +47,8 @@ func Watch(l net.Listener) net.Listener {
 // watchedListener is for one goroutine that accepts.
 type watchedListener struct {
 	*net.TCPListener
-	raw syscall.RawConn
+	raw      syscall.RawConn
+	agesOnly bool
 	// emptyAt is when no connection was waiting. At first that is the start of the process.
 	emptyAt time.Duration
 	vigil   vigil
@@ -88,7 +96,9 @@ func (l *watchedListener) watch(conn *net.TCPConn, emptyAt time.Duration) (net.C
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	_ = conn.SetKeepAliveConfig(keepAlive) // it fails only if the connection has ended
+	if !l.agesOnly {
+		_ = conn.SetKeepAliveConfig(keepAlive) // it fails only if the connection has ended
+	}
 	w := &Watched{TCPConn: conn, raw: raw, origin: origin{l, emptyAt}}
 	w.emptyAt.Store(int64(emptyAt))
 	return w, nil
@@ -126,7 +136,9 @@ func (w *Watched) Read(p []byte) (n int, err error) {
 			n, err = w.socket.receive(p)
 		}
 		n, err = w.socket.passUrgentByte(p, n, err)
-		if n > 0 {
+		if n > 0 && w.listener.agesOnly {
+			w.arrived = Arrival{epoch.Add(time.Duration(emptyAt)), epoch.Add(at)}
+		} else if n > 0 {
 			w.arrived = w.socket.arrival(time.Duration(emptyAt))
 		}
 		w.emptyAt.Store(int64(w.backlog.afterRead(int(fd), time.Duration(emptyAt), at, n, len(p))))
@@ -144,9 +156,11 @@ func (w *Watched) Read(p []byte) (n int, err error) {
 }
 
 func (w *Watched) beginWatch(fd uintptr) {
-	askForDates(fd)
 	watcher.add(w, int32(fd))
-	clients.add(&w.socket, int(fd))
+	if !w.listener.agesOnly {
+		askForDates(fd)
+		clients.add(&w.socket, int(fd))
+	}
 }
 
 func (w *Watched) readError(cause error) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy"
@@ -122,7 +123,7 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir, route string) 
 	if err != nil {
 		return nil, err
 	}
-	counted := &limit.Listener{Listener: limit.ReadingDoor(listener), Places: n.connections, AdmitsWhenFull: n.guard.Users != nil}
+	counted := &limit.Listener{Listener: limit.ReadingDoor(poll.WatchAges(listener)), Places: n.connections, AdmitsWhenFull: n.guard.Users != nil}
 	n.countConnections("grpc", counted.Stats)
 	server := envoy.New(envoy.Config{
 		Backend:          envoy.ByDomain{Backend: e, Store: e.Store, AwaitStore: e.AwaitStore},
@@ -137,7 +138,7 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir, route string) 
 		StrangersBuffers: n.strangersBuffers,
 		IdleTimeout:      n.Limits.IdleTimeout,
 		Now:              b.Now,
-		Cluster:          func() uint64 { return e.Presence().Cluster },
+		Clusters:         e.Clusters,
 		Route:            route,
 		TakesDates:       func() bool { return !e.HasOldGroup() },
 		Metrics:          n.metrics,

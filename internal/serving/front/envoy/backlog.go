@@ -150,12 +150,23 @@ func (b *backlog) waiting() int {
 	return b.reports
 }
 
-// close returns the sums as they are at the end, and whether the next process will find them.
-func (b *backlog) close() (left []sum, passedOn bool) {
+// touchCopy reports false if there is none.
+func (b *backlog) touchCopy(now time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.copy.files != nil {
+		b.copy.files.Touch(now)
+	}
+	return b.copy.files != nil
+}
+
+// close returns the sums as they are at the end, which the caller must log, and the file in which the next process will find them, if any.
+func (b *backlog) close(now time.Time) (left []sum, file string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, serial := range slices.Sorted(maps.Keys(b.bySerial)) {
+		b.bySerial[serial].Logged = true
 		left = append(left, *b.bySerial[serial])
 	}
-	return left, b.copy.close()
+	return left, b.copy.close(now)
 }

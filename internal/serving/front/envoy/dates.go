@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -104,4 +106,20 @@ func rewriteOps(cmd command.Command, rewrite func(command.Op) command.Op) (out c
 		out = rewrite(op).Append(out)
 	}
 	return out
+}
+
+var errUndated = errors.New("it waited unread for so long that its window may have ended")
+
+// dateOf is by the cluster's clock.
+func (r *reports) dateOf(t time.Time) time.Time { return r.now().Add(-time.Since(t)) }
+
+// mayHaveLapsed reports whether a check is a report that may have lain in its socket until it no longer counts in full.
+// Nobody can tell, since the kernel dates only the last of the packets that wait.
+func (r *reports) mayHaveLapsed(call *rpc.Call, c *check) bool {
+	if call.Unread < timeouts.LateUsage || !c.isReport() {
+		return false
+	}
+	s := newSum("", "", c.op(), nil, r.dateOf(call.Arrived.Add(-call.Unread)))
+	s.lapse(r.now())
+	return s.Op.N < c.op().N
 }

@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,6 +143,10 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	if barredFor != "" {
 		h.server.config.Audit.Denied(h.caller(user.Name()), barredFor)
 	}
+	if slices.ContainsFunc(checks, func(c *check) bool { return h.server.reports.mayHaveLapsed(call, c) }) {
+		h.shed(call, user, domain, checks) // the backlog charges what still counts
+		return
+	}
 	reports := countReports(checks)
 	hasReports := reports > 0
 	if hasReports {
@@ -160,7 +165,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 			} else if !user.Valid() { // its secret has been withdrawn since
 				sender = auth.AlreadyVetted(user.Name())
 			}
-			h.server.reports.keep(domain, sender, call.Arrived, checks)
+			h.server.reports.keep(domain, sender, call, checks)
 			h.countReporting(-reports)
 		}
 		if reason, denied := ask.Denial(err); denied {
@@ -180,7 +185,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 // shed answers a call of which no check will be run, by what its rules make of that.
 func (h *handler) shed(call *rpc.Call, user *auth.User, domain *rules.Domain, checks []*check) {
 	forgo(checks, errNoRoom)
-	kept := h.server.reports.keep(domain, user, call.Arrived, checks)
+	kept := h.server.reports.keep(domain, user, call, checks)
 	if refused(checks) || firstError(checks) != nil {
 		if kept {
 			h.crowdOutKept(call)
@@ -205,7 +210,7 @@ func (h *handler) tooLarge(call *rpc.Call, user *auth.User, message []byte) {
 	}
 	forgo(checks, errTooLarge)
 	refusal := &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}
-	if h.server.reports.keep(domain, user, call.Arrived, checks) {
+	if h.server.reports.keep(domain, user, call, checks) {
 		refusal = unjudged(keptAfter(errTooLarge))
 	}
 	if err != nil || refused(checks) || firstError(checks) != nil {

@@ -1,9 +1,11 @@
 package envoy
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 var (
 	errEdgeEnded    = errors.New("the edge's last process ended before it knew the outcome")
+	errLeftLongAgo  = errors.New("the edge's last process ended too long ago")
 	errOtherCluster = errors.New("the edge's last process took it for another cluster")
 )
 
@@ -54,47 +57,110 @@ func (c *backlogCopy) note(err error) {
 	}
 }
 
-func (c *backlogCopy) close() (isCurrent bool) {
+func (c *backlogCopy) close(now time.Time) (file string) {
 	if c.files == nil {
-		return false
+		return ""
 	}
-	isCurrent = c.files.IsCurrent()
+	if c.files.Rewrite(maps.All(c.sums)) == nil {
+		file = c.files.ItemsPath()
+	}
+	c.files.Touch(now)
 	c.files.Close()
 	c.files = nil
-	return isCurrent
+	return file
 }
 
-// Inherit takes over the reports of usage that the edge's last process left at a path, and leaves
+// Inherit takes over the reports of usage that the edge's earlier processes leave at a path, and leaves
 // this one's there for the next. The path must end with the machine's boot. It comes before Serve.
-func (s *Server) Inherit(path string) error { return s.reports.inherit(path) }
-
-func (r *reports) inherit(path string) error {
-	files, left, err := leftover.Open[sum](path)
+//
+// A report has one keeper at a time. When that ends, another process may take it over for timeouts.LeftUsage.
+// After that it is the operator's, who learns of it from one line of a log.
+func (s *Server) Inherit(path string) error {
+	files, err := leftover.Create[sum](path)
 	if err != nil {
 		return err
 	}
-	unwritten := files.Count.Load()
-	for _, s := range left {
-		unwritten -= int64(s.Reports)
-		s.ID.inherited = true
-		if s.Sent {
-			r.loseLoudly(&s, lostUnknown, errEdgeEnded)
-		} else if !r.backlog.add(&s) {
-			r.loseLoudly(&s, lostNoRoom, errEdgeEnded)
-		} else {
-			r.senders.wake(s.Domain)
+	r, c := s.reports, &s.reports.backlog.copy
+	r.leftAt, c.files, c.unfinished, c.log = path, files, files.Count, r.log
+	c.note(files.Rewrite(maps.All(c.sums)))
+	for work := range leftover.Abandoned[sum](path) {
+		r.takeOver(work)
+	}
+	return nil
+}
+
+// inheritMore is for a process that has ended since this one began. Containers may share both the folder
+// and the address, so it leaves what seems to be another store's to that edge's own next process.
+func (r *reports) inheritMore() {
+	store, _ := r.store()
+	if !r.backlog.touchCopy(time.Now()) {
+		return
+	}
+	mayBeOurs := func(s sum) bool { return s.ID.Store.Route == store.Route || store.owns(s.ID.Store) }
+	for work := range leftover.Abandoned[sum](r.leftAt) {
+		if len(work.Items) == 0 || isTooOld(work) || slices.ContainsFunc(work.Items, mayBeOurs) {
+			r.takeOver(work)
 		}
 	}
+}
+
+func isTooOld(work *leftover.Work[sum]) bool { return time.Since(work.Touched) > timeouts.LeftUsage }
+
+func (r *reports) takeOver(work *leftover.Work[sum]) {
+	tooOld, unwritten, taken := isTooOld(work), work.Count, 0
+	work.Take(func(s *sum) {
+		unwritten -= int64(s.Reports)
+		switch {
+		case s.Sent:
+			r.loseLeft(s, lostUnknown, errEdgeEnded)
+		case tooOld:
+			r.loseLeft(s, lostStopped, errLeftLongAgo)
+		default:
+			taken += s.Reports
+			r.adopt(s)
+		}
+	})
 	if unwritten > 0 {
 		r.lost.WithLabelValues(lostUnknown).Add(float64(unwritten))
 		r.log.Error("reported usage is lost", "reason", lostUnknown, "reports", unwritten, "error", errEdgeEnded)
 	}
-	if waiting := r.backlog.waiting(); waiting > 0 {
-		r.log.Warn("took over the reports of usage that the edge's last process left", "reports", waiting)
+	if taken > 0 {
+		r.log.Warn("took over the reports of usage that the edge's last process left", "reports", taken)
 	}
-	c := &r.backlog.copy
-	c.files, c.unfinished, c.log = files, files.Count, r.log
-	c.note(files.Rewrite(maps.All(c.sums)))
-	c.unfinished.Store(int64(r.backlog.waiting()))
-	return nil
+}
+
+func (r *reports) adopt(s *sum) {
+	domain := s.Domain
+	s.ID.inherited, s.Logged = true, false
+	if r.backlog.add(s) {
+		r.senders.wake(domain)
+	} else {
+		r.loseLoudly(s, lostNoRoom, errEdgeEnded)
+	}
+}
+
+// loseLeft logs no sum twice, since the operator would then charge it twice.
+func (r *reports) loseLeft(s *sum, reason string, cause error) {
+	if s.Logged {
+		r.lost.WithLabelValues(reason).Add(float64(s.Reports))
+	} else {
+		r.loseLoudly(s, reason, cause)
+	}
+}
+
+// bequeath logs what a stopping edge leaves, in case no process follows it.
+func (r *reports) bequeath() {
+	now := time.Now()
+	left, file := r.backlog.close(now)
+	for _, s := range left {
+		switch {
+		case s.Sent:
+			r.lose(&s, lostUnknown, context.Canceled)
+		case file == "":
+			r.lose(&s, lostStopped, context.Canceled)
+		case s.isBudget():
+			r.log.Error("reported usage is left to the edge's next process, and is lost if none takes it over in time",
+				"domain", s.Domain, "key", s.shownKey(), "hits", s.Op.N, "file", file, "until", now.Add(timeouts.LeftUsage))
+		}
+	}
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// startIn starts an edge of some cluster, which keeps its reports in a folder.
-func startIn(t *testing.T, dir string, cluster uint64) *fixture {
-	f := start(t, metered, Config{Cluster: func() uint64 { return cluster }})
+// startIn starts an edge of some store, which keeps its reports in a folder.
+func startIn(t *testing.T, dir string, clusters ...uint64) *fixture {
+	f := start(t, metered, Config{Clusters: func() ([]uint64, bool) { return clusters, true }})
 	if err := f.server.Inherit(filepath.Join(dir, "reports")); err != nil {
 		t.Fatal(err)
 	}

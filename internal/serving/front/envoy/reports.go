@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -33,6 +33,7 @@ const (
 	lostUnread  = "unread"  // a call that was shed or too large, and may have been a report
 	lostUnknown = "unknown" // it may have run, so to send it again could charge it twice
 	lostStopped = "stopped" // the edge ended first
+	lostUndated = "undated" // it came in a pause of the edge, before or after the end of its window
 )
 
 // reports charges the reports of usage that their own calls could not. Envoy never repeats
@@ -53,8 +54,10 @@ type reports struct {
 	inCalls atomic.Int64
 	seen    atomic.Bool
 	// stopping lifts the limit on the log, which may then be the only record of what budgets owe.
-	stopping    atomic.Bool
-	lastCluster atomic.Uint64
+	stopping     atomic.Bool
+	lastClusters atomic.Pointer[string]
+	// leftAt names the files of this edge's processes, if it has a place for them.
+	leftAt string
 
 	mu sync.Mutex
 	// So many losses have been logged in that second.
@@ -65,7 +68,8 @@ type reports struct {
 func newReports(config Config, m *metrics) *reports {
 	r := &reports{backlog: newBacklog(), senders: senders{added: map[string]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
 	r.dater.config = &r.config
-	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped} {
+	r.lastClusters.Store(new(""))
+	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped, lostUndated} {
 		r.lost.WithLabelValues(reason) // an alert cannot see the first step of a series that is new
 	}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -76,7 +80,7 @@ func newReports(config Config, m *metrics) *reports {
 }
 
 // keep takes over the reports among a call's checks that failed, and reports whether it has kept any.
-func (r *reports) keep(domain *rules.Domain, user *auth.User, arrived time.Time, checks []*check) (kept bool) {
+func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, checks []*check) (kept bool) {
 	for _, c := range checks {
 		if !c.isReport() {
 			continue
@@ -84,12 +88,12 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, arrived time.Time,
 		if r.seen.Store(true); c.err == nil {
 			continue
 		}
-		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.now().Add(-time.Since(arrived)))
-		if s.ID.Cluster = r.cluster(); s.ID.Cluster == 0 {
-			s.ID.Route = r.config.Route
-		}
+		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(call.Arrived))
+		s.ID.Store, _ = r.store()
 		if reason, err := vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
+		} else if r.mayHaveLapsed(call, c) {
+			r.lose(s, lostUndated, errUndated)
 		} else if !r.backlog.add(s) {
 			r.lose(s, lostNoRoom, c.err)
 		} else {
@@ -165,26 +169,8 @@ func (r *reports) start() (stop func()) {
 			time.Sleep(timeouts.FirstResendOfUsage)
 		}
 		stopSending()
-		left, passedOn := r.backlog.close()
-		for _, s := range left {
-			switch {
-			case s.Sent:
-				r.lose(&s, lostUnknown, context.Canceled)
-			case !passedOn:
-				r.lose(&s, lostStopped, context.Canceled)
-			case s.isBudget():
-				r.log.Error("reported usage is left to the edge's next process, and is lost if this machine has none", "domain", s.Domain, "key", s.shownKey(), "hits", s.Op.N)
-			}
-		}
+		r.bequeath()
 	}
-}
-
-// cluster returns the last that the edge has known, or zero.
-func (r *reports) cluster() uint64 {
-	if name := r.config.Cluster(); name != 0 {
-		r.lastCluster.Store(name)
-	}
-	return r.lastCluster.Load()
 }
 
 func (r *reports) countInCalls(reports int64) {

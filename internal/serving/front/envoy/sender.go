@@ -125,13 +125,10 @@ func (s *sender) sendSome() *resend {
 func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 	r := s.reports
 	s.ask(caller, one.look(), func(err error) {
-		cluster := r.cluster()
-		mayBeAnothers := one.ID.inherited && one.ID.Cluster != cluster
-		if one.ID.Cluster == 0 {
-			mayBeAnothers = one.ID.Route != r.config.Route
-		}
+		store, isComplete := r.store()
+		mayBeAnothers := one.ID.inherited && !store.owns(one.ID.Store)
 		switch {
-		case grpcCode(err) == codes.Unavailable, mayBeAnothers && cluster == 0:
+		case grpcCode(err) == codes.Unavailable, mayBeAnothers && !isComplete:
 			r.backlog.putBack(one)
 			done()
 		case mayBeAnothers:

@@ -68,8 +68,8 @@ type Config struct {
 	IdleTimeout      time.Duration // zero means never
 	// Now is the cluster's clock, or by default the machine's.
 	Now func() time.Time
-	// Cluster names the backend's, or is zero while that is not known.
-	Cluster func() uint64
+	// Clusters names the backend's one cluster, or those of its groups, as far as they have been heard.
+	Clusters func() (names []uint64, areAll bool)
 	// Route says where the edge looks for its cluster. It stands for the cluster until that is known.
 	Route string
 	// TakesDates reports whether the backend may know charges that lapse. By default it may.
@@ -108,8 +108,8 @@ func New(config Config) *Server {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	if config.Cluster == nil {
-		config.Cluster = func() uint64 { return 0 }
+	if config.Clusters == nil {
+		config.Clusters = func() ([]uint64, bool) { return nil, false }
 	}
 	if config.TakesDates == nil {
 		config.TakesDates = func() bool { return true }
@@ -138,7 +138,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		case <-polls:
 			s.health.report(s.ready())
 			s.reload()
-			s.reports.cluster() // so that it is known in an outage
+			s.reports.inheritMore()
 		case err := <-served:
 			return err
 		case <-ctx.Done():

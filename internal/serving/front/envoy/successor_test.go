@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -58,33 +56,56 @@ func TestASecondRoundKeepsItsCallsDate(t *testing.T) {
 
 func TestAnEdgeTakesOverFromOneThatEndsAfterItsStart(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "An edge that starts while the last is stopping does not take over its reports.", "the report is not charged", func() error {
-		first, dir := withAReport(t, "")
-		next := startIn(t, dir, 1)
-		next.listen(t)
-		first.server.reports.backlog.close()
-		if time.Sleep(8 * pollInterval); next.balance(annsAccount) == "nil" {
-			return errors.New("the report is not charged")
-		}
-		return nil
-	})
+	first, dir := withAReport(t, "")
+	next := startIn(t, dir, 1)
+	next.listen(t)
+	first.server.reports.bequeath()
+	eventually(t, "the report is charged", func() bool { return next.balance(annsAccount) == `"-7"` })
 }
 
-func TestReportsThatWereLeftLongAgoAreNotCharged(t *testing.T) {
-	knownbug.Expect(t, "A much later edge can charge reports that were charged by hand.", "a report is charged a month after it was left", func() error {
+func TestARunningEdgeLeavesAnotherStoresReportsToTheirOwn(t *testing.T) {
+	first, dir := withAReport(t, "elsewhere")
+	neighbour := startIn(t, dir, 1)
+	first.server.reports.bequeath()
+	neighbour.server.reports.inheritMore()
+	next := start(t, metered, Config{Route: "elsewhere"})
+	if err := next.server.Inherit(filepath.Join(dir, "reports")); err != nil || next.server.reports.backlog.waiting() != 1 {
+		t.Errorf("its own next process did not get the report: %v", err)
+	}
+}
+
+func TestReportsThatWereLeftLongAgoAreCountedAndLoggedOnce(t *testing.T) {
+	for _, wasStopped := range []bool{false, true} {
 		first, dir := withAReport(t, "")
+		if wasStopped {
+			first.server.reports.bequeath()
+		}
 		dir = asIfKilled(t, first, dir)
 		files, _ := filepath.Glob(filepath.Join(dir, "*"))
 		for _, file := range files {
-			if err := os.Chtimes(file, time.Time{}, time.Now().AddDate(0, -1, 0)); err != nil {
+			if err := os.Chtimes(file, time.Time{}, time.Now().Add(-timeouts.LeftUsage)); err != nil {
 				t.Fatal(err)
 			}
 		}
 		next := startIn(t, dir, 1)
 		next.listen(t)
-		if next.awaitReports(t); next.balance(annsAccount) != "nil" {
-			return errors.New("a report is charged a month after it was left")
+		next.awaitReports(t)
+		if logs := first.log.String() + next.log.String(); next.balance(annsAccount) != "nil" || next.lost(lostStopped) != 1 || strings.Count(logs, "hits=7") != 1 {
+			t.Errorf("the balance is %s, %d are counted, and the logs have:\n%s", next.balance(annsAccount), next.lost(lostStopped), logs)
 		}
-		return nil
-	})
+	}
+}
+
+func TestLeftReportsGoOnlyToAStoreWithAGroupOfTheirs(t *testing.T) {
+	dir := t.TempDir()
+	first := startIn(t, dir, 0x11, 0x2)
+	first.backend.broken[annsAccount] = command.CodeClusterDown
+	callAs(dial(t, first.listen(t), nil), "", "shop", "account=ann hits=7")
+	for want, groups := range map[string][]uint64{`"-7"`: {0x3, 0x2}, "nil": {0x1, 0x22}} {
+		next := startIn(t, asIfKilled(t, first, dir), groups...)
+		next.listen(t)
+		if next.awaitReports(t); next.balance(annsAccount) != want || (next.lost(lostRefused) == 1) != (want == "nil") {
+			t.Errorf("with groups %x the balance is %s, and %d are counted", groups, next.balance(annsAccount), next.lost(lostRefused))
+		}
+	}
 }

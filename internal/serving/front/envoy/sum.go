@@ -25,6 +25,8 @@ type sum struct {
 	RefilledAt float64
 	// Sent means that it may have run.
 	Sent bool
+	// Logged means that the process which left it has told the operator of it.
+	Logged bool
 
 	serial uint64
 }
@@ -34,10 +36,7 @@ type sumID struct {
 	User, Target string
 	// Window counts a fixed window's periods since the epoch, or a sliding one's steps.
 	Window int64
-	// Cluster is the one that the edge last knew when the reports came, or zero.
-	Cluster uint64
-	// Route is Config.Route of the process that they came to.
-	Route string
+	Store  storeID
 	// inherited means that they came to an earlier process.
 	inherited bool
 }

@@ -22,6 +22,8 @@ const (
 	inARound = 4
 	// leastPatienceMs is more than passes between a request and the close of a client that has only finished writing.
 	leastPatienceMs = 15
+	// A door that closes waits longestHandshake for those who are half way in, and up to longestEmptying for its queue.
+	longestHandshake, longestEmptying = 50 * time.Millisecond, 2 * time.Second
 )
 
 // Door keeps the kernel's queue of new connections so short that their callers are still there when their turn comes.
@@ -107,6 +109,30 @@ func (d *door) Accept() (net.Conn, error) {
 		}
 		conn.Close()
 	}
+}
+
+// Close lets a reading door empty first, since the kernel would reset the connections that wait, with all that they have sent.
+// Somebody must go on accepting meanwhile.
+func (d *door) Close() error {
+	if d.readsAll && d.refuseCallers() == nil {
+		time.Sleep(longestHandshake)
+		for end := time.Now().Add(longestEmptying); d.queued() > 0 && time.Now().Before(end); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return d.kernelPort.Close()
+}
+
+// refuseCallers binds the port to a device that does not exist. To new callers it then seems closed, while its queue and its handshakes stay.
+// It fails only if the port is closed.
+func (d *door) refuseCallers() error {
+	raw, err := d.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32)
+	})
 }
 
 func (d *door) queued() int { return queuedAt(d) }

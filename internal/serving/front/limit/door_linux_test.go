@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -95,6 +96,18 @@ func TestAReadingDoorLetsInThoseWhoHaveGivenUp(t *testing.T) {
 	time.Sleep(leastPatienceMs * time.Millisecond)
 	if request := next(t, d); request != "a report" {
 		t.Errorf("%q got in first", request)
+	}
+}
+
+func TestADoorThatClosesRefusesNewCallersAndKeepsItsQueue(t *testing.T) {
+	d := newDoor(t)
+	call(t, d, "a report")
+	d.refuseCallers()
+	if _, err := net.Dial("tcp", d.Addr().String()); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("a new caller got %v", err)
+	}
+	if request := next(t, d); request != "a report" {
+		t.Errorf("%q got in", request)
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 )
 
@@ -61,4 +63,16 @@ type countedConn struct {
 func (c *countedConn) Close() error {
 	defer c.uncount()
 	return c.Conn.Close()
+}
+
+// UnreadFor is the longest that the bytes which were last read, at some time, can have waited on this machine.
+// It is zero unless the port is watched. Only the reader may call it.
+func UnreadFor(conn net.Conn, readAt time.Time) time.Duration {
+	if counted, ok := conn.(*countedConn); ok {
+		conn = counted.Conn
+	}
+	if watched, ok := conn.(*poll.Watched); ok {
+		return readAt.Sub(watched.Arrival().Earliest)
+	}
+	return 0
 }

@@ -7,16 +7,12 @@ package leftover
 import (
 	"bufio"
 	"cmp"
+	"crypto/rand"
 	"encoding/gob"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"iter"
-	"maps"
 	"os"
-	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -47,74 +43,41 @@ type Change[T any] struct {
 	Removed uint64
 }
 
-// Open takes the files of that name which no running process has, and returns the items that
-// they hold, oldest first. Rewrite must follow.
-func Open[T any](name string) (*Files[T], []T, error) {
-	for n := 0; ; n++ { // containers may share both the folder and the name
-		f := &Files[T]{path: fmt.Sprint(name, "-", n)}
-		if err := f.lock(); errors.Is(err, unix.EWOULDBLOCK) {
-			continue
-		} else if err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", f.path, err)
-		}
-		items, err := f.read()
-		return f, items, err
-	}
-}
-
-func (f *Files[T]) lock() (err error) {
-	if f.counted, err = os.OpenFile(f.path+".count", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return err
+// Create makes files for this process among those of a name. Rewrite must follow.
+func Create[T any](name string) (_ *Files[T], err error) {
+	f := &Files[T]{path: name + "-" + rand.Text()[:8]}
+	if f.counted, err = os.OpenFile(f.path+".next", os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return nil, err
 	}
 	defer func() {
 		if err != nil {
 			f.counted.Close()
+			os.Remove(f.counted.Name())
 		}
 	}()
-	if err := unix.Flock(int(f.counted.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return err
+	if err := lock(f.counted); err != nil {
+		return nil, err
 	}
 	// The write takes the page, for which there might be no room once it is mapped.
 	var count [8]byte
-	if _, err := f.counted.ReadAt(count[:], 0); err != nil && err != io.EOF {
-		return err
-	}
-	if _, err := f.counted.WriteAt(count[:], 0); err != nil {
-		return err
-	}
-	page, err := unix.Mmap(int(f.counted.Fd()), 0, len(count), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err == nil {
-		f.Count = (*atomic.Int64)(unsafe.Pointer(&page[0])) // never unmapped, so that it may be used after Close
-	}
-	return err
-}
-
-// read returns no item of a file that is damaged, since the damage may hide its removal.
-func (f *Files[T]) read() (oldestFirst []T, err error) {
-	file, err := os.Open(f.path + ".items")
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
+	if _, err := f.counted.Write(count[:]); err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	items := map[uint64]T{}
-	for decoder := gob.NewDecoder(file); ; {
-		var c Change[T]
-		if err := decoder.Decode(&c); err == io.EOF || err == io.ErrUnexpectedEOF { // a kill can cut the last one short
-			break
-		} else if err != nil {
-			return nil, nil
-		}
-		if delete(items, c.Removed); c.Item != nil {
-			items[c.Serial] = *c.Item
-		}
+	page, err := unix.Mmap(int(f.counted.Fd()), 0, len(count), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
 	}
-	for _, serial := range slices.Sorted(maps.Keys(items)) {
-		oldestFirst = append(oldestFirst, items[serial])
-	}
-	return oldestFirst, nil
+	f.Count = (*atomic.Int64)(unsafe.Pointer(&page[0]))    // never unmapped, so that it may be used after Close
+	return f, os.Rename(f.counted.Name(), f.path+".count") // so nobody finds it before it is locked
 }
+
+func lock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+
+// ItemsPath names the file of items. Whoever removes it once the process has ended is the only one to have them.
+func (f *Files[T]) ItemsPath() string { return f.path + ".items" }
+
+// Touch notes that the process still ran at some time.
+func (f *Files[T]) Touch(now time.Time) { _ = os.Chtimes(f.path+".count", now, now) } // or they pass for older
 
 // IsCurrent reports whether the next process would find the items as they are now. Otherwise it would find none.
 func (f *Files[T]) IsCurrent() bool { return f.items != nil }

@@ -9,18 +9,25 @@ import (
 	"testing"
 )
 
-func open(t *testing.T, name string) (*Files[string], string) {
+func create(t *testing.T, name string) *Files[string] {
 	t.Helper()
-	f, items, err := Open[string](name)
+	f, err := Create[string](name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return f, fmt.Sprint(items)
+	return f
+}
+
+func abandoned(name string) (countsAndItems string) {
+	for w := range Abandoned[string](name) {
+		countsAndItems += fmt.Sprint(w.Count, w.Items)
+	}
+	return countsAndItems
 }
 
 func TestAFileThatIsCutAnywhereHoldsWholeChanges(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "work")
-	f, _ := open(t, name)
+	f := create(t, name)
 	f.Count.Store(3)
 	f.Rewrite(maps.All(map[uint64]*string{1: new("a")}))
 	f.Append(Change[string]{Serial: 2, Item: new("b")})
@@ -30,28 +37,26 @@ func TestAFileThatIsCutAnywhereHoldsWholeChanges(t *testing.T) {
 	var seen []string
 	for end := range len(whole) + 1 {
 		os.WriteFile(f.path+".items", whole[:end], 0o600)
-		next, items := open(t, name)
-		seen = append(seen, fmt.Sprint(next.Count.Load(), items))
-		next.Close()
+		seen = append(seen, abandoned(name))
 	}
-	if got := fmt.Sprint(slices.Compact(seen)); got != "[3[] 3[a] 3[a b] 3[a+b]]" {
+	if got := fmt.Sprint(slices.Compact(seen)); got != "[3 [] 3 [a] 3 [a b] 3 [a+b]]" {
 		t.Errorf("found %s", got)
 	}
 }
 
 func TestNobodyTakesTheWorkOfARunningProcess(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "work")
-	f, _ := open(t, name)
+	f := create(t, name)
 	defer f.Close()
 	f.Rewrite(maps.All(map[uint64]*string{1: new("a")}))
-	if _, items := open(t, name); items != "[]" {
+	if items := abandoned(name); items != "" {
 		t.Errorf("found %s", items)
 	}
 }
 
 func TestAChangeThatCannotBeWrittenLeavesNoStaleItem(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "work")
-	f, _ := open(t, name)
+	f := create(t, name)
 	f.Count.Store(1)
 	f.Rewrite(maps.All(map[uint64]*string{1: new("a")}))
 	f.items.Close()
@@ -59,7 +64,29 @@ func TestAChangeThatCannotBeWrittenLeavesNoStaleItem(t *testing.T) {
 		t.Error("the failure was not reported")
 	}
 	f.Close()
-	if next, items := open(t, name); items != "[]" || next.Count.Load() != 1 {
-		t.Errorf("found %s, and a count of %d", items, next.Count.Load())
+	if found := abandoned(name); found != "1 []" {
+		t.Errorf("found %s", found)
+	}
+}
+
+func TestWorkIsTakenOnce(t *testing.T) {
+	for byHand, want := range map[bool]int{false: 1, true: 0} {
+		name, adopted := filepath.Join(t.TempDir(), "work"), 0
+		f := create(t, name)
+		f.Count.Store(1)
+		f.Rewrite(maps.All(map[uint64]*string{1: new("a")}))
+		f.Close()
+		for w := range Abandoned[string](name) {
+			if found := abandoned(name); found != "" {
+				t.Errorf("a second process finds %s", found)
+			}
+			if byHand {
+				os.Remove(f.ItemsPath())
+			}
+			w.Take(func(*string) { adopted++ })
+		}
+		if files, _ := filepath.Glob(name + "*"); adopted != want || files != nil {
+			t.Errorf("%d items were adopted, not %d, and %v are left", adopted, want, files)
+		}
 	}
 }

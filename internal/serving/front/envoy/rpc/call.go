@@ -47,6 +47,8 @@ type Call struct {
 	// Arrived is when the request's last bytes did. The time before that is the
 	// client's own, and must not pass for a backlog of ours.
 	Arrived time.Time
+	// Unread is the longest that its headers can have waited in the socket, as they do in a pause of the process.
+	Unread time.Duration
 	// Timeout is how long after Arrived the client stops waiting. Zero means never.
 	Timeout time.Duration
 	// Value is for the handler, to carry something from Screen to Handle.

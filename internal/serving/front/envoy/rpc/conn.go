@@ -49,7 +49,7 @@ type Conn struct {
 	lastStream uint32
 	// heard is when bytes last came, and busy when a call was last seen.
 	heard, busy time.Time
-	pinged      bool
+	pingedAt    time.Time // zero unless an answer is due
 	owesWarning bool
 	out         output
 	account     account
@@ -182,15 +182,15 @@ func (c *Conn) checkSilence(now time.Time, idleTimeout time.Duration) {
 		c.busy = now
 	}
 	switch silence := now.Sub(c.heard); {
-	case silence > timeouts.GRPCGone:
+	case !c.pingedAt.IsZero() && now.Sub(c.pingedAt) > timeouts.GRPCGone-timeouts.GRPCPing: // the silence alone may be our own pause
 		c.hangUp()
 	case c.phase == warned:
 		c.drain() // it has not answered the ping
 	case c.phase != open:
 	case idleTimeout > 0 && now.Sub(c.busy) > idleTimeout:
 		c.warn()
-	case silence > timeouts.GRPCPing && !c.pinged:
-		c.pinged = true
+	case silence > timeouts.GRPCPing && c.pingedAt.IsZero():
+		c.pingedAt = now
 		c.out.frames.WritePing(false, [8]byte{})
 		c.Wake()
 	}

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
 )
 
 const (
@@ -67,7 +69,7 @@ func (in *input) Read(p []byte) (int, error) {
 	in.arrived = time.Now()
 	in.haste.read(in.arrived, n == len(p))
 	c.mu.Lock()
-	c.heard, c.pinged = in.arrived, false
+	c.heard, c.pingedAt = in.arrived, time.Time{}
 	c.mu.Unlock()
 	if n > 0 && !c.place.BeginTurn() {
 		return 0, net.ErrClosed
@@ -188,7 +190,7 @@ func (in *input) readHeaders(fragment []byte, last bool) error {
 
 // begin starts a call, or refuses it.
 func (in *input) begin(h *headers) error {
-	call := &Call{Method: h.path, Arrived: in.arrived, conn: in.conn, stream: h.stream, inputEnded: h.endsInput}
+	call := &Call{Method: h.path, Arrived: in.arrived, Unread: limit.UnreadFor(in.conn.socket, in.arrived), conn: in.conn, stream: h.stream, inputEnded: h.endsInput}
 	refusal := h.check(call)
 	if refusal == nil && !h.malformed() {
 		refusal = in.handler.Screen(call, h.authorization)

@@ -457,6 +457,15 @@ func TestASilentClientIsPingedAndThenDropped(t *testing.T) {
 	call.Reply(nil)
 }
 
+func TestALongPauseOfOursIsNotTakenForTheClientsSilence(t *testing.T) {
+	f := start(t, 1<<30)
+	c := f.dial(t)
+	c.call(1, "/hold", "")
+	defer (<-f.held).Reply(nil)
+	f.each(func(c *Conn) { c.checkSilence(time.Now().Add(2*timeouts.GRPCGone), 0) })
+	c.expect(t, "ping")
+}
+
 // FuzzFrames requires that no input causes a panic or a hang, or leaves a charge.
 // Its input is a run of frames with short headers: kind, flags, stream and length.
 func FuzzFrames(f *testing.F) {
