@@ -37,6 +37,10 @@ type entry struct {
 	unscoped bool
 	// warnings are about its secret file.
 	warnings []string
+	// stated is a digest of what the users file itself says of the user.
+	stated digest
+	// cutShort says why the user's text may be only the first part of it.
+	cutShort error
 }
 
 // digest changes whenever the user's rights, limits or secrets do.
@@ -62,18 +66,18 @@ func readUsersFile(path string) ([]entry, *tenant.Set, error) {
 	return users, tenants, err
 }
 
-// checkWhole refuses a user that would have less if its text went on. Half of a file is often lawful YAML, and nothing tells
-// whether its writer has stalled or died. Any user may become the last, and the file must not then turn bad.
+// checkWhole objects to a user that would have less if its text went on. Half of a file is
+// often lawful YAML, and nothing tells whether its writer has died.
 func checkWhole(user form.Field, fields map[string]form.Field) error {
 	switch {
-	case !user.MayGoOn():
+	case !user.MayGoOn() || !user.IsLast():
 		return nil
 	case !user.States("prefixes"):
-		return user.Errorf(`that is not in braces must state its own prefixes, or it looks cut short: write prefixes: [""] for every key`)
+		return user.Errorf(`that ends the file, and is not in braces, must state its own prefixes, or it looks cut short: write prefixes: [""] for every key`)
 	}
 	for _, grant := range []string{"role", "owns", "plans", "plan_databases", "secret_file", "secret_sha256"} {
 		if fields[grant].Given() && !user.States(grant) {
-			return user.Errorf("that is not in braces must state its own %s, and not take it through `<<`, or it looks cut short", grant)
+			return user.Errorf("that ends the file, and is not in braces, must state its own %s, and not take it through `<<`, or it looks cut short", grant)
 		}
 	}
 	for _, list := range []string{"prefixes", "owns", "plans", "plan_databases"} {
@@ -120,10 +124,10 @@ func readUser(item form.Field, dir string) (e entry, err error) {
 	if e.secrets, err = readDigests(fields["secret_sha256"]); err != nil {
 		return e, err
 	}
-	if err := e.addSecretFile(fields["secret_file"], dir); err != nil {
-		return e, err
-	}
-	return e, checkWhole(item, fields)
+	secretFile, _ := fields["secret_file"].Text()
+	e.stated, e.cutShort = sha256.Sum256(fmt.Appendf(nil, "%x %s", e.digest(), secretFile)), checkWhole(item, fields)
+	err = e.addSecretFile(fields["secret_file"], dir)
+	return e, err
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)

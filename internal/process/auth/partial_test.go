@@ -56,7 +56,7 @@ func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
 		for end := range len(whole) {
 			write(t, path, whole[:end])
 			entries, _, err := readUsersFile(path)
-			if err != nil {
+			if _, refusal := LoadUsers(path); err != nil || refusal != nil {
 				continue
 			}
 			for i, e := range entries {
@@ -135,14 +135,30 @@ func TestCommentingOutASecretRevokesIt(t *testing.T) {
 	}
 }
 
-func TestAFileThatLoadsStillDoesWithoutItsLastUser(t *testing.T) {
-	for _, prefixes := range []string{"", "\n  prefixes: ['']"} {
-		ops := "name: ops\n  role: admin\n  secret_file: s" + prefixes
-		_, with := LoadUsers(usersFile(t, ops, "{name: guest, role: read, secret_file: s}"))
-		if _, without := LoadUsers(usersFile(t, ops)); (with == nil) != (without == nil) {
-			t.Errorf("with the guest: %v; without: %v", with, without)
+const opsLineByLine = "name: ops\n  role: admin\n  secret_file: s"
+
+func TestOnlyTheEndOfAFileCanLookCutShort(t *testing.T) {
+	for _, rest := range []string{"\n- {name: guest, role: read, secret_file: s}", "\ntenants:"} {
+		if !must(must(LoadUsers(usersFile(t, opsLineByLine+rest))).Authenticate("ops", secret)).IsAdmin() {
+			t.Errorf("before %q, a user without prefixes lacks a key", rest)
 		}
 	}
+}
+
+func TestAUserMayBecomeTheLastButGainsNothingThere(t *testing.T) {
+	path := usersFile(t, opsLineByLine, "{name: guest, role: admin, prefixes: [g/], secret_file: s}")
+	users := must(LoadUsers(path))
+	guest := must(users.Authenticate("guest", secret))
+	write(t, path, "users:\n- "+opsLineByLine+"\n- name: guest\n  role: admin\n  secret_file: s\n")
+	if users.Reload() == nil || guest.IsAdmin() {
+		t.Error("half of a user has every key")
+	}
+	write(t, path, "users:\n- "+opsLineByLine)
+	write(t, filepath.Join(filepath.Dir(path), "s"), otherSecret)
+	if err := users.Reload(); err != nil || guest.Valid() || !strings.Contains(users.Warning(), "the next start will fail") {
+		t.Errorf("the error is %v, the warning %q, and the removed user is valid: %v", err, users.Warning(), guest.Valid())
+	}
+	must(users.Authenticate("ops", otherSecret))
 }
 
 func TestHalfOfADatabasesNumberIsRefused(t *testing.T) {

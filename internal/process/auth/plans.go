@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -17,6 +18,28 @@ import (
 type planLeave struct {
 	names     command.PlanList
 	databases []int
+	// isDefault means that the file names no databases.
+	isDefault bool
+}
+
+// upgrade knows whether the cluster has yet to activate format 9. Until then processes of
+// version 0.2 may share the users file, and it cannot have plan_databases, which they refuse.
+type upgrade struct{ isPending atomic.Pointer[func() bool] }
+
+func (u *upgrade) pending() bool {
+	isPending := u.isPending.Load()
+	return isPending != nil && (*isPending)()
+}
+
+// FollowUpgrade takes a function that reports whether format 9 has yet to be activated.
+func (u *Users) FollowUpgrade(isPending func() bool) {
+	if u != nil {
+		u.upgrade.isPending.Store(&isPending)
+	}
+}
+
+func (r *rights) hasPlansIn(database int) bool {
+	return slices.Contains(r.plans.databases, database) || r.plans.isDefault && r.upgrade.pending()
 }
 
 // plansIn returns the plans under which a user may spend in a database.
@@ -24,7 +47,7 @@ func (r *rights) plansIn(database int) command.PlanList {
 	switch {
 	case r.role != Spend: // any other role spends only where it could top up
 		return command.EveryPlan
-	case slices.Contains(r.plans.databases, database):
+	case r.hasPlansIn(database):
 		return r.plans.names
 	}
 	return nil
@@ -54,21 +77,37 @@ func (u *User) PlansOfScripts(database int) (plans command.PlanList, needed bool
 // ConfinePlans is for a command that came ready made. If its calls claim plans that the user lacks, it returns a copy without those, and otherwise nil.
 func (u *User) ConfinePlans(cmd command.Command) (confined command.Command) {
 	r := u.current()
-	if r.role != Spend || len(r.owns) == 0 || !cmd.HasCall() {
+	if !cmd.HasCall() {
 		return nil
 	}
 	for part := range cmd.Parts() {
-		if call, ok := part.Call(); ok && r.plansFor(call).Lacks(call.UsablePlans()) != nil {
-			return cmd.Relist(func(call command.Call) command.PlanList { return call.UsablePlans().Within(r.plansFor(call)) })
+		if call, ok := part.Call(); ok && (r.plansFor(call).Lacks(call.UsablePlans()) != nil || r.clientsPlans(call).Lacks(call.UsablePlans()) != nil) {
+			return cmd.Relist(func(call command.Call) command.PlanList { return r.clientsPlans(call).Within(r.plansFor(call)) })
 		}
 	}
 	return nil
 }
 
-// plansFor returns a spender's, if it has them in the databases of all the call's keys.
+// clientsPlans returns those of whoever has made a call. An edge of version 0.2 lists none. But it names its
+// client as the call's owner, and that is taken for the user of the same name here, if that user owns one of the keys.
+func (r *rights) clientsPlans(call command.Call) command.PlanList {
+	if clients := r.owners[call.Owner]; !call.ListsPlans && len(clients) == 1 && clients[0].role == Spend && !r.upgrade.pending() {
+		for key := range call.Keys() {
+			if clients[0].over(key) == Admin {
+				return clients[0].plansFor(call)
+			}
+		}
+	}
+	return call.UsablePlans()
+}
+
+// plansFor gives a spender its plans only if it has them in the databases of all the call's keys.
 func (r *rights) plansFor(call command.Call) command.PlanList {
+	if r.role != Spend || len(r.owns) == 0 {
+		return command.EveryPlan
+	}
 	for key := range call.Keys() {
-		if database, _ := command.SplitKey(key); !slices.Contains(r.plans.databases, database) {
+		if database, _ := command.SplitKey(key); !r.hasPlansIn(database) {
 			return nil
 		}
 	}
@@ -85,7 +124,7 @@ func readPlanLeave(plans, databases form.Field) (leave planLeave, err error) {
 			return leave, plans.Errorf(`takes names of plans, which may end in *: write "*" for every plan, and list a calendar as a plan of its own`)
 		}
 	}
-	leave.names = command.NewPlanList(names...)
+	leave.names, leave.isDefault = command.NewPlanList(names...), !databases.Given()
 	leave.databases, err = readDatabases(databases)
 	return leave, err
 }

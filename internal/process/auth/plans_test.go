@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -59,4 +60,43 @@ func TestASpenderHasItsPlansOnlyInTheDatabasesThatAreListedForIt(t *testing.T) {
 	if _, err := LoadUsers(usersFile(t, "{name: a, role: spend, prefixes: [''], plan_databases: [16], secret_file: s}")); err == nil || !strings.Contains(err.Error(), "0 to 15") {
 		t.Errorf("database 16: %v", err)
 	}
+}
+
+func TestAFileWithoutPlanDatabasesMeansWhatItDidUntilTheUpgradeEnds(t *testing.T) {
+	spend := command.Spend{N: 1, Sources: []command.Source{{Key: append(command.DatabasePrefix(3), 'k'), Plan: []byte("pro")}}}.Append(nil)
+	for _, field := range []string{"", "plan_databases: [0],"} {
+		users := must(LoadUsers(usersFile(t, "{name: a, role: spend, plans: [pro], "+field+" secret_file: s}")))
+		for _, isPending := range []bool{true, false} {
+			users.FollowUpgrade(func() bool { return isPending })
+			if err := must(users.Authenticate("a", secret)).Allow(spend); (err == nil) != (isPending && field == "") {
+				t.Errorf("with %q, and the upgrade pending: %v, a spend in database 3 gets %v", field, isPending, err)
+			}
+		}
+	}
+}
+
+func TestACallThatAnOldEdgePassesOnHasItsClientsPlans(t *testing.T) {
+	edge := must(must(LoadUsers(usersFile(t,
+		"{name: edge, role: admin, secret_file: s}",
+		"{name: gateway, role: spend, prefixes: [], owns: ['own:'], plans: [free], secret_file: s}"))).Authenticate("edge", secret))
+	for client, want := range map[string]string{"gateway": "free", "edge": "*"} {
+		if got := plansOfCall(edge, client); got != want {
+			t.Errorf("a call of %s has the plans %s", client, got)
+		}
+	}
+	knownbug.Expect(t, "An edge of version 0.2 lets a spender that the replicas do not know name other plans in a script.", `^it has \*$`, func() error {
+		if got := plansOfCall(edge, "stranger"); got == "*" {
+			return fmt.Errorf("it has %s", got)
+		}
+		return nil
+	})
+}
+
+func plansOfCall(edge *User, client string) string {
+	cmd := command.Call{Owner: command.OwnerOf(client)}.Append(nil, [][]byte{[]byte("own:k")})
+	if confined := edge.ConfinePlans(cmd); confined != nil {
+		cmd = confined
+	}
+	call, _ := cmd.Call()
+	return string(call.UsablePlans())
 }

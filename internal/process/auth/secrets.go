@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -64,6 +65,9 @@ func readSecrets(path string) (secrets, warnings []string, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("secret file: %w", err)
+	}
+	if !bytes.HasSuffix(text, []byte("\n")) && hasWriter(path) {
+		return nil, nil, fmt.Errorf("%s is still being written: close it, or end its last line", path)
 	}
 	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)

@@ -54,6 +54,7 @@ type rights struct {
 	owners map[command.Owner][]*rights
 	// trailKey stands for the user's name.
 	trailKey keyed.Key
+	upgrade  *upgrade
 }
 
 // everyone is the user of a process that asks for no credentials.

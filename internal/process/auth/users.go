@@ -44,12 +44,15 @@ type Users struct {
 	tenantBytes int64
 	accounts    atomic.Pointer[map[string]account]
 	tenants     atomic.Pointer[tenant.Set]
+	upgrade     upgrade
 
 	// reload guards the rest.
 	reload  sync.Mutex
 	warning string
 	// parts is for the inventory. A reload replaces it.
-	parts    map[string]digest
+	parts map[string]digest
+	// stated has that of each entry in force, by its name.
+	stated   map[string]digest
 	onRevoke func()
 }
 
@@ -94,6 +97,10 @@ func (u *Users) read() (reading, error) {
 	if err != nil {
 		return nothingRead, err
 	}
+	// To refuse a file for a user who stays the same would gain nothing, and would keep those who have been removed.
+	if last := entries[len(entries)-1]; last.cutShort != nil && !u.isInForce(last) {
+		return nothingRead, last.cutShort
+	}
 	if need := tenants.MemoryBytes(); need > u.tenantBytes {
 		return nothingRead, fmt.Errorf("%s: its %d tenants need %d KiB of memory, and --max-memory leaves them %d KiB: raise it, or list fewer",
 			u.path, len(tenants.All()), need>>10, u.tenantBytes>>10)
@@ -108,6 +115,12 @@ func (u *Users) read() (reading, error) {
 	return reading{parts, func() { u.apply(entries, tenants, parts) }}, nil
 }
 
+func (u *Users) isInForce(e entry) bool {
+	u.reload.Lock()
+	defer u.reload.Unlock()
+	return u.stated[e.name] == e.stated
+}
+
 func (u *Users) apply(entries []entry, tenants *tenant.Set, parts map[string]digest) {
 	u.reload.Lock()
 	defer u.reload.Unlock()
@@ -117,8 +130,9 @@ func (u *Users) apply(entries []entry, tenants *tenant.Set, parts map[string]dig
 	before, after := *u.accounts.Load(), make(map[string]account, len(entries))
 	everyones := make(map[string]*rights, len(entries))
 	owners := make(map[command.Owner][]*rights, len(entries))
-	u.warning, u.parts = warn(entries, tenants), parts
+	u.warning, u.parts, u.stated = warn(entries, tenants), parts, make(map[string]digest, len(entries))
 	for _, e := range entries {
+		u.stated[e.name], e.rights.upgrade = e.stated, &u.upgrade
 		everyones[e.name], e.rights.others = e.rights, everyones
 		e.rights.owner, e.rights.owners = command.OwnerOf(e.name), owners
 		e.rights.trailKey = keyed.Key{}.Derive(e.name)
@@ -188,6 +202,9 @@ func warn(users []entry, tenants *tenant.Set) string {
 	for _, user := range users {
 		warnings = append(warnings, user.warnings...)
 		prefixes = append(append(prefixes, user.rights.prefixes...), user.rights.owns...)
+		if user.cutShort != nil {
+			warnings = append(warnings, "the next start will fail: "+user.cutShort.Error())
+		}
 		if user.unscoped {
 			unscoped = append(unscoped, user.name)
 		}

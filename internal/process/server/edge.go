@@ -61,6 +61,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		return err
 	}
 	defer e.Close()
+	n.guard.Users.FollowUpgrade(e.HasOldGroup)
 	go e.RepairPlans()
 	n.scripts.Spread, n.scripts.Fetch = e.SpreadScript, e.FetchScript
 	n.collect(func(m admin.Scrape) {

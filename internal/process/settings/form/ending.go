@@ -20,3 +20,13 @@ func (f Field) States(name string) bool {
 	}
 	return false
 }
+
+// IsLast reports whether nothing but comments follows a value in its file.
+func (f Field) IsLast() bool { return lastValue(f.node) == f.last }
+
+func lastValue(node *yaml.Node) *yaml.Node {
+	for len(node.Content) > 0 {
+		node = node.Content[len(node.Content)-1]
+	}
+	return node
+}

@@ -24,6 +24,8 @@ type Field struct {
 	node *yaml.Node
 	// unended is the number of the file's last line, if no line break follows it.
 	unended int
+	// last is the value with which the file ends.
+	last *yaml.Node
 }
 
 // quotedAnchor is the only part of the parser's errors that comes from the file.
@@ -50,12 +52,13 @@ func Read(path string) (Field, error) {
 			return Field{}, next.Errorf("may hold only one document: remove the `---` above this line")
 		default:
 			whole = next
+			whole.last = lastValue(whole.node)
 		}
 	}
 }
 
 func (f Field) child(name string, line int, node *yaml.Node) Field {
-	return Field{Name: name, path: f.path, line: line, node: cmp.Or(node.Alias, node), unended: f.unended}
+	return Field{Name: name, path: f.path, line: line, node: cmp.Or(node.Alias, node), unended: f.unended, last: f.last}
 }
 
 // Given reports that the field is in the file, even if it is blank.

@@ -1,0 +1,22 @@
+package auth
+
+import "golang.org/x/sys/unix"
+
+// hasWriter reports that some program has the file open for writing. Linux tells that only to root and to the file's owner, by refusing them a lease.
+func hasWriter(path string) bool {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	var system unix.Statfs_t
+	if unix.Fstatfs(fd, &system) != nil {
+		return false
+	}
+	switch uint32(system.Type) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC: // these refuse one for other reasons too
+		return false
+	}
+	_, err = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
+	return err == unix.EAGAIN
+}

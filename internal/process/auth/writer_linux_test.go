@@ -1,0 +1,30 @@
+package auth
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+func TestTheStartOfASecretIsNoneWhileItsWriterStalls(t *testing.T) {
+	path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
+	users := must(LoadUsers(path))
+	ann, start := must(users.Authenticate("ann", secret)), otherSecret[:minSecretBytes]
+	writer := must(os.Create(filepath.Join(filepath.Dir(path), "s")))
+	writer.WriteString(start)
+	users.Reload()
+	if _, err := users.Authenticate("ann", start); err == nil || !ann.Valid() {
+		t.Errorf("the start of the new secret gets %v, and the old one is valid: %v", err, ann.Valid())
+	}
+	writer.Close()
+	users.Reload()
+	knownbug.Expect(t, "A secret file whose writer has died can make a password of a secret's start.", `^it logs in$`, func() error {
+		if _, err := users.Authenticate("ann", start); err == nil {
+			return errors.New("it logs in")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package auth
+
+func hasWriter(string) bool { return false }
