@@ -803,4 +803,9 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3538: [3538: A full share refused a close](3538-a-full-share-refused-a-close.md)
 - 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
 - 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
+- 3900: [Reports that an edge leaves have one keeper at a time](3900-left-reports-have-one-keeper.md)
+- 3901: [A pause hid reports from the edge](3901-a-pause-hid-reports-from-the-edge.md)
+- 3902: [Whole users files stopped an upgrade](3902-whole-users-files-stopped-an-upgrade.md)
+- 3903: [An edge of 0.2 passed on every plan](3903-an-old-edge-passed-on-every-plan.md)
+- 3904: [A stalled writer made a password of a secret's start](3904-a-stalled-writer-made-a-short-secret.md)
 - 4100: [An expected failure names its symptom](4100-an-expected-failure-names-its-symptom.md)
