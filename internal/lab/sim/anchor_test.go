@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
@@ -466,4 +467,27 @@ func TestAnAnchorStaysOneOnItsNewFolder(t *testing.T) {
 		t.serve(t.machines)
 		t.wantLead(0)
 	})
+}
+
+func TestAnAnchorThatStartsLateOverrulesClocksThatAreSlightlyFast(t *testing.T) {
+	for _, skew := range []time.Duration{50 * ms, 120 * ms, 240 * ms} {
+		for _, heardFor := range []time.Duration{0, time.Second} {
+			withLagTrial(t, func(t *lagTrial) {
+				t.strictStart = true
+				t.rebootMost(4, (*machine).kill)
+				for _, m := range t.machines[:4] {
+					m.skew = skew
+				}
+				t.heal(t.machines[:3])
+				t.runFor(6 * time.Second)
+				t.machines[4].start()
+				t.runFor(heardFor)
+				t.heal(t.machines)
+				t.requireAnswers(t.machines)
+				if lead := time.Duration(t.majorityTime() - t.trueTime()); lead.Abs() > timeouts.LateStamp {
+					t.failf("beside clocks that are %v fast, and an anchor that was heard for %v, the time leads by %v", skew, heardFor, lead)
+				}
+			})
+		}
+	}
 }

@@ -85,10 +85,10 @@ func (c *Clock) anchored(wall command.Time, now time.Duration) span {
 	return c.anchoredBy(tentative, wall, now)
 }
 
-// overruled reports that a tentative anchor is ahead of all the firm ones, by more than sound clocks differ.
+// overruled reports that a tentative anchor is ahead of all the firm ones, by more than time may jump.
 func (c *Clock) overruled(wall command.Time, now time.Duration) bool {
 	most := c.anchoredBy(firm, wall, now).most
-	return most != command.Never && c.anchoredBy(tentative, wall, now).least > most.Plus(agreement)
+	return most != command.Never && c.anchoredBy(tentative, wall, now).least > most.Plus(mostJump)
 }
 
 func (c *Clock) anchoredBy(least rank, wall command.Time, now time.Duration) span {
