@@ -161,15 +161,37 @@ func (c Client) Activate(ctx context.Context, addrs []string, f format.Number) e
 	if len(view.Groups) == 0 {
 		return c.activateIn(ctx, view, addrs, f)
 	}
-	for i, g := range view.Groups { // since it cannot be undone, it begins only if all can follow
-		if slices.ContainsFunc(g.Replicas, func(m Member) bool { return !m.Voting() || m.Report == nil || m.Report.NewestFormat < f }) && g.Versions.Format < f {
-			return fmt.Errorf("not every replica of group %d votes and has format %d, so no group was changed", i, f)
+	return activateGroups(view.Groups, f, func(g Group) error { return c.activateIn(ctx, g.View, g.Addresses(), f) })
+}
+
+// activateGroups begins only if all can follow, since it cannot be undone.
+func activateGroups(groups []Group, f format.Number, activate func(Group) error) error {
+	for i, g := range groups {
+		if err := g.canActivate(f); err != nil {
+			return fmt.Errorf("group %d: %w, so no group was changed", i, err)
 		}
 	}
-	for i, g := range view.Groups {
-		if err := c.activateIn(ctx, g.View, g.Addresses(), f); err != nil {
+	for i, g := range groups {
+		if err := activate(g); err != nil && i > 0 {
+			return fmt.Errorf("format %d is now in force in every group before group %d, so run this again once that one can follow. It says: %w", f, i, err)
+		} else if err != nil {
 			return fmt.Errorf("group %d: %w", i, err)
 		}
+	}
+	return nil
+}
+
+func (v View) canActivate(f format.Number) error {
+	if v.Versions.Format >= f {
+		return nil
+	}
+	for _, follower := range v.Followers {
+		if follower.NewestFormat < f {
+			return fmt.Errorf("the follower at %s does not have format %d", follower.Address, f)
+		}
+	}
+	if slices.ContainsFunc(v.Replicas, func(m Member) bool { return !m.Voting() || m.Report == nil || m.Report.NewestFormat < f }) {
+		return fmt.Errorf("not every replica votes and has format %d", f)
 	}
 	return nil
 }

@@ -1,0 +1,33 @@
+package status
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+)
+
+func TestAnOldFollowerOfOneGroupKeepsAllFromBeingActivated(t *testing.T) {
+	groups := []Group{{}, {View: View{Followers: []replica.FollowerStatus{{Address: "standby:7000", NewestFormat: format.Eight}}}}}
+	err := activateGroups(groups, format.Nine, func(Group) error {
+		t.Error("a group was activated")
+		return nil
+	})
+	if !strings.Contains(fmt.Sprint(err), "group 1: the follower at standby:7000") {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAnActivationThatFailsHalfWaySaysWhatItHasChanged(t *testing.T) {
+	outcomes := []error{nil, errors.New("no majority")}
+	err := activateGroups(make([]Group, 2), format.Nine, func(Group) (err error) {
+		err, outcomes = outcomes[0], outcomes[1:]
+		return err
+	})
+	if !strings.Contains(fmt.Sprint(err), "in force in every group before group 1") {
+		t.Errorf("it gave %v", err)
+	}
+}
