@@ -190,14 +190,13 @@ func (m *machine) loseMarker() { m.marker, m.stopwatch, m.rebooted = marker.Memo
 // checkDoubt requires that a mere kill costs a replica nothing.
 func (p *process) checkDoubt() {
 	if p.ties.ID == roster.Nobody {
-		p.followed = true
 		return
 	}
 	switch p.node.NotReady() {
 	case health.None:
-		p.rebooted, p.followed = false, false
+		p.rebooted = false
 	case health.Unverified:
-		if !p.rebooted && !p.followed && !p.damaged && !p.spoiled && !p.rivalled {
+		if !p.rebooted && !p.damaged && !p.spoiled && !p.rivalled {
 			p.w.failf("replica %d doubts its disk, and has only been killed", p.id)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -186,7 +187,10 @@ func (w *world) healFollowers() {
 	w.heal(w.followers)
 	for _, m := range w.followers {
 		if !w.runUntil(recoveryLimit, func() bool { return m.ready() && m.process.node.Status().Base >= base }) && w.err == nil {
-			s := m.process.node.Status()
+			var s replica.Status
+			if m.process != nil {
+				s = m.process.node.Status()
+			}
 			w.failf("follower %d is %q at base %d, checkpoint %d, %+v:%s", m.id, s.NotReady, s.Base, s.CheckpointID, s.CatchUp, w.describe())
 		}
 		w.askFollower(m)

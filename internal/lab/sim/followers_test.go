@@ -4,13 +4,16 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
@@ -117,16 +120,104 @@ func TestAFollowerThatIsCutOffSaysSo(t *testing.T) {
 	})
 }
 
-func TestAFollowerKeepsWhatAllTheVotersHaveForgotten(t *testing.T) { forgetBesideAFollower(t, 0) }
-
-func TestAFollowerKeepsWhatTheVotersForgotManyTermsAgo(t *testing.T) {
-	forgetBesideAFollower(t, 2*allTerms)
+func TestAFollowerKeepsWhatAllTheVotersHaveForgotten(t *testing.T) {
+	forgetBesideAFollower(t, func(*world) {})
 }
 
-// forgetBesideAFollower puts all the voters' disks back, and has them go on through some elections while their follower is away.
-func forgetBesideAFollower(t *testing.T, elections int) {
+func TestAFollowerKeepsWhatTheVotersForgotManyTermsAgo(t *testing.T) {
+	forgetBesideAFollower(t, func(w *world) { w.changeCoordinator(w.machines, 2*allTerms) })
+}
+
+func TestAFollowerKeepsWhatTheVotersForgotManyColdStartsAgo(t *testing.T) {
+	forgetBesideAFollower(t, (*world).forgetColdStarts)
+}
+
+func (w *world) forgetColdStarts() {
+	for range 2 * allTerms {
+		for _, m := range w.machines {
+			m.kill()
+		}
+		w.heal(w.machines)
+		w.requireAnswers(w.machines)
+	}
+}
+
+func TestANewFollowerCatchesUpHoweverManyColdStartsOldTheSavedStateIs(t *testing.T) {
 	s := plainShape(3)
-	s.logBytes = 32 << 10
+	s.readAheadBytes = 1 << 10 // so that bulletins come before the history does
+	err := withFollower(t, s, func(w *world, f *machine) {
+		w.saveCheckpoint()
+		w.forgetColdStarts()
+		f.start()
+		w.runUntil(time.Second, func() bool { return w.reached["installed a snapshot"] > 0 })
+		for _, m := range w.machines {
+			m.readsStalledUntil = w.now + 300*ms
+		}
+		w.healFollowers()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// That voter has never restarted, so no term of the other history has a coordinator that votes from its disk.
+func TestAFollowerKeepsWhatWasForgottenUnderAVoterThatWasCutOff(t *testing.T) {
+	s := plainShape(3)
+	s.logBytes, s.recentTerms, s.strictStart = 32<<10, 64, true
+	err := withFollower(t, s, func(w *world, f *machine) {
+		absent := w.coordinator()
+		present := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == absent })
+		w.runFor(100 * ms)
+		absent.process.paused = true
+		(&lagTrial{world: w}).isolate(absent.id)
+		old := []*disktest.Memory{present[0].disk.Clone(), present[1].disk.Clone()}
+		for range 20 {
+			w.requireAnswers(present)
+		}
+		w.healFollowers()
+		f.kill()
+		for i, m := range present {
+			m.crash()
+			m.disk = old[i]
+		}
+		w.unobserved = true
+		w.heal(w.machines)
+		w.links[present[0].id][present[1].id].cut, w.links[present[1].id][present[0].id].cut = true, true
+		w.requireAnswers([]*machine{absent})
+		w.runFor(time.Second)
+		w.heal(w.machines)
+		for range 100 { // elections without a restart
+			w.requireAnswers(w.machines)
+			p := w.coordinator().process
+			p.paused = true
+			w.requireAnswers([]*machine{w.machines[(p.id+1)%w.replicas]})
+			w.runFor(2 * w.electionTimeout)
+			p.resume()
+		}
+		f.start()
+		w.runFor(2 * time.Second)
+	})
+	if !errors.Is(err, paxos.ErrForked) || !strings.Contains(err.Error(), "follower") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// forgetBesideAFollower puts all the voters' disks back, and has them go on while their follower is away.
+func forgetBesideAFollower(t *testing.T, goOn func(*world)) {
+	if err := forgetInFormat(t, format.Supported.Newest, goOn); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFollowerBesideVotersThatForgotManyTermsAgoInFormat8(t *testing.T) {
+	knownbug.Expect(t, "Until format 9 is activated, a follower can give up a history that the voters' old disks have forgotten.", "it ended with <nil>", func() error {
+		return forgetInFormat(t, format.Eight, func(w *world) { w.changeCoordinator(w.machines, 2*allTerms) })
+	})
+}
+
+func forgetInFormat(t *testing.T, in format.Number, goOn func(*world)) error {
+	s := plainShape(3)
+	s.logBytes, s.foundedIn = 32<<10, in
 	err := withFollower(t, s, func(w *world, f *machine) {
 		var old []*disktest.Memory
 		for _, m := range w.machines {
@@ -141,7 +232,7 @@ func forgetBesideAFollower(t *testing.T, elections int) {
 		}
 		w.unobserved = true
 		w.heal(w.machines)
-		w.changeCoordinator(w.machines, elections)
+		goOn(w)
 		for range 200 { // so that only their state is left to fetch
 			w.requireAnswers(w.machines)
 		}
@@ -149,8 +240,9 @@ func forgetBesideAFollower(t *testing.T, elections int) {
 		w.runFor(2 * time.Second)
 	})
 	if !errors.Is(err, paxos.ErrForked) || !strings.Contains(err.Error(), "follower") {
-		t.Errorf("it ended with %v", err)
+		return fmt.Errorf("it ended with %v", err)
 	}
+	return nil
 }
 
 // worstLag keeps a machine writing for a while.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
@@ -299,4 +300,55 @@ func TestAStoryCanBeginInTheOldFormat(t *testing.T) {
 			s.failf("the oracle puts the requests in formats %d and %d", before, after)
 		}
 	})
+}
+
+func TestFoundersOfTwoReleasesBeginInAFormatThatAllHave(t *testing.T) {
+	t.Parallel()
+	for old := range 3 {
+		w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
+		for _, m := range w.machines {
+			m.lacksNewest = m.id == old
+		}
+		w.heal(w.machines)
+		if w.requireAnswers(w.machines); w.err != nil {
+			t.Errorf("with the earlier release on replica %d: %v", old, w.err)
+		}
+	}
+}
+
+// A power cut can leave a founder's label with its cluster's format, and without its name.
+func TestAFolderFromAnInterruptedFoundingStopsNoFounderOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
+	leftOver, founders := w.machines[0], w.machines[1:]
+	must(0, label.Keep(leftOver.disk, format.Supported, must(label.Read(leftOver.disk, format.Supported))).Raise(format.Supported.Newest))
+	for _, m := range founders {
+		m.lacksNewest = true
+	}
+	w.heal(w.machines)
+	w.runFor(20 * w.electionTimeout)
+	w.requireAnswers(founders)
+	leftOver.wipe()
+	if w.healAll(); w.err != nil {
+		t.Error(w.err)
+	}
+}
+
+func TestAnActivationNeedsAFollowerThatOnlyAnotherVoterHears(t *testing.T) {
+	s := plainShape(3)
+	s.foundedIn = format.Supported.Newest - 1
+	err := withFollower(t, s, func(w *world, f *machine) {
+		f.lacksNewest = true
+		w.healFollowers()
+		asked := w.machines[0]
+		w.links[asked.id][f.id].cut, w.links[f.id][asked.id].cut = true, true
+		w.runFor(w.electionTimeout)
+		asked.process.lose(f.id)
+		if got := asked.advance(&replica.Activation{Format: format.Supported.Newest}); !strings.Contains(fmt.Sprint(got), "one of its followers does not") {
+			w.failf("the activation gave %q", got)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }

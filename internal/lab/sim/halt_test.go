@@ -103,3 +103,27 @@ func TestReplicasThatAllHaltStayUpAndKeepTheirFolders(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaWhoseLoadPanicsStaysUp(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []int{1, 3} {
+		withFounders(t, voters, func(c *changes) {
+			m := c.all[0]
+			c.saveCheckpoint()
+			m.kill()
+			m.loadPanics = true
+			m.start()
+			m.loadPanics = false
+			if c.err != nil {
+				return
+			}
+			if s := m.process.node.Status(); s.NotReady != health.Halted || !s.Halt.InLoad {
+				t.Errorf("it is %q", s.NotReady)
+			}
+			if voters == 1 { // it has kept its folder for a release without the bug, and any other is refilled
+				c.runFor(10 * time.Second)
+				m.kill()
+			}
+		})
+	}
+}

@@ -7,6 +7,8 @@ type countingFolder struct {
 	disk.Folder
 	open         int
 	writtenBytes int64
+	// readsPanic stands for a bug in whatever reads.
+	readsPanic bool
 }
 
 type countedFile struct {
@@ -30,6 +32,13 @@ func (c *countingFolder) count(f disk.File, err error) (disk.File, error) {
 func (f countedFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.folder.writtenBytes += int64(len(p))
 	return f.File.WriteAt(p, offset)
+}
+
+func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.folder.readsPanic {
+		panic("a planted bug")
+	}
+	return f.File.ReadAt(p, offset)
 }
 
 func (f countedFile) Close() error {

@@ -138,6 +138,24 @@ func TestACandidateThatIsOnlyKilledCountsInABareMajority(t *testing.T) {
 	}
 }
 
+func TestACandidateThatIsKilledAndInvitedAgainCountsInABareMajority(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 3, func(c *changes) {
+		m := c.all[4]
+		c.set(c.all[0], time.Second, 3, 4, 5)
+		c.await("no Stop is proposed", func() bool { return c.reached["proposed a Stop"] > 0 })
+		for _, voter := range c.machines {
+			voter.diskStalledUntil = c.now + 100*ms
+		}
+		c.all[5].kill()
+		m.kill()
+		m.start()
+		c.set(c.all[1], time.Second, 3, 4, 5)
+		c.await("the Stop is not chosen", func() bool { return c.roster.Epoch > 0 })
+		c.requireAnswers(c.all[3:5])
+	})
+}
+
 func TestACandidatesMarkerDoesNotSpeakForAnOlderDisk(t *testing.T) {
 	t.Parallel()
 	withFounders(t, 3, func(c *changes) {

@@ -24,6 +24,25 @@ func servingWorld(s shape) *world {
 }
 
 func TestADiskThatHasOnlyVotedForWhatCopiesLack(t *testing.T) {
+	returnBesideCopies(t, func(w *world, returning *machine) {
+		others := w.machines[1:]
+		r := w.dial(others[0]).send(add("paid", 500).args, add("paid", 500).command)
+		w.runUntil(time.Second, func() bool { return returning.loggedUntil > r.sentAt+w.delay })
+		returning.process.paused = true
+		if !w.runUntil(time.Second, r.ran) {
+			t.Fatal("the others do not answer without it")
+		}
+	})
+}
+
+func TestADiskThatHasJustAnsweredWhatCopiesLack(t *testing.T) {
+	returnBesideCopies(t, func(w *world, returning *machine) {
+		w.insist(returning, func() spoken { return add("paid", 500) })
+	})
+}
+
+// returnBesideCopies cuts the power after one more command, runs copies of all disks from before that, and puts one original back.
+func returnBesideCopies(t *testing.T, lastCommand func(w *world, returning *machine)) {
 	t.Parallel()
 	w := servingWorld(plainShape(3))
 	var copies []*disktest.Memory
@@ -31,7 +50,7 @@ func TestADiskThatHasOnlyVotedForWhatCopiesLack(t *testing.T) {
 		copies = append(copies, m.disk.Clone())
 	}
 	returning, original := w.machines[0], w.machines[0].disk
-	w.insist(returning, func() spoken { return add("paid", 500) })
+	lastCommand(w, returning)
 	for id, m := range w.machines {
 		m.crash()
 		m.disk = copies[id]

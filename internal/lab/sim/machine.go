@@ -54,8 +54,6 @@ type machine struct {
 	loggedUntil time.Duration
 	// rebooted is set from when it loses its marker until it serves again.
 	rebooted bool
-	// followed is the same for a follower, which keeps no marker.
-	followed bool
 	// attended means that an operator vouches for its disk after every reboot. A power cut may still be due when a storm ends.
 	attended bool
 	// damaged is set from when its disk is harmed until it serves again.
@@ -68,6 +66,8 @@ type machine struct {
 	flipped bool
 	// bug, if set, sees its trace, and may panic where the state machine writes that. Only halt_test.go sets it.
 	bug func(message string, values []any)
+	// loadPanics has the next loads do so. Only halt_test.go sets it.
+	loadPanics bool
 	// rewound means that it was once resumed from a snapshot.
 	rewound bool
 	// rotten means that it was harmed while it served, so that serving shows nothing.
@@ -90,11 +90,16 @@ type machine struct {
 	knowsOneVoter bool
 	// release is how many releases after this one it runs. Each has a format of its own, and the one before.
 	release format.Number
+	// lacksNewest means that it runs the release before this one.
+	lacksNewest bool
 	// refusal is why its last process stopped, if that was for a format.
 	refusal *format.Error
 }
 
 func (m *machine) formats() format.Range {
+	if m.lacksNewest {
+		return format.Range{Oldest: format.Supported.Oldest, Newest: format.Supported.Newest - 1}
+	}
 	if m.release == 0 {
 		return format.Supported
 	}
@@ -248,6 +253,10 @@ func (p *process) exit(err error) {
 		p.w.after(p.w.upTo(50*ms), p.start)
 	case (p.disk == p.original || p.spoiled && !p.w.unattended) && errors.Is(err, paxos.ErrTooOldToCompare):
 		p.wipe() // as the operator does, who knows that this folder is the old one
+		p.w.after(p.w.upTo(50*ms), p.start)
+	case errors.Is(err, paxos.ErrAwayTooLong) && p.w.recentTerms == 0 && !p.w.unobserved:
+		p.w.reach("emptied a follower that had been away for all terms")
+		p.wipe()
 		p.w.after(p.w.upTo(50*ms), p.start)
 	case p.disk.Failed() && p.w.syncsFail:
 		p.w.reach("exited after its disk failed")
@@ -439,6 +448,8 @@ func (p *process) GiveWay() {}
 
 // Each implements replica.Env.
 func (p *process) Each(n int, work func(int) error) error {
+	p.folder.readsPanic = p.loadPanics
+	defer func() { p.folder.readsPanic = false }()
 	for _, i := range p.w.rand.Perm(n) {
 		if err := work(i); err != nil {
 			return err

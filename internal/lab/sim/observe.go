@@ -47,7 +47,6 @@ func (p *process) observe(message string, values []any) {
 	switch message {
 	case tracelog.Founded:
 		p.learner.branchOff(values[0].(uint64))
-		p.rebooted = true // a follower has no marker
 		p.reach(message)
 	case tracelog.Resumed:
 		p.learner.belongTo(values[1].(uint64))
@@ -72,7 +71,7 @@ func (p *process) observe(message string, values []any) {
 	case tracelog.Drafted:
 		p.observer.drafted(values[0].(command.Command), values[1].(command.Command))
 	case tracelog.Panicked:
-		if failure := values[0].(*quota.Panic); p.bug == nil {
+		if failure := values[0].(*quota.Panic); p.bug == nil && !p.loadPanics {
 			p.w.failf("replica %d: %w\n%s", p.id, failure, failure.Stack)
 		}
 		p.reach(message)

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
@@ -273,25 +273,6 @@ func TestAFolderKeepsItsIDHoweverOftenItIsRebuilt(t *testing.T) {
 	})
 }
 
-func TestAFirstVoterThatIsFoundedAgainWhileTheOthersAreDown(t *testing.T) {
-	t.Parallel()
-	withFounders(t, 1, func(c *changes) {
-		c.mustSet(0, 1, 2)
-		alone := newWorld(plainShape(1), c.rand, nil)
-		m := alone.machines[0]
-		m.start()
-		alone.requireAnswers(alone.machines)
-		m.process.node.Notified(c.name, c.roster.Encode(), false)
-		alone.runFor(time.Second)
-		knownbug.Expect(t, "Running init on the first voter of a grown cluster, while the others are down, founds a second cluster.", "it serves an empty store, though the others have called it", func() error {
-			if m.ready() {
-				return errors.New("it serves an empty store, though the others have called it")
-			}
-			return nil
-		})
-	})
-}
-
 func TestANewDiskThatHearsItsOwnPeerIgnoresOldVotersThatCall(t *testing.T) {
 	withPool(t, nil, func(c *changes) {
 		m, old := c.all[0], roster.Of(9, []string{address(0), address(6), address(7)})
@@ -304,5 +285,39 @@ func TestANewDiskThatHearsItsOwnPeerIgnoresOldVotersThatCall(t *testing.T) {
 		}) {
 			t.Fatal("it took the callers for its own cluster")
 		}
+	})
+}
+
+func TestAFirstVoterThatIsFoundedAgainStopsWhenTheOthersReturn(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 1, func(c *changes) {
+		c.mustSet(0, 1, 2)
+		for _, m := range c.all {
+			m.kill()
+		}
+		// It has a world of its own meanwhile, since the oracle knows only one history.
+		alone := newWorld(plainShape(1), c.rand, nil)
+		second, m := alone.machines[0], c.all[0]
+		second.start()
+		alone.requireAnswers(alone.machines)
+		second.kill()
+		m.wipe()
+		m.disk, m.marker = second.disk, second.marker
+		ours := c.name
+		c.name, c.unobserved = lineage.Name{}, true
+		m.start()
+		c.await("it does not serve", m.ready)
+		c.children = map[uint64]*oracle{ours.Cluster: {}}
+		c.all[1].start()
+		for _, when := range []string{"it was called", "it restarted"} {
+			if c.runFor(time.Second); !errors.Is(c.err, paxos.ErrForked) {
+				t.Fatalf("after %s, it ended with %v", when, c.err)
+			}
+			c.err = nil
+			c.all[1].kill()
+			m.start()
+		}
+		c.err, c.name, c.children = nil, ours, nil
+		m.wipe()
 	})
 }

@@ -13,6 +13,30 @@ func (n *Node) WitnessFor(base uint64) Witness {
 // SharesHistory reports whether a follower may believe the sender of a WitnessFor.
 func (n *Node) SharesHistory(s Witness) bool { return !n.differsInTerms(s) }
 
+// CanCompare reports whether SharesHistory would show a fork. It would not if the sender may have forgotten a cold start within this base.
+func (n *Node) CanCompare(s Witness) bool {
+	if !n.forgetsBase(s) {
+		return true
+	}
+	later := 0
+	for _, t := range s.terms {
+		if t.coldStart && t.first > n.base.length {
+			later++
+		}
+	}
+	return later < coldStartsBeside(n.cfg.recentTerms())
+}
+
+// StopAsTooOld is for a follower that cannot compare its history with that of most voters.
+func (n *Node) StopAsTooOld() {
+	if n.err == nil {
+		n.err = ErrAwayTooLong
+	}
+}
+
+// ErrAwayTooLong ends such a follower.
+var ErrAwayTooLong = fmt.Errorf("%w, or may: this follower has been away for too many elections and restarts to compare its own with the voters'", ErrForked)
+
 // StopAsForked is for a process that cannot believe most of the newest voters. Its copy may be the only one with some acknowledged commands.
 func (n *Node) StopAsForked(role string) {
 	if n.err == nil {

@@ -205,6 +205,9 @@ func (l *learner) passBarrier(batches []*Batch, out *settlement) {
 			l.base.activate(b)
 		}
 	}
+	if out.joins != nil && l.base.format >= format.Nine {
+		l.base.terms = l.base.terms.noteJoins(l.base)
+	}
 	out.Barrier.Format = l.base.format
 	out.gone = l.lanes.closeSuperseded(out.gone)
 	l.base.eraStart = l.base.length

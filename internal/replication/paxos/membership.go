@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 )
 
@@ -47,6 +48,11 @@ func (m *membership) join() {
 // HoldJoin keeps a replica that has no disk to vote from out of the cluster, for as long as its owner
 // says so. The others lose no majority by that, since they would have to choose its Join without it.
 func (m *membership) HoldJoin(held bool) { m.joinHeld = held }
+
+// FoundInAtMost lowers the format that this replica's Join would give a new cluster.
+func (m *membership) FoundInAtMost(f format.Number) {
+	m.cfg.FoundingFormat = min(m.cfg.FoundingFormat, f)
+}
 
 // earlierJoinWaits reports that a start which failed has left its Join unsettled, here or at a
 // peer that votes. Only settling a Join frees its room, so a replica that added one with

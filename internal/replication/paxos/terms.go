@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 )
@@ -44,7 +45,7 @@ type term struct {
 	mark  uint32
 	// holders are the replicas whose disks are known to have reached this term, and no later one.
 	holders rejoin.Set
-	// coldStart means that its coordinator had yet to join, and so voted from its disk. Only format 9 notes that.
+	// coldStart means that its coordinator had yet to join, and so voted from its disk, or that most replicas joined in it. Only format 9 notes that.
 	coldStart bool
 }
 
@@ -72,7 +73,7 @@ func (ts terms) begin(e *extension, before *base, recent int) terms {
 
 // forget keeps the terms that say where each replica is, the last cold starts, and the recent ones but for one that is about to begin.
 func (ts terms) forget(recent int) (kept terms) {
-	coldFrom := ts.lastColdStarts(max(recent/termsPerColdStart, 1))
+	coldFrom := ts.lastColdStarts(coldStartsBeside(recent))
 	for i, t := range ts {
 		switch {
 		case i > len(ts)-recent || t.holders != 0 || i > 0 && ts[i-1].holders != 0 || t.coldStart && i >= coldFrom:
@@ -82,6 +83,26 @@ func (ts terms) forget(recent int) (kept terms) {
 		}
 	}
 	return kept
+}
+
+func coldStartsBeside(recentTerms int) int { return max(recentTerms/termsPerColdStart, 1) }
+
+// noteJoins makes the last term a cold start once most replicas have joined in it.
+func (ts terms) noteJoins(b *base) terms {
+	last, replicas, joined := len(ts)-1, 0, 0
+	for _, at := range b.joinedAt {
+		if at != 0 {
+			replicas++
+		}
+		if at >= ts[last].first {
+			joined++
+		}
+	}
+	if joined >= quorum.Majority(cmp.Or(len(b.roster.Members), replicas)) {
+		ts = slices.Clone(ts)
+		ts[last].coldStart = true
+	}
+	return ts
 }
 
 // lastColdStarts returns the place from which there are no more than so many.

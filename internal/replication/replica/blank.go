@@ -53,9 +53,8 @@ func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
 	r, err := roster.Parse(notice)
 	switch {
 	case err != nil || n.err != nil || !theirs.Complete():
-	case n.isAboutToFoundBeside(theirs) && r.Find(n.Self.Address) != roster.Nobody:
-		n.stop(fmt.Errorf("this folder was formatted by init or restore, but its address is that of a voter in a running cluster (%s); "+
-			"empty the folder to join that one", strings.Join(r.Addresses(), ",")))
+	case n.isFoundedBeside(theirs) && r.Find(n.Self.Address) != roster.Nobody:
+		n.yieldAddress(r)
 	case n.Name().Foreign(theirs):
 	case n.standing == blank:
 		if joined := n.considerCluster(theirs, r, dialled); joined {
@@ -69,10 +68,22 @@ func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
 	}
 }
 
-// isAboutToFoundBeside reports that this is a lone founder, unless it was restored from a backup in order to replace that cluster.
-func (n *Node) isAboutToFoundBeside(theirs lineage.Name) bool {
+// isFoundedBeside reports that this is a lone founder, as that cluster's first voter may have been on its last disk.
+// One that was restored from a backup in order to replace that cluster is not.
+func (n *Node) isFoundedBeside(theirs lineage.Name) bool {
 	ours := n.Name()
-	return n.standing != blank && n.lone() && !ours.Complete() && (ours == lineage.Founded(1, nil) || !ours.Foreign(theirs))
+	lookAlike := ours.Founding == lineage.Founded(1, nil).Founding || ours.Founding == theirs.Founding
+	return n.standing != blank && n.lone() && n.seat.voters.Epoch == 0 && lookAlike && ours.Cluster != theirs.Cluster
+}
+
+// yieldAddress ends a lone founder that other voters call as one of theirs. If it may have answered, an operator must choose between the two.
+func (n *Node) yieldAddress(to roster.Roster) {
+	why := fmt.Sprintf("this folder was formatted by init or restore, but its address is that of a voter in a running cluster (%s)", strings.Join(to.Addresses(), ","))
+	if n.Name().Complete() {
+		n.stopAtFork(fmt.Errorf("%w: %s", paxos.ErrForked, why))
+	} else {
+		n.stop(errors.New(why + "; empty the folder to join that one"))
+	}
 }
 
 // considerCluster takes the name of one that has changed its voters to r, if that is this Node's own. It then hears no other.

@@ -75,7 +75,7 @@ func (n *Node) consider(from int, plan roster.Roster) *candidacy {
 		return nil
 	}
 	if n.process == 0 {
-		n.process = n.rand().Uint64() | 1
+		n.process = n.log.drawProcess()
 	}
 	if !n.seat.votes() {
 		n.log.markCandidacy(n.process)

@@ -60,7 +60,7 @@ func (n *Node) evidenceFor(next seat) rejoin.Evidence {
 	// A lone voter has no peer to tell it that it is old. But its epoch cannot have ended without it.
 	outlived := len(next.voters.Members) == 1 && n.Handover.newest.Epoch > next.voters.Epoch
 	return rejoin.Evidence{
-		NamesProcess: n.namesProcess(next, n.process), Unnamed: !n.namesDisk(next), Current: n.paxos.Proven() || n.namesProcess(next, n.log.candidacy),
+		NamesProcess: n.namesProcess(next, n.process), Unnamed: !n.namesDisk(next), Current: n.paxos.Proven() || n.namesCandidacy(next, n.log.candidacy),
 		BehindMarker: !was.Member && n.log.behindMarker, ShownOld: !was.Member && was.Stale || outlived,
 	}
 }

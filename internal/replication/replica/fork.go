@@ -22,14 +22,18 @@ func (n *Node) followProtocol() {
 	case errors.Is(err, paxos.ErrSuperseded):
 		n.retire()
 	case errors.Is(err, paxos.ErrForked):
-		n.stop(fmt.Errorf("%w. %s", err, forkAdvice))
-		n.background(StateWorker, func() error { return disk.WriteAtomic(n.Folder, forkFile, []byte(err.Error())) }, nil)
+		n.stopAtFork(err)
 	case errors.Is(err, paxos.ErrRewound):
 		n.Log.Error("this replica seems to have been resumed from a snapshot; it stops answering and rebuilds", "cause", err)
 		n.stop(ErrReopen)
 		// Distrust would not do: its log may hold other batches than its peers have at the same positions.
 		n.background(StateWorker, n.label.Remove, nil)
 	}
+}
+
+func (n *Node) stopAtFork(err error) {
+	n.stop(fmt.Errorf("%w. %s", err, forkAdvice))
+	n.background(StateWorker, func() error { return disk.WriteAtomic(n.Folder, forkFile, []byte(err.Error())) }, nil)
 }
 
 // checkNotForked refuses a folder whose replica has met a fork.

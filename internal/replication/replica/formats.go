@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
@@ -63,7 +65,16 @@ func (n *Node) hearFormat(from int, f *Frame) (readable bool) {
 		if n.standing != blank && f.name == n.Name() && f.body != nil {
 			n.Handover.format.Raise(f.format)
 		}
-		return f.format <= n.Handover.format.Get()
+		// If that was another founding, this folder must not learn of one whose founders lack its format.
+		_, isBeacon := f.body.(*beacon.Beacon)
+		return f.format <= n.Format() && (isBeacon || cmp.Or(n.beacons.News(from).NewestFormat, n.Format()) >= n.Format())
+	case n.standing != blank && f.name != n.Name() && f.format < n.Format():
+		// This founder has its format from another founding, and would spread it to that cluster.
+		if !n.toldOfOldPeer {
+			n.toldOfOldPeer = true
+			n.Log.Error("ignoring a peer whose cluster has an earlier format than this folder; if that lasts, empty the folder to join it", "peer", from)
+		}
+		return false
 	case n.standing != blank && f.name != n.Name():
 		return f.body != nil // this founder has yet to find out whether that is its own cluster
 	}
@@ -120,6 +131,11 @@ func (a *Activation) Advance(n *Node) error {
 
 // propose goes by the peers' last beacons. One that is rolled back at just this moment stops, by rule 3.
 func (a *Activation) propose(n *Node) (obstacle error) {
+	for f := range n.followers.All(n.now) {
+		if f.NewestFormat < a.Format {
+			return fmt.Errorf("the follower at %s does not have format %d, so upgrade it or stop it first; %w", f.Address, a.Format, errNotActivatable)
+		}
+	}
 	for id := range n.Protocol.Replicas {
 		newest := n.Formats.Newest
 		if id != n.Protocol.ID {
@@ -129,12 +145,7 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 			}
 		}
 		if newest < a.Format {
-			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)
-		}
-	}
-	for f := range n.followers.All(n.now) {
-		if f.NewestFormat < a.Format {
-			return fmt.Errorf("the follower at %s does not have format %d, so upgrade it or stop it first; %w", f.Address, a.Format, errNotActivatable)
+			return fmt.Errorf("replica %d does not have format %d, or one of its followers does not, so upgrade that first; %w", id, a.Format, errNotActivatable)
 		}
 	}
 	position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
@@ -143,4 +154,13 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 	}
 	a.proposer, a.position = n, position
 	return nil
+}
+
+// activatable is the newest format that this replica and its followers have. The voter that an operator asks may not hear them all.
+func (n *Node) activatable() format.Number {
+	newest := n.Formats.Newest
+	for f := range n.followers.All(n.now) {
+		newest = min(newest, f.NewestFormat)
+	}
+	return newest
 }

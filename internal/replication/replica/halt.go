@@ -25,9 +25,14 @@ type Halt struct {
 	// Place is a command's lane, position and index, or a barrier's base. It is empty if the machine failed between two steps.
 	Place string `json:"place,omitempty"`
 	Cause string `json:"cause"`
+	// InLoad means that it failed before any step, on the saved state.
+	InLoad bool `json:"in_load,omitempty"`
 }
 
 func (h *Halt) Error() string {
+	if h.InLoad {
+		return "the saved state cannot be loaded: " + h.Cause
+	}
 	if h.Place == "" {
 		return "the log cannot be replayed: " + h.Cause
 	}
@@ -64,11 +69,24 @@ func openAfterPanic(failed *Node, s Settings, env Env) (*Node, error) {
 		s.steps = new(stepper)
 		return Open(s, env)
 	}
+	failed.halted, s.Handover.haltedAt = failed.halt(), failed.paxos.Base()
+	return openHalted(failed, s, env), nil
+}
+
+// haltAtLoad is for a machine that has panicked on the state which was saved at a base.
+func (n *Node) haltAtLoad(p *quota.Panic, base uint64) error {
+	n.trace.Print(tracelog.Panicked, slog.Any("panic", p))
+	n.Log.Error("THE STATE MACHINE HAS A BUG: it cannot load the saved state", "cause", p, "stack", string(p.Stack))
+	n.halted, n.Handover.haltedAt = &Halt{InLoad: true, Cause: p.Error()}, base+1
+	return n.halted
+}
+
+func openHalted(failed *Node, s Settings, env Env) *Node {
 	n := newNode(s, env)
 	n.beacons.Adopt(failed.Name())
-	n.halted, n.holdsALog, n.Handover.haltedAt = failed.halt(), true, failed.paxos.Base()
+	n.halted, n.holdsALog = failed.halted, true
 	n.Log.Error(`this replica has halted, and keeps its folder unless the others go on; see "A replica has halted" in the runbook`, "cause", n.halted)
-	return n, nil
+	return n
 }
 
 // othersGoOn reports that they could have refilled a halted Node for so long that they are not about to halt too.
@@ -80,7 +98,7 @@ func (n *Node) othersGoOn(canRefill bool) bool {
 }
 
 // halt is for a Node whose machine has panicked while it was stepping.
-func (n *Node) halt() *Halt { return &Halt{n.steps.place, n.panicked.Error()} }
+func (n *Node) halt() *Halt { return &Halt{Place: n.steps.place, Cause: n.panicked.Error()} }
 
 func (a *applier) isStepping() bool { return a.steps != nil && a.standing == replaying }
 

@@ -45,6 +45,9 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	if name != n.Name() {
 		return
 	}
+	if !name.Complete() {
+		n.paxos.FoundInAtMost(b.NewestFormat)
+	}
 	witness := b.You.Witness
 	witness.Ignored = witness.Ignored && n.beacons.Echoes(b) // or else that is about another process's folder
 	if n.paxos.HearWitness(from, witness); n.paxos.Contradicts(witness) {

@@ -251,7 +251,7 @@ func (n voter) sendBeacons() {
 	}
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.offer(),
-		Room: n.Bounds.RoomIn(n.seat.voters.Epoch), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
+		Room: n.Bounds.RoomIn(n.seat.voters.Epoch), Testimony: n.referee.testimony(), NewestFormat: n.activatable(),
 		Bidding: n.intake.bidding(n.obstacle()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.rememberTime()
@@ -268,6 +268,11 @@ func (n *Node) Stamp() command.Time {
 		return n.beacons.Time.Estimate(0)
 	}
 	return n.beacons.Time.Estimate(n.executor.Summary().Clock)
+}
+
+// knowsTime reports that the Stamp goes by the cluster's time, and not by this machine's clock alone.
+func (n *Node) knowsTime() bool {
+	return n.beacons.Time.KnowsTime() || n.beacons.Time.Reckoning().Floor != 0 || !n.seat.votes() && n.scout.watch.Serving(n.now) > 0
 }
 
 // KeepsTime reports whether this replica would give commands that time.

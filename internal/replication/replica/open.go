@@ -39,6 +39,9 @@ func Open(s Settings, env Env) (*Node, error) {
 		return n, nil
 	}
 	n.Close()
+	if n.halted != nil {
+		return openHalted(n, s, env), nil
+	}
 	if n.panicked != nil {
 		return openAfterPanic(n, s, env)
 	}
@@ -138,6 +141,9 @@ func (n *Node) load(kept *label.Kept) error {
 	}
 	if err != nil {
 		f.close()
+		if p, panicked := errors.AsType[*quota.Panic](err); panicked {
+			return n.haltAtLoad(p, f.cover.Base)
+		}
 		return err
 	}
 	n.take(n.seatUnder(f.cover.Roster))
@@ -236,6 +242,7 @@ func (n *Node) replayLog() error {
 		return err
 	}
 	n.standing.become(n.saved.standingAtRest())
+	n.Handover.filling = n.Handover.filling || n.paxos.Base() == 0
 	n.now = n.env.Now()
 	n.saved.releaseLog()
 	// A cut that the last Node had begun frees its part of the log after all: there

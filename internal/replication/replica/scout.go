@@ -28,8 +28,8 @@ type scout struct {
 	heardAt time.Duration
 	// foreignAt is when each source was last found to be of another cluster.
 	foreignAt [roster.MaxSources]time.Duration
-	// tooOld are the voters whose format has no followers, and forked those that hold another history.
-	tooOld, forked rejoin.Set
+	// tooOld are the voters whose format has no followers, and forked those that hold another history. The unproven may.
+	tooOld, forked, unproven rejoin.Set
 }
 
 func (s *scout) watchCluster(name lineage.Name) {
@@ -181,13 +181,17 @@ func (n *Node) hearSource(from int, frame *Frame) {
 func (n *Node) hearBulletin(from int, b *follow.Bulletin) {
 	s := n.scout
 	believed := n.standing == blank || n.paxos.SharesHistory(b.History)
+	unproven := believed && n.mayHoldOnlyCopy() && !n.paxos.CanCompare(b.History)
 	if b.Member && b.Epoch == n.Handover.newest.Epoch {
 		s.forked.Put(b.ID, !believed)
+		s.unproven.Put(b.ID, unproven)
 	}
 	if s.forked.Len() >= s.majority() {
 		n.paxos.StopAsForked(n.seat.role())
+	} else if (s.forked | s.unproven).Len() >= s.majority() {
+		n.paxos.StopAsTooOld()
 	}
-	if !believed {
+	if !believed || unproven {
 		n.Lost(from)
 		return
 	}
@@ -201,6 +205,11 @@ func (n *Node) hearBulletin(from int, b *follow.Bulletin) {
 	if s.watch.Hear(n.now, from, b); b.Member && n.Handover.newest.Find(s.sources[from-roster.FirstSource]) != roster.Nobody {
 		s.heardAt = n.now
 	}
+}
+
+// mayHoldOnlyCopy reports a follower whose state is not one that these voters have just given it.
+func (n *Node) mayHoldOnlyCopy() bool {
+	return n.standing != blank && !n.saved.hollow() && !n.Handover.filling && !n.seatUnder(n.Handover.newest).votes()
 }
 
 // checkFormat ends a blank Node whose cluster cannot be followed yet. One voter may only be late to hear of

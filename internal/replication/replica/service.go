@@ -97,6 +97,13 @@ func (s *Server) Now() time.Time {
 	return time.Unix(0, int64(s.node.Stamp()))
 }
 
+// KnowsTime implements submit.Browser.
+func (s *Server) KnowsTime() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.node != nil && s.node.knowsTime()
+}
+
 // NotReady returns why an ordinary write cannot succeed here now, or health.None.
 // It does not wait for the loop.
 func (s *Server) NotReady() health.Reason { return s.notReady.Load().(health.Reason) }

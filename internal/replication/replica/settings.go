@@ -93,6 +93,8 @@ type Handover struct {
 	duties  atomic.Pointer[Duties]
 	// haltedAt is a base that the machine could not reach. Only a state from there on will do.
 	haltedAt uint64
+	// filling lasts from when one of them has installed a state, or has begun with none, until one is ready.
+	filling bool
 	// joined is set once any of them has joined.
 	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy.

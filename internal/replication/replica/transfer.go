@@ -105,6 +105,7 @@ func (f *fetcher) install(cut uint64) {
 	f.background(StateWorker, func() error { return f.saved.store.Install(logStart) }, func() {
 		f.trace.Print("installed a snapshot")
 		f.Log.Info("installed a snapshot", "cut", cut, "bytes", f.Totals.fetchedBytes, "took", f.now-f.transferAt)
+		f.Handover.filling = true
 		f.stop(ErrReopen)
 	})
 }

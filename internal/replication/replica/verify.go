@@ -22,7 +22,7 @@ import (
 // can leave the log one group ahead, and never behind.
 //
 // A follower cannot know that its folder is current, so it has no marker. But nothing can be promised in the name of its
-// process before it offers that as a voter. So from then on it keeps a marker which speaks only for a seat of that process.
+// process before it offers that as a voter. So from then on it keeps a marker which speaks only for a seat of that process, or of one that took the marker over.
 
 var errLoneFolderIsOld = errors.New("the folder is older than when a replica last ran on it, and there is no other replica to catch up from; " +
 	"put the newer one back, or accept the loss by starting once with --strict-start=false")
@@ -48,6 +48,22 @@ func candidacyIn(mark marker.Mark, places ...marker.Mark) (process uint64) {
 	return 0
 }
 
+// A process's number has two halves. The upper is shared by all that have run on a folder while its marker was kept without a gap.
+const processBits = 32
+
+func (w *logWriter) drawProcess() uint64 {
+	drawn := w.rand().Uint64() | 1
+	if w.candidacy == 0 {
+		return drawn
+	}
+	return w.candidacy>>processBits<<processBits | drawn&(1<<processBits-1)
+}
+
+// namesCandidacy reports that a seat was given to one of the processes that have kept a marker.
+func (l *life) namesCandidacy(s seat, candidacy uint64) bool {
+	return l.namesDisk(s) && candidacy>>processBits != 0 && s.voters.Members[s.id].Process>>processBits == candidacy>>processBits
+}
+
 // markCandidacy is for a follower that has been invited to vote.
 func (w *logWriter) markCandidacy(process uint64) {
 	if w.candidacy != process {
@@ -67,7 +83,7 @@ func (w *logWriter) verify() error {
 		w.candidacy = candidacy
 	}
 	evidence := rejoin.Evidence{
-		BehindMarker: w.behindMarker, Current: atMarker || w.namesProcess(w.seat, candidacy), Vouched: vouched, Lone: w.lone(), Strict: w.Protocol.StrictStart,
+		BehindMarker: w.behindMarker, Current: atMarker || w.namesCandidacy(w.seat, candidacy), Vouched: vouched, Lone: w.lone(), Strict: w.Protocol.StrictStart,
 	}
 	switch rejoin.Judge(evidence) {
 	case rejoin.Refused:

@@ -278,3 +278,6 @@ func (e *Edge) Now() time.Time {
 	}
 	return time.Now()
 }
+
+// KnowsTime implements submit.Browser.
+func (e *Edge) KnowsTime() bool { return e.clockOffset.Load() != 0 }

@@ -123,8 +123,9 @@ type Browser interface {
 	Events(ctx context.Context, q events.Query) (events.Page, error)
 	// Keys counts the stored keys.
 	Keys(ctx context.Context) (int64, error)
-	// Now is the cluster's estimate of the time.
+	// Now is the cluster's estimate of the time. Until it KnowsTime, that is only this machine's.
 	Now() time.Time
+	KnowsTime() bool
 }
 
 // Scripts is the scripts that a process knows by their hashes.

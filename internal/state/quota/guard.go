@@ -48,6 +48,17 @@ func catch(work func()) (err error) {
 	return nil
 }
 
+// Catch is Guard for the steps of a load, which run side by side and can also fail in the ordinary way.
+func Catch(work func() error) (err error) {
+	switch caught := catch(func() { err = work() }).(type) {
+	case *Panic:
+		return caught
+	case table.Damage:
+		panic(caught) // the saved state is not at fault, so the next process may load it
+	}
+	return err
+}
+
 // vitals are the few values on which every answer depends.
 type vitals struct {
 	moment    Moment

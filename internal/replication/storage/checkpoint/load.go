@@ -18,14 +18,7 @@ func (s *Store) Load(machine *quota.Machine, each func(n int, work func(i int) e
 		err := each(end-first, func(i int) error {
 			r := readers.Get().(*Reader)
 			defer readers.Put(r)
-			entries, err := r.Read(first+i, head.ID, quota.FilterForChunks(head.Moment))
-			if _, unreadable := err.(*Damage); unreadable {
-				return err
-			}
-			if err == nil {
-				err = machine.Load(first+i, entries)
-			}
-			return asDamage(err)
+			return quota.Catch(func() error { return r.load(machine, first+i, head) })
 		})
 		if err == nil && s.CheckLoad != nil {
 			err = s.CheckLoad(machine)
@@ -34,7 +27,18 @@ func (s *Store) Load(machine *quota.Machine, each func(n int, work func(i int) e
 			return err
 		}
 	}
-	return asDamage(machine.Loaded())
+	return quota.Catch(func() error { return asDamage(machine.Loaded()) })
+}
+
+func (r *Reader) load(machine *quota.Machine, chunk int, head Cut) error {
+	entries, err := r.Read(chunk, head.ID, quota.FilterForChunks(head.Moment))
+	if _, unreadable := err.(*Damage); unreadable {
+		return err
+	}
+	if err == nil {
+		err = machine.Load(chunk, entries)
+	}
+	return asDamage(err)
 }
 
 // loadedTogether returns the end of the run of chunks that may be loaded side by side with the

@@ -36,6 +36,7 @@ func (mirror) Open(deliver func(submit.Pack)) submit.Source                    {
 func (mirror) OrdersWrites() bool                                              { return false }
 func (mirror) Overloaded(time.Duration) bool                                   { return false }
 func (mirror) Close()                                                          {}
+func (mirror) KnowsTime() bool                                                 { return true }
 func (mirror) Now() time.Time                                                  { return clock }
 func (mirror) List(context.Context, command.Listing) (uint64, [][]byte, error) { return 0, nil, nil }
 func (mirror) Keys(context.Context) (int64, error)                             { return 0, errors.New("cannot count") }

@@ -206,7 +206,11 @@ func answerSelect(r *request, args [][]byte) error {
 }
 
 func answerTime(r *request, _ [][]byte) error {
-	now := r.server.config.Browser.Now()
+	browser := r.server.config.Browser
+	knew, now := browser.KnowsTime(), browser.Now()
+	if !knew || !browser.KnowsTime() { // a replica may have begun to load in between
+		return errors.New("LOADING this process does not have the cluster's time yet")
+	}
 	r.reply.texts(strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
 	return nil
 }

@@ -214,6 +214,8 @@ func (constant) Keys(context.Context) (int64, error)                            
 func (constant) Events(context.Context, events.Query) (events.Page, error) {
 	return events.Page{}, events.ErrFormat7
 }
+func (constant) KnowsTime() bool { return true }
+
 func (constant) Now() time.Time { return time.Unix(1700000000, 5000) }
 
 type sourceFunc func(submit.Pack)

@@ -115,9 +115,13 @@ func (a api) top(r *http.Request, user *auth.User) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	knowsPeriod := r.URL.Query().Has("at_ms") || a.Browser.KnowsTime()
 	q, err := a.readQuery(r, user, a.Browser.Now().UnixMilli(), n)
 	if err != nil {
 		return nil, err
+	}
+	if !knowsPeriod {
+		return nil, cannotRead("books", errors.New("this process does not have the cluster's time yet"))
 	}
 	rows, err := q.Top(int(n))
 	return object{"rows": showRows(rows)}, cmp.Or(err, payForRows(r, rows))

@@ -66,6 +66,7 @@ func (b *Backend) Do(cmd command.Command) command.Reply {
 }
 
 func (b *Backend) OrdersWrites() bool { return b.options.OrdersWrites }
+func (b *Backend) KnowsTime() bool    { return true }
 func (b *Backend) Now() time.Time     { return b.options.Now() }
 
 func (b *Backend) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byte, error) {
