@@ -803,6 +803,14 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3538: [3538: A full share refused a close](3538-a-full-share-refused-a-close.md)
 - 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
 - 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
+- 3800: [init beside voters that are down](3800-init-beside-voters-that-are-down.md)
+- 3801: [A follower that cannot compare stops](3801-a-follower-that-cannot-compare-stops.md)
+- 3802: [A second invitation spoiled a candidate's marker](3802-a-second-invitation-spoiled-a-marker.md)
+- 3803: [Slightly fast clocks were not overruled](3803-slightly-fast-clocks-were-not-overruled.md)
+- 3804: [TIME before the cluster's time was known](3804-time-before-the-clusters-time-was-known.md)
+- 3805: [Founders of two releases](3805-founders-of-two-releases.md)
+- 3806: [An activation overlooked followers](3806-an-activation-overlooked-followers.md)
+- 3807: [A panic in a load](3807-a-panic-in-a-load.md)
 - 3900: [Reports that an edge leaves have one keeper at a time](3900-left-reports-have-one-keeper.md)
 - 3901: [A pause hid reports from the edge](3901-a-pause-hid-reports-from-the-edge.md)
 - 3902: [Whole users files stopped an upgrade](3902-whole-users-files-stopped-an-upgrade.md)
