@@ -36,6 +36,9 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, skip []string
 	savedBase := n.paxos.Base()
 	n.log.wal.Salvage()
 	stopped := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay)
+	if stopped == nil {
+		stopped = n.applyLoneVotes()
+	}
 	if n.panicked != nil {
 		return n.halt()
 	}
@@ -53,4 +56,13 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, skip []string
 	}
 	n.saved.cut(false)
 	return cmp.Or(n.saved.saveWhile(n.saved.manager.Saving), stopped)
+}
+
+// applyLoneVotes follows a replay. It adds what a lone voter may have answered, and a start would have settled.
+func (n *Node) applyLoneVotes() error {
+	for learned, ok := n.paxos.LearnAlone(); ok && n.err == nil; learned, ok = n.paxos.LearnAlone() {
+		n.applier.applyExtension(learned)
+	}
+	n.executor.Flush()
+	return n.err
 }

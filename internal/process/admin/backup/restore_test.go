@@ -147,8 +147,15 @@ func TestSalvageGivesAStoppedReplicasLastCheckpoint(t *testing.T) {
 		t.Error("a running replica's folder was salvaged")
 	}
 	survivor.Kill()
-	if got, err := (backup.Salvage{Dir: survivor.Dir}).To(path, unwatched); err != nil || got.CheckpointID < last.CheckpointID || got.CheckpointID == last.CheckpointID && got != last {
-		t.Errorf("salvaged %v (%v), want %v or a later barrier", got, err, last)
+	got, err := backup.Salvage{Dir: survivor.Dir}.To(path, unwatched)
+	must(t, err)
+	// Idle barriers may have followed. They move the base and the clock, and nothing else.
+	want := last
+	if got.CheckpointID > last.CheckpointID && !got.Taken.Before(last.Taken) && got.Taken.Before(time.Now()) {
+		want.CheckpointID, want.Taken = got.CheckpointID, got.Taken
+	}
+	if got != want {
+		t.Errorf("salvaged %v, want %v", got, want)
 	}
 	if got := tallyhouse(t, "export", path); last.Keys != 1 || !bytes.Equal(got, tallyhouse(t, "export", saved)) {
 		t.Errorf("it holds %s", got)

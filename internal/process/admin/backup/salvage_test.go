@@ -163,3 +163,30 @@ func TestASalvageKeepsBarriersThatNoCommandFollows(t *testing.T) {
 		t.Errorf("salvaged %v (%v), and the saved state was %v", got, err, last)
 	}
 }
+
+// Its log learns that a command is settled only with a later write.
+func TestALoneReplicasSalvageHasItsLastAnswers(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	ctx, p, path := localtest.Context(t), c.Replicas[0], filepath.Join(t.TempDir(), "salvaged")
+	// The first is chosen by a clean vote. In the others commands conflict, and are chosen by an acceptance.
+	for round, commands := range [][]string{{"TH.ADD"}, {"SET", "SET"}, {"SET", "DECRBY", "TH.ADD"}} {
+		key, pipeline := fmt.Sprint("key", round), connect(t, p).Pipeline()
+		for _, name := range commands {
+			pipeline.Do(ctx, name, key, 1)
+		}
+		_, err := pipeline.Exec(ctx)
+		p.Kill()
+		must(t, err)
+		if round == 2 {
+			must(t, os.Remove(filepath.Join(p.Dir, label.File)))
+		}
+		tallyhouse(t, "backup", path, "--salvage", p.Dir)
+		if !exportsKey(t, path, key) {
+			t.Errorf("after %v it has %s", commands, tallyhouse(t, "export", path))
+		}
+		if round < 2 {
+			must(t, c.Start(ctx))
+		}
+	}
+}
