@@ -13,9 +13,9 @@ func init() { root.AddCommand(promoteCommand()) }
 
 func promoteCommand() *cobra.Command {
 	var (
-		self   identityFlags
-		asJSON bool
-		rewind rewindFlag
+		self            identityFlags
+		asJSON, partial bool
+		rewind          rewindFlag
 	)
 	cmd := &cobra.Command{
 		Use:   "promote FILE --id N --peers A0,A1,.. --data DIR",
@@ -31,7 +31,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 				return err
 			}
 			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Rewind: rewind.given(cmd)}
-			summary, loss, err := target.Promote(args[0])
+			summary, loss, err := target.Promote(args[0], partial)
 			if err != nil {
 				return err
 			}
@@ -44,6 +44,9 @@ every replica of the old one that it can reach. So never use it for a drill: use
 	}
 	self.declare(cmd)
 	rewind.declare(cmd)
+	// This promotes a follower whose folder is damaged. It is off because that may be the only copy of what lies beyond the damage;
+	// turn it on once the folder has been copied, or given up. There is no gain to measure; journal/4002 has the reasons.
+	cmd.Flags().BoolVar(&partial, "partial", false, "give up whatever lies beyond any damage in this follower's folder")
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

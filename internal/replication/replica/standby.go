@@ -2,18 +2,13 @@ package replica
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
-	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -39,7 +34,7 @@ type Standby struct {
 	Base, Furthest uint64
 	// By the cluster's time, it holds all that was settled at CurrentAt, and the cluster still served at ServedAt.
 	CurrentAt, ServedAt command.Time
-	// Promoted means that the folder is now a voter's of another cluster, which deposes that one.
+	// Promoted means that the folder is, or was to become, a voter's of another cluster, which deposes that one.
 	Promoted bool
 }
 
@@ -95,50 +90,6 @@ func (r *recorder) record(name lineage.Name, p *paxos.Node, watch *follow.Watch)
 	}
 	r.written, r.dueAt = s, never
 	r.background(LogWorker, func() error { return s.write(r.Folder) }, func() { r.dueAt = r.now + timeouts.RecordStandbyEvery })
-}
-
-// ReadStandby returns the record in a stopped follower's folder.
-func ReadStandby(dir string) (Standby, error) {
-	folder, err := disk.OpenReadOnly(dir)
-	if err != nil {
-		return Standby{}, err
-	}
-	defer folder.Close()
-	return readPromotable(folder)
-}
-
-// readPromotable accepts a folder without a label, which a promotion leaves if it is interrupted.
-func readPromotable(folder disk.Folder) (Standby, error) {
-	l, err := label.Read(folder, format.Supported)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Standby{}, err
-	}
-	if id, replicas := l.Role(); err == nil && id != label.FollowerID {
-		return Standby{}, fmt.Errorf("the folder belongs to %s, and only a follower can be promoted", label.OwnerName(id, replicas))
-	}
-	s, err := readStandby(folder)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = errors.New("no follower has ever been level with its cluster in this folder: use 'restore' on an empty one")
-	}
-	return s, err
-}
-
-// Promote is Restore for a stopped follower's folder, whose copy it replaces. The replica
-// that then runs there deposes the cluster that was followed.
-func Promote(dir string, id, replicas int, f format.Number, origin []byte, fill func(*checkpoint.Store) error) error {
-	return found(dir, id, replicas, f, origin, vacateFollower, restoring(fill))
-}
-
-func vacateFollower(_ string, folder disk.Folder) error {
-	s, err := readPromotable(folder)
-	if err != nil {
-		return err
-	}
-	if err := erase(folder); err != nil {
-		return err
-	}
-	s.Promoted = true
-	return s.write(folder)
 }
 
 // Depose ends a voter for good, because its cluster has a successor.

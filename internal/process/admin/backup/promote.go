@@ -1,18 +1,12 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
-	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 // Loss says what a promoted cluster lacks of the one that it replaces, as far as one follower could tell.
@@ -42,17 +36,17 @@ func (l Loss) String() string {
 		l.Cluster, l.CompleteAt.Format(layout), seen, strings.Join(l.Fenced, ","))
 }
 
-// Promote is FromFile for a stopped follower's folder, whose copy it replaces.
-func (r Restore) Promote(path string) (Summary, Loss, error) {
-	old, err := replica.ReadStandby(r.Dir)
-	if err != nil {
+// Promote is FromFile for a stopped follower's folder, whose copy it replaces. partial gives up what lies beyond any damage in that.
+func (r Restore) Promote(path string, partial bool) (Summary, Loss, error) {
+	old, err := replica.ReadPromotion(r.Dir)
+	switch {
+	case err != nil:
 		return Summary{}, Loss{}, fmt.Errorf("%s: %w", r.Dir, err)
+	case old.Damage != nil && !partial:
+		return Summary{}, Loss{}, fmt.Errorf("cannot tell how far this follower got, so nothing has been changed: %w. Give --partial to give up what lies beyond the damage", old.Damage)
+	case old.Damage != nil:
+		old.Base = old.Readable
 	}
-	reached, err := baseIn(r.Dir, filepath.Dir(path))
-	if err != nil {
-		return Summary{}, Loss{}, fmt.Errorf("cannot tell how far this follower got, so nothing has been changed: %w", err)
-	}
-	old.Base = max(old.Base, reached)
 	r.replaces, r.Alone = &old, true // each group of a store has followers of its own
 	r.KeepFormat = true              // the others may not have been upgraded yet
 	summary, err := r.FromFile(path)
@@ -62,38 +56,4 @@ func (r Restore) Promote(path string) (Summary, Loss, error) {
 	}
 	loss.Outdated = summary.Taken.Sub(loss.ServedAt) > 2*timeouts.RecordStandbyEvery
 	return summary, loss, err
-}
-
-// baseIn replays a copy of a follower's folder, whose own record may be far behind its log. The copy goes where a salvage has had room for it.
-func baseIn(dir, beside string) (base uint64, err error) {
-	scratch, err := os.MkdirTemp(beside, "tallyhouse-promote-*")
-	if err != nil {
-		return 0, err
-	}
-	defer os.RemoveAll(scratch)
-	if _, err := replica.CopyWithLog(dir, scratch); err != nil {
-		return 0, err
-	}
-	err = replica.Inspect(scratch, func(saved *checkpoint.Store) error {
-		if v := saved.View(); !v.Hollow {
-			base = v.Head.ID
-		}
-		return nil
-	})
-	if errors.Is(err, disk.ErrDamaged) {
-		return 0, nil // there is no copy to lose
-	}
-	return base, err
-}
-
-// checkReplacement keeps a follower's copy from being given up for one that is worth less.
-func (r Restore) checkReplacement(cover paxos.Cover) error {
-	switch old := r.replaces; {
-	case old == nil:
-	case cover.Identity.Cluster != old.Name.Cluster:
-		return fmt.Errorf("it is of cluster %016x, and this follower's is %v; nothing has been changed", cover.Identity.Cluster, old.Name)
-	case cover.Base < old.Base:
-		return fmt.Errorf("it ends at base %d, and this follower has reached %d: salvage this one instead, or 'restore' the file to an empty folder; nothing has been changed", cover.Base, old.Base)
-	}
-	return nil
 }

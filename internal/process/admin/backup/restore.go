@@ -42,8 +42,8 @@ type Restore struct {
 	// WholeStore is an operator's word that no other group runs on.
 	WholeStore bool
 
-	// replaces is the record in the folder, if that is a follower's which is being promoted.
-	replaces *replica.Standby
+	// replaces is what the folder holds, if that is a follower's which is being promoted.
+	replaces *replica.Promotion
 }
 
 // From formats the folder with the state in a backup, which it holds in memory meanwhile.
@@ -83,8 +83,10 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if cover.Base != cut.ID || cut.ID == 0 {
 		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
 	}
-	if err := r.checkReplacement(cover); err != nil {
-		return summary, err
+	if r.replaces != nil {
+		if err := r.replaces.Accept(cover); err != nil {
+			return summary, err
+		}
 	}
 	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, by)
 	if s.former = cover.Format < format.FirstKeyed; s.former {
@@ -126,7 +128,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	}
 	found := replica.Restore
 	if r.replaces != nil {
-		found = replica.Promote
+		found = r.replaces.Found
 	}
 	return summary, found(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
 		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })

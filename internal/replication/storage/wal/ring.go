@@ -90,6 +90,10 @@ func (l *Log) openFiles() error {
 	if err := disk.RemoveAll(l.folder, isDraft); err != nil {
 		return err
 	}
+	return l.openRing()
+}
+
+func (l *Log) openRing() error {
 	names, err := l.folder.List()
 	if err != nil {
 		return err
