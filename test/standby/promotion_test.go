@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,7 +56,14 @@ func TestABackupFindsTheVotersThroughARetiredOne(t *testing.T) {
 	s.run("backup moved.backup --http %s"+asOps, old.http)
 }
 
-func TestAFenceOutlastsTheReplacementOfEveryDisk(t *testing.T) {
+func (h *host) awaitFence() {
+	h.await(h.name+" has the fence", func() bool {
+		_, err := os.Stat(h.path(h.name + "/fences"))
+		return err == nil
+	})
+}
+
+func TestVotersThatWereRestoredOrRefilledFenceToo(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	old := s.found("a")
@@ -69,18 +77,70 @@ func TestAFenceOutlastsTheReplacementOfEveryDisk(t *testing.T) {
 	s.run("restore last.backup %s", voters[2].as(voters))
 	startVoters(voters)
 	awaitReady(voters...)
+	voters[1].awaitFence()
+	voters[2].awaitFence()
 
-	replaced := voters[1]
-	replaced.kill()
-	s.must(os.RemoveAll(s.path(replaced.name)))
-	replaced.start(replaced.as(voters), "replica1")
-	s.await("the new disk has the fence", func() bool {
-		_, err := os.Stat(s.path(replaced.name + "/fences"))
-		return err == nil
-	})
 	promoted.kill()
+	s.must(os.RemoveAll(s.path(promoted.name)))
+	promoted.start(promoted.as(voters), "replica0")
+	promoted.awaitFence()
+	voters[1].kill()
+	voters[2].kill()
 	startVoters(old)
 	old[0].exitsWith("have been promoted")
+}
+
+func TestAPromotionGivesUpADamagedLogOnlyWhenToldTo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	old := s.found("a")[0]
+	f, earlyRecord := s.followerOf(old, "x", "follower0")
+	for _, key := range []string{"before-the-damage", "which-settles-that", "at-the-damage", "beyond-the-damage"} {
+		s.must(old.client.Set(t.Context(), key, 1, 0).Err())
+		f.awaitInLog(key)
+		f.awaitAllOf(old)
+	}
+	old.kill()
+	f.kill()
+	s.must(os.WriteFile(s.path("x/standby"), earlyRecord, 0o600))
+	for file, data := range f.logFiles {
+		s.must(os.WriteFile(file, bytes.ReplaceAll(data, []byte("at-the-damage"), []byte("AT-THE-DAMAGE")), 0o600))
+	}
+	// A follower that has met a fork has this file, which must not stop the new cluster.
+	s.must(os.WriteFile(s.path("x/forked"), nil, 0o600))
+	s.run("backup last.backup --salvage x --partial")
+	s.refuses("--partial", "promote last.backup %s", f.as([]*host{f}))
+
+	// Nobody can make a file beside this one.
+	file, err := os.Open(s.path("last.backup"))
+	s.must(err)
+	defer file.Close()
+	promote := s.command("promote /dev/fd/0 --partial " + f.as([]*host{f}))
+	promote.Stdin = file
+	if out, err := promote.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	startVoters([]*host{f})
+	awaitReady(f)
+	s.must(f.client.Get(t.Context(), "before-the-damage").Err())
+}
+
+func (h *host) logFiles(yield func(path string, data []byte) bool) {
+	paths, _ := filepath.Glob(h.path(h.name + "/log-*"))
+	for _, path := range paths {
+		if data, err := os.ReadFile(path); err == nil && !yield(path, data) {
+			return
+		}
+	}
+}
+
+func (h *host) awaitInLog(text string) {
+	h.await("its log has "+text, func() (found bool) {
+		for _, data := range h.logFiles {
+			found = found || bytes.Contains(data, []byte(text))
+		}
+		return found
+	})
 }
 
 func TestAFenceOutlastsAChangeOfVoters(t *testing.T) {

@@ -27,6 +27,7 @@ func TestUpgrades(t *testing.T) {
 			t.Run("of full stores", func(t *testing.T) { upgradeOfFullStores(t, previous, this) })
 			if previous.newest >= format.Eight {
 				t.Run("of a promoted follower", func(t *testing.T) { promoteInAnUpgrade(t, previous, this) })
+				t.Run("of a fence", func(t *testing.T) { fenceInAnUpgrade(t, previous, this) })
 			}
 			if previous.newest == format.Eight {
 				t.Run("and a split", func(t *testing.T) { splitInAnUpgrade(t, previous, this) })

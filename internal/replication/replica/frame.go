@@ -34,7 +34,7 @@ const (
 	// These prepare a change of members.
 	kindInvitation
 	kindCandidacy
-	// kindFences is for a voter that has had no folder, from format 9 on. One with none asks for them.
+	// kindFences is the same in every format, and only for a voter whose release has format 9. One with none asks for them.
 	kindFences
 )
 

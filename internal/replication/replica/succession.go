@@ -14,7 +14,8 @@ import (
 )
 
 // Each voter keeps calling the clusters that its own has replaced, so that they stop. Every later voter
-// is a follower first, and learns of those clusters then. A voter that has lost its folder asks the others.
+// is a follower first, and learns of those clusters then. The rest, which were restored beside a promoted one
+// or have lost their folders, learn of them in an exchange at the start of a process.
 
 // fencesFile holds the Handover's fences.
 const fencesFile = "fences"
@@ -23,13 +24,7 @@ const fencesFile = "fences"
 func (s *Server) recallFences() {
 	folder := s.settings.Folder
 	saved, unread := readFences(folder)
-	own, noLabel := label.Read(folder, s.settings.Formats)
-	if noLabel != nil {
-		const asks = 8 // since frames may be lost
-		for voter := range s.settings.Handover.fenceAsks {
-			s.settings.Handover.fenceAsks[voter] = asks
-		}
-	}
+	own, _ := label.Read(folder, s.settings.Formats)
 	fences := saved
 	// A promotion that never got as far as the new label deposes nobody.
 	old, err := readStandby(folder)
@@ -40,6 +35,13 @@ func (s *Server) recallFences() {
 		err = writeFences(folder, fences)
 	}
 	s.settings.Handover.fences = fences
+	// A folder that has served, and has none, does not ask. Otherwise an operator could not end the calls by deleting the file from each in turn.
+	if len(fences) > 0 || !own.Name.Complete() {
+		const asks = 8 // since frames may be lost
+		for voter := range s.settings.Handover.fenceAsks {
+			s.settings.Handover.fenceAsks[voter] = asks
+		}
+	}
 	for _, err := range []error{unread, err} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.settings.Log.Error("this replica may not fence a cluster that its own has replaced", "cause", err)
@@ -67,13 +69,12 @@ func (n *Node) keepFences(more ...follow.Fence) {
 	}
 }
 
-// askForFences follows a voter's beacon. Only a process that began without a folder
-// asks, or an operator could not end the calls by deleting the file from each in turn.
+// askForFences follows a voter's beacon. It tells that of this process's own, and so asks if there are none.
 func (n *Node) askForFences(voter int, name lineage.Name) {
 	h := n.Handover
-	if h.fenceAsks[voter] > 0 && n.standing != blank && name == n.Name() && h.format.Get() >= format.Nine {
+	if h.fenceAsks[voter] > 0 && n.standing != blank && name.Complete() && name == n.Name() && n.beacons.News(voter).NewestFormat >= format.Nine {
 		h.fenceAsks[voter]--
-		n.sender.sendFences(voter, nil)
+		n.sender.sendFences(voter, h.fences)
 	}
 }
 
