@@ -59,7 +59,10 @@ type books struct {
 	closed []byte
 }
 
-const maxBooksBytes = markedHeadBytes + 9 + 7 + maxSlowerBytes + (1+keptPeriods)*(2*7+3*9)
+const (
+	maxPeriodBytes = 2*7 + 3*9
+	maxBooksBytes  = markedHeadBytes + 9 + 7 + maxSlowerBytes + (1+keptPeriods)*maxPeriodBytes
+)
 
 // decode takes no bytes as empty books. It copies what it keeps.
 func (b *books) decode(contents []byte) {

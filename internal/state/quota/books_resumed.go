@@ -1,12 +1,19 @@
 package quota
 
-import "github.com/tallyhouse/tallyhouse/internal/state/command"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
 
 // turnOrResume is turnTo, but goes on with a period that the books have already. A restore
 // that puts the time back makes periods come round again, and each has one allowance and one row.
 func (b *books) turnOrResume(calendar *command.Calendar, nowMs int64) {
 	resumed, found := b.takeClosed(nowMs)
+	ahead := b.takeAhead(nowMs)
 	b.turnTo(calendar, nowMs)
+	b.keepAhead(ahead)
 	if !found {
 		return
 	}
@@ -32,4 +39,33 @@ func (b *books) takeClosed(nowMs int64) (p period, found bool) {
 		}
 	}
 	return period{}, false
+}
+
+// takeAhead removes the figures of the periods that have yet to come round, and returns those, the soonest first.
+func (b *books) takeAhead(nowMs int64) (ahead []period) {
+	for p := range b.periods {
+		if p.start > nowMs {
+			ahead = append(ahead, p)
+		}
+	}
+	for _, p := range ahead {
+		if p == b.open {
+			b.open = period{start: p.start, end: p.end}
+			b.carried = sumOrMost(b.carried, p.allowance)
+		} else {
+			b.takeClosed(p.start)
+		}
+	}
+	slices.SortFunc(ahead, func(p, q period) int { return cmp.Compare(p.start, q.start) })
+	return ahead
+}
+
+// keepAhead puts them back beside the keptPeriods, in the room that those would take with the largest figures.
+func (b *books) keepAhead(ahead []period) {
+	for _, p := range ahead {
+		room := keptPeriods*maxPeriodBytes + maxSlowerBytes - len(b.slower.append(nil))
+		if closed := append(p.append(nil), b.closed...); len(closed) <= room {
+			b.closed = closed
+		}
+	}
 }
