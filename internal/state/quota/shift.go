@@ -61,7 +61,11 @@ func (s Shift) applyToID(e *Entry) error {
 	case command.TypeStatus, command.TypeNil, command.TypeInt, command.TypeBulk, command.TypeArray, command.TypeError, command.TypeAgain,
 		command.TypeNeedsRunner, command.TypeNilArray, command.TypeDouble, command.TypeMap, command.TypePairs:
 		e.Deadline = s.moved(e.Deadline) // a repeat gets the very same reply
-	case command.TypePlan: // it never ends
+	case command.TypePlan:
+		// It never ends. Its version is compared with other groups', so it stays, unless it would outrank the changes to come.
+		if s.By < 0 {
+			e.Fingerprint = min(e.Fingerprint, uint64(s.moved(s.LastWrite)))
+		}
 	case command.TypeBooks:
 		e.Deadline = max(e.Deadline, s.moved(e.Deadline)) // they must outlast both their periods and their holds
 	case command.TypeDraws:

@@ -177,3 +177,26 @@ func TestAPeriodThatComesRoundAgainHasOneAllowanceAndOneRow(t *testing.T) {
 		t.Errorf("the books have %v", rows)
 	}
 }
+
+// Another group is later restored from a newer backup of the time that was ahead.
+func TestARewoundPlanYieldsToLaterChangesAndToNoEarlierOne(t *testing.T) {
+	versionIn := func(s state) (version uint64) {
+		eachEntry(t, s, func(e *Entry) { version = max(version, e.Fingerprint) })
+		return version
+	}
+	set := func(m *Machine, when command.Time) state {
+		apply(m, parse("plan set p 100 0 86400000"), when)
+		m.Barrier(when)
+		return stateOf(m)
+	}
+	m := NewMachine(worldConfig)
+	earlier := set(m, at(1))
+	set(m, at(2))
+	m.Barrier(at(3) + day)
+	first := shifted(t, stateOf(m), -day)
+	second := shifted(t, set(m, at(4)+day), -day)
+	later := set(restore(t, worldConfig, first), at(5))
+	if got := []uint64{versionIn(earlier), versionIn(first), versionIn(second), versionIn(later)}; !slices.IsSorted(got) || len(slices.Compact(got)) < 4 {
+		t.Errorf("the versions are %v", got)
+	}
+}
