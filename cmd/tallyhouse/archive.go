@@ -126,6 +126,9 @@ func listArchive(ctx context.Context, of *archive.Archive, asJSON bool) error {
 		if stored.Slots != "" {
 			line += ", only slots " + stored.Slots
 		}
+		if stored.Salvaged {
+			line += ", a salvage"
+		}
 		fmt.Println(line)
 	}
 	return nil

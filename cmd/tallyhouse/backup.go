@@ -54,16 +54,20 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 					return errors.Join(err, printParts(parts, asJSON))
 				})
 			}
-			client, err := caller.Client()
+			_, err := caller.Client()
 			if err = cmp.Or(err, storage.check(place)); err != nil {
 				return err
 			}
 			save := func(ctx context.Context, path string) ([]backup.Part, error) {
-				if salvage.Dir == "" {
-					return backup.SaveAll(ctx, client, addrs, path, alone)
+				if salvage.Dir != "" {
+					summary, err := salvage.To(path, backup.Bar("salvaging"))
+					return []backup.Part{{Path: path, Summary: summary, Salvaged: true}}, err
 				}
-				summary, err := salvage.To(path, backup.Bar("salvaging"))
-				return []backup.Part{{Path: path, Summary: summary}}, err
+				client, err := caller.Client() // a schedule outlasts secrets and certificates
+				if err != nil {
+					return nil, err
+				}
+				return backup.SaveAll(ctx, client, addrs, path, alone)
 			}
 			if archive.IsPlace(place) {
 				return storage.run(ctx, place, save, alone, asJSON)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/durable"
 	"github.com/tallyhouse/tallyhouse/internal/lab/launch"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -34,6 +35,8 @@ func TestArchives(t *testing.T) {
 		"a mistake is named, and removes nothing":         s.namesMistakes,
 		"backups that begin together get their own names": s.givesEachItsOwnName,
 		"one group's backup is not the store's":           s.keepsOneGroupApart,
+		"a salvage is as old as its state":                s.datesASalvageByItsState,
+		"a schedule follows its secrets":                  s.followsItsSecrets,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
@@ -182,4 +185,31 @@ func (s *storage) namesMistakes(t *testing.T) {
 	if got := s.list(t, archive); len(got) != 2 {
 		t.Errorf("that left %v", got)
 	}
+}
+
+func (s *storage) followsItsSecrets(t *testing.T) {
+	const archive = "s3://backups/rotated"
+	dir := t.TempDir()
+	write := func(name, text string) string {
+		must(t, durable.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+		return filepath.Join(dir, name)
+	}
+	writeKey := func(secret string) string {
+		return write("credentials", fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", keyID, secret))
+	}
+	write("ops", "the secret of today")
+	users := write("users.yaml", "users:\n  - {name: ops, role: admin, secret_file: ops}\n")
+	replica := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: append([]string{"--users", users}, small...)}).Replicas[0]
+	cmd := s.command(t, "backup", archive, "--http", replica.HTTP, "--every", "1s", "--user", "ops", "--secret-file", write("secret", "the secret of last year"))
+	cmd.Env = append(cmd.Env, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_SHARED_CREDENTIALS_FILE="+writeKey("an old key"))
+	var schedule launch.Slot
+	must(t, schedule.Start(cmd, filepath.Join(dir, "log"), func(error) {}))
+	defer func() { schedule.Signal(syscall.SIGTERM); schedule.Wait() }()
+	eventually(t, "a failure", func() bool {
+		log, _ := os.ReadFile(filepath.Join(dir, "log"))
+		return strings.Contains(string(log), "no backup was saved")
+	})
+	write("secret", "the secret of today")
+	writeKey(secretKey)
+	eventually(t, "a backup", func() bool { return len(s.list(t, archive)) > 0 })
 }

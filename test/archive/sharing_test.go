@@ -65,3 +65,33 @@ func (s *storage) keepsOneGroupApart(t *testing.T) {
 		t.Errorf("the newest holds %s", got)
 	}
 }
+
+func (s *storage) datesASalvageByItsState(t *testing.T) {
+	const archive = "s3://backups/salvaged"
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small})
+	p, oldCopy := c.Replicas[0], t.TempDir()
+	requireNewest := func(balance int) {
+		t.Helper()
+		if got := s.run(t, "export", archive); !strings.Contains(got, fmt.Sprint("budget,counter,", balance)) {
+			t.Errorf("the newest has %s, and not %d", got, balance)
+		}
+	}
+	set(t, p, "budget", 900)
+	p.Kill()
+	must(t, os.CopyFS(oldCopy, os.DirFS(p.Dir)))
+	must(t, c.Start(localtest.Context(t)))
+	set(t, p, "budget", 500)
+	first := strings.Fields(s.run(t, "backup", archive, "--http", p.HTTP))[0]
+	s.run(t, "backup", archive, "--salvage", oldCopy)
+	requireNewest(500)
+
+	s.run(t, "backup", archive, "--http", p.HTTP, "--keep", "2")
+	if got := s.list(t, archive); len(got) != 3 || got[0] != first {
+		t.Errorf("it kept %v", got)
+	}
+	set(t, p, "budget", 300)
+	p.Kill()
+	s.run(t, "backup", archive, "--salvage", p.Dir)
+	s.run(t, "backup", archive, "--salvage", oldCopy)
+	requireNewest(300)
+}

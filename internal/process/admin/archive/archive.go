@@ -43,7 +43,7 @@ type Service struct {
 	Region string
 }
 
-func (s Service) connect() (*minio.Client, error) {
+func (s Service) connect(keys *credentials.Credentials) (*minio.Client, error) {
 	address := s.Endpoint
 	if !strings.Contains(address, "://") {
 		address = "https://" + address
@@ -52,7 +52,6 @@ func (s Service) connect() (*minio.Client, error) {
 	if err != nil || u.Host == "" || u.User != nil || strings.Trim(u.Path, "/") != "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("--s3-endpoint is a URL with no user or path, such as https://storage.example.com:9000")
 	}
-	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
 	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, errors.New("there is no key for the storage: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a file in AWS_SHARED_CREDENTIALS_FILE")
 	}
@@ -62,6 +61,7 @@ func (s Service) connect() (*minio.Client, error) {
 // Archive is the backups under one prefix of a bucket.
 type Archive struct {
 	client         *minio.Client
+	keys           *credentials.Credentials
 	bucket, prefix string
 	// named is the one backup that the place names, or zero.
 	named time.Time
@@ -79,7 +79,8 @@ func (s Service) Open(place string) (*Archive, error) {
 	}
 	a.prefix = strings.TrimLeft(a.prefix+"/", "/")
 	var err error
-	a.client, err = s.connect()
+	a.keys = credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	a.client, err = s.connect(a.keys)
 	return a, err
 }
 
@@ -98,6 +99,8 @@ type Stored struct {
 	Bytes int64     `json:"bytes"`
 	// Slots is empty unless it has only one group of a store.
 	Slots string `json:"slots,omitempty"`
+	// Salvaged means that its state may be far older than its Time.
+	Salvaged bool `json:"salvaged,omitempty"`
 
 	// files are all of its objects but the contents.
 	files   []string
@@ -151,7 +154,7 @@ func isBackupFile(name string) bool { return path.Ext(name) == backupSuffix && p
 const abandonedAfter = 24 * time.Hour
 
 // Prune removes abandoned uploads, and all but so many of the newest backups of the same slots as the one
-// that has just been saved. So one group's backup never makes a store's go. It returns what it has removed.
+// that has just been saved. So one group's backup never makes a store's go. Salvages neither count nor go. It returns what it has removed.
 func (a *Archive) Prune(ctx context.Context, saved Stored, keep int) (removed []string, err error) {
 	all, err := a.listAll(ctx)
 	if err == nil {
@@ -161,7 +164,7 @@ func (a *Archive) Prune(ctx context.Context, saved Stored, keep int) (removed []
 		return nil, err
 	}
 	for _, s := range slices.Backward(all) {
-		counts := s.contents != nil && s.Slots == saved.Slots
+		counts := s.contents != nil && s.Slots == saved.Slots && !s.Salvaged
 		if counts {
 			keep--
 		}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +16,18 @@ import (
 )
 
 // contents has the summary of each of a backup's files, by its name.
-type contents map[string]backup.Summary
+type contents map[string]backup.Part
+
+// goesBeyond reports that it ends after every file of another.
+func (c contents) goesBeyond(other contents) bool {
+	own := c[clusterFile]
+	for _, part := range other {
+		if cmp.Or(own.Taken.Compare(part.Taken), cmp.Compare(own.CheckpointID, part.CheckpointID)) <= 0 {
+			return false
+		}
+	}
+	return len(other) > 0
+}
 
 // slots is empty for a whole cluster or store.
 func (c contents) slots() string {
@@ -71,7 +83,7 @@ func (a *Archive) readContents(ctx context.Context, s *Stored) error {
 		return fmt.Errorf("cannot read %s/%s: %w", s.Place, contentsFile, err)
 	default:
 		s.contents, s.flaw = parseContents(text, s.files)
-		s.Slots = s.contents.slots()
+		s.Slots, s.Salvaged = s.contents.slots(), s.contents[clusterFile].Salvaged
 	}
 	return nil
 }

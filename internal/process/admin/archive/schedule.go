@@ -63,6 +63,7 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(s.Every, timeouts.ScheduledBackup))
 	defer cancel()
 	began := time.Now()
+	s.Archive.keys.Expire() // their file may have been replaced
 	whole, err := s.Archive.List(ctx)
 	if err != nil {
 		return 0, err
@@ -91,7 +92,7 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 
 func (s *Schedule) isLikeOurs(stored Stored) bool {
 	knowsSlots := !s.Alone || s.saved.Place != ""
-	return knowsSlots && stored.flaw == nil && stored.Slots == s.saved.Slots
+	return knowsSlots && stored.flaw == nil && !stored.Salvaged && stored.Slots == s.saved.Slots
 }
 
 func (s *Schedule) prune(ctx context.Context) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/minio/minio-go/v7"
 
@@ -61,7 +60,7 @@ func (a *Archive) upload(ctx context.Context, s *Stored, parts []backup.Part) er
 		if err != nil {
 			return err
 		}
-		inside[file], s.Bytes = part.Summary, s.Bytes+sent.Size
+		inside[file], s.Bytes = part, s.Bytes+sent.Size
 	}
 	s.Slots = inside.slots()
 	text, err := json.MarshalIndent(inside, "", "  ")
@@ -106,12 +105,15 @@ func (a *Archive) choose(ctx context.Context) (Stored, error) {
 	return Stored{}, fmt.Errorf("%s is missing or unfinished; see: tallyhouse backup %s --list", a.placeOf(a.named), a)
 }
 
-// newestOf never lets the backup of one group pass for the store's.
-func (a *Archive) newestOf(whole []Stored) (Stored, error) {
-	for _, s := range slices.Backward(whole) {
-		if s.Slots == "" {
-			return s, nil
+// newestOf never lets the backup of one group pass for the store's. A salvage counts by its state, and not by when it was stored.
+func (a *Archive) newestOf(whole []Stored) (newest Stored, err error) {
+	for _, s := range whole {
+		if s.Slots == "" && (!s.Salvaged || !newest.isWhole || s.contents.goesBeyond(newest.contents)) {
+			newest = s
 		}
+	}
+	if newest.isWhole {
+		return newest, nil
 	}
 	if len(whole) > 0 {
 		return Stored{}, fmt.Errorf("%s holds only backups of single groups, so name one; see: tallyhouse backup %[1]s --list", a)
@@ -130,7 +132,7 @@ func (a *Archive) download(ctx context.Context, s Stored, folder string) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", file, err)
 		} else if found.CheckpointID != saved.CheckpointID || found.Digest != saved.Digest {
-			return fmt.Errorf("%s has been replaced: it holds %v, and was saved with %v", file, found, saved)
+			return fmt.Errorf("%s has been replaced: it holds %v, and was saved with %v", file, found, saved.Summary)
 		}
 	}
 	return s.flaw

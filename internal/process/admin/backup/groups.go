@@ -18,8 +18,10 @@ import (
 
 // Part is one file of a backup.
 type Part struct {
-	Path string
+	Path string `json:"-"`
 	Summary
+	// Salvaged means that it has a stopped replica's state, which may be of any age.
+	Salvaged bool `json:"salvaged,omitempty"`
 }
 
 // SaveAll is Save for a cluster. For a store it asks every group at once, and path is a folder.
@@ -28,7 +30,7 @@ func SaveAll(ctx context.Context, client status.Client, addrs []string, path str
 	view := look(ctx, client, addrs)
 	if len(view.Groups) == 0 {
 		summary, err := saveSeen(ctx, client, addrs, view, path, alone, Bar("saving"))
-		return []Part{{path, summary}}, err
+		return []Part{{Path: path, Summary: summary}}, err
 	}
 	if view.Health == status.Unavailable {
 		return nil, fmt.Errorf("a backup needs every group of the store: %s", view.Summary)
@@ -155,7 +157,7 @@ func VerifyAll(path string) (parts []Part, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
-		parts = append(parts, Part{file, summary})
+		parts = append(parts, Part{Path: file, Summary: summary})
 	}
 	return parts, err
 }
