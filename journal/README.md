@@ -816,4 +816,11 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3902: [Whole users files stopped an upgrade](3902-whole-users-files-stopped-an-upgrade.md)
 - 3903: [An edge of 0.2 passed on every plan](3903-an-old-edge-passed-on-every-plan.md)
 - 3904: [A stalled writer made a password of a secret's start](3904-a-stalled-writer-made-a-short-secret.md)
+- 4000: [4000: A lone replica's salvage lacked its last answers](4000-a-lone-replicas-salvage-lacked-its-last-answers.md)
+- 4001: [4001: Restored voters did not fence](4001-restored-voters-did-not-fence.md)
+- 4002: [4002: A promotion reads the log in place](4002-a-promotion-reads-the-log-in-place.md)
+- 4003: [4003: Books dropped the periods that were about to return](4003-books-dropped-the-periods-that-were-about-to-return.md)
+- 4004: [4004: A rewind left plans' versions in the future](4004-a-rewind-left-plans-versions-in-the-future.md)
+- 4005: [4005: A salvage passed for the newest backup](4005-a-salvage-passed-for-the-newest-backup.md)
+- 4006: [4006: A schedule kept its first secret](4006-a-schedule-kept-its-first-secret.md)
 - 4100: [An expected failure names its symptom](4100-an-expected-failure-names-its-symptom.md)
