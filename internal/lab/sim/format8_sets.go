@@ -1,15 +1,17 @@
 package sim
 
 import (
-	"bytes"
-
-	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
-// isStepBeforeSets reports that a batch's command is exactly what a proposer adds for the next one, which a client must have sent.
-func isStepBeforeSets(b *paxos.Batch, i int) bool {
-	return i+1 < b.Len() && command.Command(b.Command(i)).Kind() == command.KindMulti && bytes.Equal(b.Command(i), quota.StepBeforeSets(claim.Bare(b.Command(i+1)).Decoded()))
+// setsInCommit returns the command that a proposer has wrapped in a commit of its own making, as it does with SETs in format 8.
+// A runner's commit begins with an expectation, and so gives something that no client has sent.
+func setsInCommit(commit command.Command) (sets command.Command) {
+	r := commit.Body()
+	r.Byte()
+	head, parts := r.CommitHead(), r.Uvarint()
+	if reply, _, _ := head.Reply.Next(); reply.Type == command.TypeArray {
+		sets = command.AppendGroup(nil, command.KindMulti, int(parts))
+	}
+	return append(sets, r.Rest()...)
 }

@@ -135,9 +135,7 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 		if c == nil {
 			c = &proposal{at, slices.Clone(claim.Bare(b.Command(i))), l.eraStart, command.Time(chosen.Time)}
 			l.commands[at] = c
-			if !isStepBeforeSets(b, i) {
-				l.firstApplied(c)
-			}
+			l.firstApplied(c)
 			l.checkStamp(command.Time(b.Stamp))
 			if !c.Kind().IsUpkeep() { // which has no keys, and does the same at any time
 				l.checkTime(c, b)

@@ -225,7 +225,7 @@ func (in *intake) noteProposed(batch *paxos.Batch) {
 
 func (in *intake) batchFull() bool {
 	return in.builder.Len() == paxos.MaxBatchCommands || in.builder.Bytes() >= min(maxBatchBytes, in.Bounds.LaneBytes/4) ||
-		in.unsettled.batchFull() || in.builder.Len() == paxos.MaxBatchCommands-1 && in.stepsBeforeSets()
+		in.unsettled.batchFull()
 }
 
 // addNext adds the next command to the batch or refuses it, and reports false if that must
@@ -295,6 +295,7 @@ func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command
 
 // admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.
 func (in *intake) admit(f *flight, c *admit.Command) bool {
+	in.admission.WrapSets(&in.inHand)
 	if d, held := in.unsettled.holdBack(&in.inHand); held {
 		return in.follow(d, f, c)
 	}
@@ -340,6 +341,7 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 
 func (in *intake) admitFound(c *lookup) quota.Decision {
 	in.inHand.Decode(c.Body)
+	in.admission.WrapSets(&in.inHand)
 	if d, held := in.unsettled.holdBack(&in.inHand); held {
 		return d
 	}
@@ -398,9 +400,6 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 	}
 	if d.Propose != nil {
 		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(in.decodeProposal(d.Propose)), d.GrowthBytes)
-		if in.stepsBeforeSets() {
-			in.addStepBeforeSets(f, c.Holding)
-		}
 		in.builder.Add(d.Propose)
 		f.add(w, c.Holding, c.Cost)
 	}

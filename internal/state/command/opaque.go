@@ -54,7 +54,7 @@ func (c Command) MayBeOvertaken() bool {
 			}
 		}
 	}
-	return c.MayNeedRunner()
+	return c.MayNeedRunner() || c.setsMayNeedRunner()
 }
 
 // AppendNeedsRunner appends the reply that NeedsRunner recognises.

@@ -279,6 +279,9 @@ func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 		a.bids.keepForNextRun(a.stamp)
 		return Decision{Refusal: command.AppendNeedsRunner(nil)}
 	}
+	if a.lacksStep(inner) {
+		return Decision{Refusal: command.AppendNeedsRunner(nil)}
+	}
 	if a.shares.any() && !a.rule.ample(inner) {
 		if !a.find(inner) {
 			return Decision{Unsure: true, NeedsFinding: true}

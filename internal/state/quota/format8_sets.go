@@ -7,22 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// What a proposer and a draft do about the SET of format 8, whose meaning they may not change.
-
-// StepBeforeSets returns a command that must go just before this one in its batch, or nil. It only moves
-// the times of the keys that are set, as a SET does by itself from format 9. So that makes no strays.
-func StepBeforeSets(c *command.Decoded) command.Command {
-	var keys [][]byte
-	for op := range c.Parts.Ops {
-		if op.Kind == command.KindSet {
-			keys = append(keys, op.Key)
-		}
-	}
-	if keys == nil || c.Kind() == command.KindCommit { // which takes a step
-		return nil
-	}
-	return command.AppendWatch(nil, keys, func([]byte) bool { return false })
-}
+// What a draft does about the SET of format 8, whose meaning it may not change.
 
 // borrowedBalances follows one command of a draft on counters that holds of format 8 have taken below zero.
 type borrowedBalances struct {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
@@ -38,6 +39,7 @@ type Summary struct {
 	anyCrowded        bool
 	ledger            ledger
 	claims            claim.Board
+	fingerprints      keyed.Key
 	// sparedNodeBytes is what holds save by sharing nodes, or by being closed.
 	sparedNodeBytes int64
 }
@@ -61,7 +63,7 @@ func (m *Machine) Summarize(s *Summary) {
 		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
 		Plans: m.planSum.Load(), Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(), Shedding: m.Shedding(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
-		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
+		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(), fingerprints: m.hashKeys.fingerprints,
 		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes)-m.unpaidNodeBytes()-m.openHolds.bytes(), 0),
 	}
 }

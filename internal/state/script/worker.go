@@ -166,7 +166,7 @@ func (w *worker) keepLimits() {
 		w.abort("ERR the command has done more work than one may")
 	} else if w.draft.Writes() > maxWrites {
 		w.abortTooLarge()
-	} else if w.draft.SetsBorrowedBalance() {
+	} else if w.draft.SetsBorrowedBalance() && w.task.command.HasCall() { // or nothing that it read can have gone into the SET
 		w.abortUnlessGuessing("ERR the balance that was read shows a held allowance as a debt, which SET would keep, so nothing was written; use INCRBY, or try again later")
 	}
 }

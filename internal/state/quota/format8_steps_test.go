@@ -1,0 +1,51 @@
+package quota
+
+import (
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+)
+
+// A replica of the earlier release may propose another copy, as it was sent.
+func TestWrappedSetsAreTheSameCommandToTheirSession(t *testing.T) {
+	for _, line := range []string{"set k 5", "set k 5 9000", "mset j 1, k 5", "multi set k 5", "multi set j 1; mset i 2, k 5"} {
+		m, plain := NewMachine(worldConfig), NewMachine(worldConfig)
+		m.SetFormat(format.Eight)
+		apply(m, parse("plan set p 99 0 month1"), epoch)
+		sent, a := parse("strict 0#1/0 "+line), m.NewAdmission(0, 1)
+		wrapped := sent.Decoded()
+		a.Begin(new(Allotment), epoch, m.Summary())
+		a.WrapSets(wrapped)
+		if _, err := wrapped.Command.ValidTouches(nil); err != nil || !wrapped.Command.IsCommit() {
+			t.Fatalf("%s is logged as %v: %v", line, wrapped.Command, err)
+		}
+		want := apply(plain, sent, at(1)).String()
+		first := apply(m, wrapped.Command, at(1)).String()
+		apply(m, parse("incrby k 1"), at(2))
+		if again := apply(m, sent, at(3)).String(); first != want || again != want {
+			t.Errorf("%s gets %s and then %s, and not %s", line, first, again, want)
+		}
+		apply(plain, parse("incrby k 1"), at(2))
+		if got, want := apply(m, parse("multi get k; pttl k"), at(4)).String(), apply(plain, parse("multi get k; pttl k"), at(4)).String(); got != want {
+			t.Errorf("%s leaves %s, and not %s", line, got, want)
+		}
+	}
+}
+
+// A connection lets later writes follow at once, unless it knows that this one may take the way through a runner.
+func TestASetThatGoesToARunnerIsKnownToBeOvertaken(t *testing.T) {
+	m := NewMachine(worldConfig)
+	m.SetFormat(format.Eight)
+	apply(m, parse("plan set p 99 0 month1"), epoch)
+	for line, want := range map[string]bool{
+		"set k 5": false, "set k 5 nx": false, "multi set k 5 nx; incrby k 1": false, "multi set j 1; set k 5": false,
+		"set k 5 xx": true, "set k 5 get": true, "once id 99 set k 5": true, "multi set k 5; incrby k 1": true,
+	} {
+		a, c := m.NewAdmission(0, 1), parse(line).Decoded()
+		a.Begin(new(Allotment), epoch, m.Summary())
+		a.WrapSets(c)
+		if runs, known := a.Admit(c).Refusal.NeedsRunner(), parse(line).MayBeOvertaken(); runs != want || known != want {
+			t.Errorf("%s goes to a runner: %v, and may be overtaken: %v", line, runs, known)
+		}
+	}
+}
