@@ -38,6 +38,8 @@ const (
 	Merged = "merged a checkpoint"
 	// Drafted says that a runner has run a call, and will propose its commit: call, commit.
 	Drafted = "drafted a commit"
+	// Probed says that a proposer reads the names of a command for which it may lack room: read.
+	Probed = "probed a command's names"
 	// Spared: a command runs again without the tombstones of unknown holds, for which there was no room.
 	Spared = "spared tombstones"
 	// Late says that a founder has found its cluster founded without it, and doubts its disk.

@@ -70,6 +70,9 @@ func (p *process) observe(message string, values []any) {
 		p.observer.merged(values[0].(uint64), values[1].(uint64))
 	case tracelog.Drafted:
 		p.observer.drafted(values[0].(command.Command), values[1].(command.Command))
+	case tracelog.Probed:
+		read := values[0].(command.Command)
+		p.w.oracle.submitted[identity(read)] = read.Mode() == command.ModeRead // a replica may make up nothing else
 	case tracelog.Panicked:
 		if failure := values[0].(*quota.Panic); p.bug == nil && !p.loadPanics {
 			p.w.failf("replica %d: %w\n%s", p.id, failure, failure.Stack)

@@ -32,6 +32,7 @@ type flight struct {
 	// applied, so it keeps its allotment.
 	givenUp   bool
 	allotment quota.Allotment
+	probes    *probes
 }
 
 type waiter struct {
@@ -163,6 +164,9 @@ func (t *flights) beginLanding(f *flight) {
 func (t *flights) release(f *flight) {
 	if !f.givenUp {
 		t.awaited--
+	}
+	if f.probes != nil {
+		f.probes.awaited = false
 	}
 	t.admission.Release(&f.allotment)
 	delete(t.byPosition, f.batch.Position)

@@ -308,7 +308,11 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 	if d.Unsure && in.consult() {
 		d = in.guarded(decide)
 	}
-	if in.putsOff(d, c) {
+	if in.needsProbe(d, c) && !in.hasRoomToWait(c) {
+		in.admission.Retract(d)
+		return false
+	}
+	if in.putsOff(d, f, c) {
 		return true
 	}
 	return in.follow(d, f, c)
@@ -324,11 +328,14 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 		in.queue.Reply(c.Source, c.Tag, command.HeldUp)
 	case !c.waited && in.waiting.holdsBack(c.Source):
 		in.await(&c.Command, quota.Ticket{Wait: in.admission.WaitFound(c.Body, c.finding)})
+		if c.finding.Lacks() {
+			in.probe(f)
+		}
 	case command.Command(c.Body).HasCall():
 		in.run(&c.Command)
 	default:
 		d := in.admitFound(c)
-		if !c.waited && in.putsOff(d, &c.Command) {
+		if !c.waited && in.putsOff(d, f, &c.Command) {
 			break
 		}
 		if !in.follow(d, f, &c.Command) {

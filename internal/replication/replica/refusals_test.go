@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -27,11 +25,33 @@ func TestAKeyThatWasJustMadeInAFullShareWorksThroughEveryReplica(t *testing.T) {
 			}
 		}
 		reply := s.ask(4, command.Op{Kind: command.KindIncrBy, Key: []byte("a:new" + long + "0"), N: 1}.Append(nil))
-		knownbug.Expect(t, "A key that has just taken the last room can get `OOM` through another replica.", "gets OOM", func() error {
-			if strings.HasPrefix(reply, "OOM") {
-				return fmt.Errorf("a key that exists gets %s", reply)
-			}
-			return nil
-		})
+		if reply != "8" {
+			t.Errorf("a key that exists gets %s", reply)
+		}
 	})
+}
+
+func TestAHoldThatWasJustOpenedInAFullShareIsClosedThroughEveryReplica(t *testing.T) {
+	t.Parallel()
+	s := newSmallShares(t)
+	joint := func(kind command.Kind) command.Command {
+		j := command.Joint{Kind: kind, Name: []byte("a:call"), LifeMs: command.ReceiptLifeMs}
+		return j.AppendCheck(j.AppendHead(nil, 1), command.Op{Kind: command.KindDebit, Key: []byte("a:budget0"), N: 5})
+	}
+	old := "a:" + strings.Repeat("x", 500)
+	s.ask(0, manyKeys("a:budget", 1))
+	s.ask(0, manyKeys(old, 1))
+	for s.fill(0) != "small OOM" {
+	}
+	s.wait(time.Second)
+	s.lag = 100 * time.Millisecond
+	s.ask(0, command.Op{Kind: command.KindDel, Key: []byte(old + "0")}.Append(nil))
+	for until := s.now + 10*time.Second; !strings.HasPrefix(s.ask(0, joint(command.KindHold)), "[1"); s.wait(10 * time.Millisecond) {
+		if s.now > until {
+			t.Fatal("a deleted key's room does not come back")
+		}
+	}
+	if reply := s.ask(4, joint(command.KindClose)); !strings.HasPrefix(reply, "[1") {
+		t.Errorf("the close gets %s", reply)
+	}
 }

@@ -35,6 +35,7 @@ type waitingCommand struct {
 	// ticket is empty for a command that only keeps its place.
 	ticket quota.Ticket
 	since  time.Duration
+	probes *probes
 	// newsSince is for format 7. Unless it is zero, the command waits for beacons from after that time.
 	newsSince command.Time
 }
@@ -49,8 +50,22 @@ func (w *waiting) due() time.Duration {
 	return w.polledAt + waitingPoll
 }
 
-// putsOff has the command that was judged last wait, if that may help, and there is room for it.
-func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
+// putsOff has the command that was judged last wait, if that may help.
+func (in *intake) putsOff(d quota.Decision, f *flight, c *admit.Command) bool {
+	switch {
+	case in.putsOffForRoom(d, c):
+	case in.needsProbe(d, c):
+		in.admission.Retract(d)
+		in.await(c, quota.Ticket{})
+	default:
+		return false
+	}
+	in.probe(f)
+	return true
+}
+
+// putsOffForRoom has it wait for a claim or a bid, if there is memory for that.
+func (in *intake) putsOffForRoom(d quota.Decision, c *admit.Command) bool {
 	switch {
 	case d.Refusal == nil, in.lookups.bytes > in.Bounds.LookupBytes()/2:
 		return false
@@ -121,6 +136,7 @@ func (in *intake) tendWaiting(obstacle health.Reason) {
 			in.admission.Withdraw(w.ticket)
 			in.shed(&w.Command, obstacle)
 			return true
+		case w.probes.areAwaited():
 		case obstacle == health.None && !stays[w.Source] && (isOver(&w) || in.now >= in.waitsUntil(&w.Command)) && in.comeBack(&w):
 			return true
 		}

@@ -89,6 +89,8 @@ type Decision struct {
 	NeedsFinding bool
 	// NeedsClaim says that the Refusal is only for now: the command may fit after a Wait.
 	NeedsClaim bool
+	// MayBeStale says that the Refusal is for lack of room, and so is wrong if the machine has yet to hear of a record.
+	MayBeStale bool
 	// In format 7, NeedsBid says likewise that it may fit after a Bid, and NeedsNews once the Admission HasNews.
 	NeedsBid, NeedsNews bool
 	// Propose is to be added to the batch, before the next command is admitted. It may have claim.Conditions.
@@ -324,6 +326,7 @@ func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 // machine here answer it, which may be behind. So it goes to a runner, whose commit only checks that it is one.
 func (a *Admission) unlessRepeat(inner command.Parts, refused Decision) Decision {
 	if inner[0].Kind == command.KindCommit || !a.finding.hasRepeat() {
+		refused.MayBeStale = refused.Refusal.Code() == command.CodeOOM && recordsGrowth(inner).within(a.recordsLimit)
 		return refused
 	}
 	if refused.NeedsClaim && inner[0].Kind == command.KindSettle {

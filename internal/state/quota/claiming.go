@@ -109,7 +109,7 @@ func (s *claimingRule) judge(c command.Parts, f Finding) (decision Decision) {
 		}
 		switch asked := s.ask(d); {
 		case s.ledger.UsedBytes(d.tenant)+d.bytes > asked.LimitBytes:
-			s.refusals[d.tenant]++
+			s.countRefusal(d.tenant)
 			return Decision{Refusal: s.fullReplies[d.tenant]}
 		case s.isKept(d):
 			return Decision{Refusal: command.TenantHurried}

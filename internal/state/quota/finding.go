@@ -84,14 +84,27 @@ func (m *Machine) FindEach(dst Finding, cmds []command.Command, stamp command.Ti
 
 // find appends no need greater than most, but for needCrowded.
 func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
+	from := len(dst)
+	dst = ks.findPart(dst, p, stamp, most)
+	if p[0].Kind == command.KindOnce {
+		ks.payForHeldLimits(dst[from:], p, max(ks.clock, stamp))
+	}
+	return dst
+}
+
+func (ks *keyspace) findPart(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
 	switch op := &p[0].Op; {
 	case op.Kind == command.KindOnce:
 		ofID, ofBody := ks.findID(p, max(ks.clock, stamp), most)
-		return ks.find(append(dst, ofID), p[1:], stamp, min(most, ofBody))
+		body := len(dst) + 1
+		dst = ks.findPart(append(dst, ofID), p[1:], stamp, min(most, ofBody))
+		if ofBody == needForHold && p[1].Kind == command.KindClose {
+			prepayBudgets(dst[body:], p[1:])
+		}
 	case op.Kind.IsGroup():
 		for inside := range p.Inside {
 			if inside[0].Kind != command.KindSettle || !isLongTransaction(p) {
-				dst = ks.find(dst, inside, stamp, most)
+				dst = ks.findPart(dst, inside, stamp, most)
 			}
 		}
 	case op.Kind == command.KindPlan && mayCreate(op):
@@ -147,6 +160,9 @@ func (f Finding) greatest() (most need) {
 	}
 	return most
 }
+
+// Lacks reports whether the command may need room for a record that is not there, or is smaller.
+func (f Finding) Lacks() bool { return f.greatest() > needNothing }
 
 func (f Finding) hasRepeat() bool {
 	return slices.ContainsFunc(f, func(each found) bool { return each.repeat })

@@ -116,7 +116,7 @@ func (s *biddingRule) judge(c command.Parts, f Finding) (d Decision) {
 			continue // another share may have no room at all
 		}
 		if each.tenant != tenant.None {
-			s.refusals[each.tenant]++
+			s.countRefusal(each.tenant)
 		}
 		return Decision{Refusal: refusal}
 	}

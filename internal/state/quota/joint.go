@@ -160,17 +160,22 @@ func (j *jointHold) loadDraws(held remembered) {
 		return
 	}
 	j.end, j.ofFormat8 = held.end(), held.isOfFormat8()
+	j.order.decode(j.draws[:], held, j.ops)
+}
+
+// decode reads a record that fits, into the draw of each check.
+func (o *drawOrder) decode(draws []draw, held remembered, ops []command.Op) {
 	_, rest := held.draws()
 	var b budgetDraw
-	for _, i := range j.order.budgets {
+	for _, i := range o.budgets {
 		b, rest = cutBudgetDraw(rest)
-		j.draws[i] = b.draw()
+		draws[i] = b.draw()
 	}
-	r := command.NewReader(rest)
-	for _, i := range j.order.limits {
-		j.draws[i].decode(&r, needs[j.ops[i].Kind], j.end)
-		if j.hasRaises(i) {
-			copy(j.draws[i].raises[:], r.Take(uint64(len(raises{}))))
+	r, end := command.NewReader(rest), held.end()
+	for _, i := range o.limits {
+		draws[i].decode(&r, needs[ops[i].Kind], end)
+		if ops[i].Kind == command.KindSlide && !held.isOfFormat8() {
+			copy(draws[i].raises[:], r.Take(uint64(len(raises{}))))
 		}
 	}
 }

@@ -32,6 +32,8 @@ type tenantShares struct {
 	// For each of these tenants: how many commands this proposer has refused.
 	refusing *tenant.Set
 	refusals []uint64
+	// lastRefused is the tenant that was counted last.
+	lastRefused int
 	// fullReplies are made once, since a tenant at its limit may be refused a million times a second.
 	fullReplies []command.Reply
 
@@ -109,6 +111,18 @@ func (s *tenantShares) begin(l *ledger, commonRefuses need) {
 		for _, t := range l.tenants.All() {
 			s.fullReplies = append(s.fullReplies, command.TenantFull(t.Name))
 		}
+	}
+}
+
+func (s *tenantShares) countRefusal(i int) {
+	s.refusals[i]++
+	s.lastRefused = i
+}
+
+// Retract is for the last Decision, if its Refusal is not passed on.
+func (a *Admission) Retract(d Decision) {
+	if d.Refusal.IsForShare() {
+		a.shares.refusals[a.shares.lastRefused]--
 	}
 }
 

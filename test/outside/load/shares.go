@@ -78,7 +78,6 @@ func newKeyInAFullRoom(at attempt) {
 	defer at.a.Do("DEL", key)
 	if at.a.Do("SET", key, "5", "EX", "600") == "OK" {
 		reply := at.b.Do("INCR", key)
-		at.ledger.Of(50).KnownIssue("A key that has just taken the last room can get `OOM` through another replica.").
-			Expect(reply != "-OOM", "process %d refuses INCR of a key that %d has just set: %s", at.b.Process, at.a.Process, at.b.Text)
+		at.ledger.Of(50).Expect(reply != "-OOM", "process %d refuses INCR of a key that %d has just set: %s", at.b.Process, at.a.Process, at.b.Text)
 	}
 }
