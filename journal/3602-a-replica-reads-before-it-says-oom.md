@@ -9,6 +9,7 @@
 **Options.** A barrier before each refusal would let one full tenant slow down all. To propose the command on the condition that its records exist needs a guess for each kind of record, and cannot work for a commit.
 
 **Mend.** The proposer logs a read of the command's keys and ids, lets the command wait as it would for a claim, and judges it again once the read is applied. The read is an ordinary `EXISTS`, so this works in every format and beside 0.2. It counts against the user's credit. A lone replica skips it.
+So does a command of a pipeline at a replica that has already waited for a claim, and then finds the share full: a second wait would let later ones pass it. To probe for every claim too tripled the log's entries in a burst of new keys.
 
 **Tests.** `TestAKeyThatWasJustMadeInAFullShareWorksThroughEveryReplica`, `TestAHoldThatWasJustOpenedInAFullShareIsClosedThroughEveryReplica`. The check from outside has lost its excuse.
 

@@ -308,11 +308,15 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 	if d.Unsure && in.consult() {
 		d = in.guarded(decide)
 	}
-	if in.needsProbe(d, c) && !in.hasRoomToWait(c) {
-		in.admission.Retract(d)
-		return false
+	if in.putsOff(d, c) {
+		return true
 	}
-	if in.putsOff(d, f, c) {
+	if in.needsProbe(d, c) {
+		in.admission.Retract(d)
+		if !in.hasRoomToWait(c) {
+			return false
+		}
+		in.probe(f, in.await(c, quota.Ticket{}))
 		return true
 	}
 	return in.follow(d, f, c)
@@ -327,15 +331,20 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 	case c.ReservesLate(stamp):
 		in.queue.Reply(c.Source, c.Tag, command.HeldUp)
 	case !c.waited && in.waiting.holdsBack(c.Source):
-		in.await(&c.Command, quota.Ticket{Wait: in.admission.WaitFound(c.Body, c.finding)})
-		if c.finding.Lacks() {
-			in.probe(f)
+		w := in.await(&c.Command, quota.Ticket{Wait: in.admission.WaitFound(c.Body, c.finding)})
+		if w.ticket.Wait == nil && c.finding.Lacks() {
+			in.probe(f, w)
 		}
 	case command.Command(c.Body).HasCall():
 		in.run(&c.Command)
 	default:
 		d := in.admitFound(c)
-		if !c.waited && in.putsOff(d, f, &c.Command) {
+		if !c.waited && in.putsOff(d, &c.Command) {
+			break
+		}
+		if !c.probed && in.needsProbe(d, &c.Command) && in.keepsItsPlace(c) {
+			in.admission.Retract(d)
+			in.probe(f, in.await(&c.Command, quota.Ticket{}))
 			break
 		}
 		if !in.follow(d, f, &c.Command) {

@@ -60,6 +60,8 @@ type lookup struct {
 	// waited means that it has been among those that wait for room, and ticket is what it has brought from there.
 	waited bool
 	ticket quota.Ticket
+	// probed means that this replica has all the writes to its keys that were acknowledged before it came.
+	probed bool
 }
 
 // lookupOverheadBytes is what a command takes here besides its body.

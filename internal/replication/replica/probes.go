@@ -24,9 +24,13 @@ func (in *intake) hasRoomToWait(c *admit.Command) bool {
 	return in.lookups.bytes+len(c.Body)+lookupOverheadBytes <= in.Bounds.LookupBytes()
 }
 
-// probe is for the command that has just begun to wait. The probe takes its place in its user's credit.
-func (in *intake) probe(f *flight) {
-	w := &in.waiting.commands[len(in.waiting.commands)-1]
+// keepsItsPlace reports whether a command may wait. It may do so a second time only if no other relies on its order.
+func (in *intake) keepsItsPlace(c *lookup) bool {
+	return !c.waited || !leads(c.Body) || in.lookups.ahead[c.Source] == 1 && !in.waiting.holdsBack(c.Source)
+}
+
+// probe is for a command that has just begun to wait. The probe takes its place in its user's credit.
+func (in *intake) probe(f *flight, w *waitingCommand) {
 	read := command.Command(w.Body).Probe()
 	if read == nil || in.Protocol.Replicas == 1 {
 		return

@@ -50,22 +50,8 @@ func (w *waiting) due() time.Duration {
 	return w.polledAt + waitingPoll
 }
 
-// putsOff has the command that was judged last wait, if that may help.
-func (in *intake) putsOff(d quota.Decision, f *flight, c *admit.Command) bool {
-	switch {
-	case in.putsOffForRoom(d, c):
-	case in.needsProbe(d, c):
-		in.admission.Retract(d)
-		in.await(c, quota.Ticket{})
-	default:
-		return false
-	}
-	in.probe(f)
-	return true
-}
-
-// putsOffForRoom has it wait for a claim or a bid, if there is memory for that.
-func (in *intake) putsOffForRoom(d quota.Decision, c *admit.Command) bool {
+// putsOff has the command that was judged last wait, if that may help, and there is room for it.
+func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
 	switch {
 	case d.Refusal == nil, in.lookups.bytes > in.Bounds.LookupBytes()/2:
 		return false
@@ -152,6 +138,6 @@ func (in *intake) comeBack(w *waitingCommand) bool {
 		return false
 	}
 	c := in.lookups.newest()
-	c.waited, c.ticket = true, in.withoutEarlyBid(w)
+	c.waited, c.probed, c.ticket = true, w.probes != nil, in.withoutEarlyBid(w)
 	return true
 }
