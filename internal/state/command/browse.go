@@ -45,10 +45,20 @@ func (l Listing) Removal(item Reply) Command {
 	case Plans:
 		return DeletePlan(name.Bytes).Append(nil)
 	case Books:
-		return Op{Kind: KindDel, Flags: FlagBooks, Key: name.Bytes}.Append(nil)
+		return Op{Kind: KindDel, Flags: FlagBooks, Key: name.Bytes}.Append(AppendGroup(nil, KindMulti, 1)) // see PurgesBooksBlindly
 	}
 	hold, _, _ := rest.Next()
 	return Op{Kind: KindSettle, Key: name.Bytes, Hold: hold.Bytes}.Append(nil)
+}
+
+// PurgesBooksBlindly reports a Removal of books as release 0.2 sends it, outside a transaction. That release purges
+// the books of every database, and nothing tells a replica which one was meant.
+func (c Command) PurgesBooksBlindly() bool {
+	if body := c.Body(); body.Kind() != KindDel {
+		return false
+	}
+	op, _ := c.Op()
+	return op.UsesBooks()
 }
 
 // ReleaseOf is Removal for a listed hold that a TH.SETTLE has not found, since it is a part of a joint hold.

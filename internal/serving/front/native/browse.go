@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -21,6 +22,9 @@ const (
 )
 
 var errKnowsNoJointHolds = errors.New("there are holds of TH.HOLD, which a client of release 0.1 cannot purge; upgrade the edge")
+
+// errKnowsNoDatabases is no ERR, which a purge would pass over in silence.
+var errKnowsNoDatabases = &auth.Denied{Code: command.CodeNoPerm, Reason: "an edge of release 0.2 would purge the books of every database; purge through a replica or an upgraded edge"}
 
 // browsed is the answer to a scan or a count.
 type browsed struct {

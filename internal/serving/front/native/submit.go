@@ -160,6 +160,9 @@ func (c *serverConn) vet(cmd command.Command) error {
 	if c.mistakesTheGroup() && cmd.IsForEveryGroup() {
 		return errKnowsNoGroups
 	}
+	if cmd.PurgesBooksBlindly() {
+		return errKnowsNoDatabases
+	}
 	return c.user.Allow(cmd)
 }
 
