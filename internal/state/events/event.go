@@ -32,6 +32,7 @@ type Event struct {
 	// Key is as it is stored.
 	Key, Hold                     []byte
 	Amount, Left, Limit, PeriodMs int64
+	tie
 }
 
 // appendIdentity appends what no two events of one barrier share. An encoded event begins with that.

@@ -119,9 +119,21 @@ func (f *Feed) Note(e *Event, otherKeys ...[]byte) {
 	if e.Kind >= Refused && f.isRepeatedRefusal(e, otherKeys) {
 		return
 	}
-	if f.waiting.add(e, f.mostWaiting(e.Kind.topic())) {
-		f.saving.due = true
+	f.add(*e, false)
+}
+
+func (f *Feed) add(e Event, isDrain bool) {
+	at, wanted := f.waiting.placeFor(&e)
+	if !wanted {
+		return
 	}
+	if !f.InFormat8 && e.Kind != Lapsed {
+		_, e.afterDrain = f.drained[string(e.Key)]
+		e.rank = f.waiting.rankFor(&e, isDrain)
+		f.waiting.moveRanks(&e, +1)
+	}
+	f.waiting.insert(&e, at, f.mostWaiting(e.Kind.topic()))
+	f.saving.due = true
 }
 
 // isRepeatedRefusal reports that the key has refused lately, and none of the keys has run out again since.
@@ -135,9 +147,11 @@ func (f *Feed) isRepeatedRefusal(e *Event, otherKeys [][]byte) bool {
 }
 
 // Overdrawn takes a negative add that has left a budget with nothing, whether or not that had anything before.
-func (f *Feed) Overdrawn(key []byte, left int64, at command.Time) {
+func (f *Feed) Overdrawn(key []byte, left int64, at command.Time) { f.overdrawn(key, left, at, false) }
+
+func (f *Feed) overdrawn(key []byte, left int64, at command.Time, isDrain bool) {
 	if last := f.latest[Exhausted.topic()][string(key)]; !last.empty || at-last.time >= Quiet {
-		f.Note(&Event{Kind: Exhausted, Time: at, Key: key, Left: left})
+		f.add(Event{Kind: Exhausted, Time: at, Key: key, Left: left}, isDrain)
 	}
 }
 
@@ -188,7 +202,7 @@ func (f *Feed) Barrier(clock command.Time, save Saver) {
 	}
 	for key, d := range f.drained {
 		recently := min(clock-command.Second, cmp.Or(refusals[key], clock)) // the last barrier may be long ago
-		f.Overdrawn([]byte(key), d.left, max(d.time, recently))
+		f.overdrawn([]byte(key), d.left, max(d.time, recently), true)
 		f.saving.due = true
 	}
 	f.drained, f.saving.loose = map[string]drain{}, map[string]struct{}{}
@@ -226,9 +240,8 @@ func (f *Feed) seal(lane int) {
 	list := make([]dated, len(f.waiting.lanes[lane]))
 	for i, encoded := range f.waiting.lanes[lane] {
 		var e Event
-		r := command.NewReader(encoded)
-		e.read(&r)
-		list[i] = dated{e.Time, i, encoded}
+		e.readWaiting(encoded)
+		list[i] = dated{e.Time, i, e.Append(nil)}
 		if !f.InFormat8 {
 			list[i].place += e.place() * len(list)
 		}

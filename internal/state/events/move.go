@@ -16,8 +16,11 @@ func MoveTimes(name, value []byte, move func(command.Time) command.Time) ([]byte
 	case recordPage:
 		return moveEvents(value, move), nil
 	case recordWaiting:
+		var e Event
 		identity := name[1:]
-		return moveEvents(slices.Concat(identity, value), move)[len(identity):], nil
+		e.readWaiting(slices.Concat(identity, value))
+		e.Time = move(e.Time)
+		return e.appendWaiting(nil)[len(identity):], nil
 	case recordDrained:
 		at, size := binary.Varint(value)
 		return append(binary.AppendVarint(nil, int64(move(command.Time(at)))), value[size:]...), nil

@@ -1,18 +1,85 @@
 package events
 
-import "github.com/tallyhouse/tallyhouse/internal/state/command"
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
 
 // What keeps a key's events in order where their times alone do not.
 
-// place breaks a tie of times. A budget that had something left when it refused had not run out yet.
-func (e *Event) place() int {
-	switch {
-	case e.Kind == Lapsed:
-		return 0
-	case e.Kind == Refused && e.Left > 0:
-		return 1
+// tie places a waiting event among those of its key and its time, lapses apart. It needs format 9.
+type tie struct {
+	// rank is how many of those that still wait came before it. So it does not depend on when others gave way.
+	rank uint64
+	// afterDrain means that blind adds had emptied the key, whose own event is made only at the barrier.
+	afterDrain bool
+}
+
+// appendWaiting is Append with the tie, unless that is zero.
+func (e *Event) appendWaiting(dst []byte) []byte {
+	if dst = e.Append(dst); e.tie != (tie{}) {
+		dst = binary.AppendUvarint(dst, e.rank<<1|uint64(bit(e.afterDrain)))
 	}
-	return 2
+	return dst
+}
+
+// readWaiting is the reverse, and is safe on any bytes.
+func (e *Event) readWaiting(encoded []byte) (ok bool) {
+	r := command.NewReader(encoded)
+	if ok, e.tie = e.read(&r), (tie{}); !r.Done() {
+		word := r.Uvarint()
+		e.tie, ok = tie{word >> 1, word&1 != 0}, ok && word != 0
+	}
+	return ok && r.Done() && !r.Broken()
+}
+
+// tiesWith yields the waiting events that tie with one, each with its place in their lane.
+func (w *waiting) tiesWith(e *Event) iter.Seq2[int, Event] {
+	return func(yield func(int, Event) bool) {
+		var other Event
+		list, first := w.lanes[e.lane()], append(command.AppendBytes(nil, e.Key), byte(Lapsed+1))
+		at, _ := slices.BinarySearchFunc(list, first, bytes.Compare)
+		for ; e.Kind != Lapsed && at < len(list) && other.readWaiting(list[at]) && bytes.Equal(other.Key, e.Key); at++ {
+			if other.Time == e.Time && !yield(at, other) {
+				return
+			}
+		}
+	}
+}
+
+// rankFor puts an event last. That of a drain goes before those which have found the key drained.
+func (w *waiting) rankFor(e *Event, isDrain bool) (rank uint64) {
+	var count uint64
+	rank = math.MaxUint64
+	for _, other := range w.tiesWith(e) {
+		if count++; isDrain && other.afterDrain {
+			rank = min(rank, other.rank)
+		}
+	}
+	return min(rank, count)
+}
+
+// moveRanks makes or closes the gap for an event that is not among those that wait.
+func (w *waiting) moveRanks(e *Event, by int) {
+	for at, other := range w.tiesWith(e) {
+		if other.rank > e.rank || other.rank == e.rank && by > 0 {
+			other.rank += uint64(by)
+			w.lanes[e.lane()][at] = other.appendWaiting(nil)
+		}
+	}
+}
+
+// place breaks a tie of times.
+func (e *Event) place() int {
+	if e.Kind == Lapsed {
+		return 0
+	}
+	return 1 + int(e.rank)
 }
 
 // all yields the events of budgets. Each is valid only during the call.

@@ -180,10 +180,12 @@ func load(f *Feed, name, value []byte) (ok bool) {
 		return loadPage(f, name, value)
 	case recordWaiting:
 		var e Event
-		r = command.NewReader(slices.Concat(name[1:], value))
-		if ok = e.read(&r); f != nil {
-			f.waiting.add(&e, math.MaxInt)
+		if ok = e.readWaiting(slices.Concat(name[1:], value)); f != nil {
+			if at, wanted := f.waiting.placeFor(&e); wanted {
+				f.waiting.insert(&e, at, math.MaxInt)
+			}
 		}
+		return ok
 	case recordDrained:
 		d := drain{command.Time(r.Varint()), r.Varint()}
 		if ok = command.ValidName(name[1:]); f != nil {
