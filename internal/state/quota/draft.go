@@ -358,12 +358,7 @@ func (d *Draft) IsPastGrace(date command.Time) bool { return !idKept(date, max(d
 func (d *Draft) noteDependence(c command.Command) {
 	d.usedTime = d.usedTime || c.Kind() == command.KindOnce
 	for op := range c.Ops() {
-		d.noteUse(op.Key)
-		if d.onlyBeginsLife(&op) {
-			d.noteExpiry(op.Key, d.EndOfLife(op.TTLMs))
-		} else {
-			d.usedTime = d.usedTime || usesTime(&op)
-		}
+		d.noteTimeOf(&op)
 		if op.Kind == command.KindWatch {
 			d.expectVersion(op.Key)
 		}
@@ -431,7 +426,6 @@ func (d *Draft) peek(key []byte) (c cell) {
 // Get returns a key's value. A counter is the string that spells it, and a bucket or a window has no data.
 // For the contents of a collection, use Pages.
 func (d *Draft) Get(key []byte) (kind EntryKind, data []byte, expiresMs int64) {
-	d.noteUse(key)
 	switch c := d.peek(key); {
 	case c.kind == EntryCounter:
 		d.seeBalance(key)
@@ -483,6 +477,8 @@ func (d *Draft) runPut(put command.Op) {
 	}
 	if put.TTLMs != 0 && (put.TTLMs != c.expiresMs || put.TTLMs == d.lives.endMs && len(d.writes) == 1) {
 		d.noteExpiry(put.Key, put.TTLMs)
+	} else if put.TTLMs != 0 && put.TTLMs == d.lives.endMs && !d.lives.begun[string(put.Key)] {
+		d.usedTime = true // it may have kept the old end, or have begun a life that ends with that
 	}
 	put.Hold = d.keep(put.Hold)
 	d.m.putOpaque(&put, d.key(put.Key))

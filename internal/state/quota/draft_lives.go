@@ -33,8 +33,28 @@ func (d *Draft) noteExpiry(key []byte, unixMs int64) {
 	}
 }
 
-// noteUse is for a key whose expiry the command may learn.
-func (d *Draft) noteUse(key []byte) { d.usedTime = d.usedTime || d.lives.begun[string(key)] }
+// ShowExpiry is for a command that shows when a key ends, which for a life depends on the time.
+func (d *Draft) ShowExpiry(key []byte) { d.usedTime = d.usedTime || d.lives.begun[string(key)] }
+
+// noteTimeOf sees whether an op that is about to run depends on the time.
+func (d *Draft) noteTimeOf(op *command.Op) {
+	switch {
+	case (op.Kind == command.KindTTL || op.Kind == command.KindPTTL) && d.lives.begun[string(op.Key)]: // the whole life is left
+	case !d.onlyBeginsLife(op):
+		d.usedTime = d.usedTime || usesTime(op)
+	case d.takesEffect(op):
+		d.noteExpiry(op.Key, d.EndOfLife(op.TTLMs))
+	}
+}
+
+// takesEffect reports whether the conditions of a SET or an EXPIRE hold.
+func (d *Draft) takesEffect(op *command.Op) bool {
+	c := d.peek(op.Key)
+	if op.Kind == command.KindSet {
+		return !c.skipsSet(op)
+	}
+	return !c.skipsExpire(op)
+}
 
 // onlyBeginsLife reports an op that does the same at any time, but for the end that it gives its key.
 func (d *Draft) onlyBeginsLife(op *command.Op) bool {

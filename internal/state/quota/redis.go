@@ -66,8 +66,12 @@ func (e *evaluator) get(c *cell) {
 	e.out = command.AppendBulk(e.out, c.balance.AppendDecimal(digits[:0]))
 }
 
+func (c *cell) skipsSet(op *command.Op) bool {
+	return op.Flags.Any(command.FlagNX) && c.exists() || op.Flags.Any(command.FlagXX) && !c.exists()
+}
+
 func (e *evaluator) set(op *command.Op, c *cell) {
-	skip := op.Flags.Any(command.FlagNX) && c.exists() || op.Flags.Any(command.FlagXX) && !c.exists()
+	skip := c.skipsSet(op)
 	switch {
 	case op.Flags.Any(command.FlagGet) && !c.is(EntryCounter) && c.kind != EntryString:
 		e.out, skip = appendWrongType(e.out), true
@@ -134,15 +138,19 @@ func (e *evaluator) expireAt(c *cell, ms int64) {
 	}
 }
 
-func (e *evaluator) expire(op *command.Op, c *cell) {
+func (c *cell) skipsExpire(op *command.Op) bool {
 	ms, expires := c.expiryOf(op), c.expiresMs != 0
-	skip := !c.exists() ||
+	return !c.exists() ||
 		op.Flags.Any(command.FlagNX) && expires ||
 		op.Flags.Any(command.FlagXX) && !expires ||
 		op.Flags.Any(command.FlagGT) && (!expires || ms <= c.expiresMs) ||
 		op.Flags.Any(command.FlagLT) && expires && ms >= c.expiresMs
+}
+
+func (e *evaluator) expire(op *command.Op, c *cell) {
+	skip := c.skipsExpire(op)
 	if !skip {
-		e.expireAt(c, ms)
+		e.expireAt(c, c.expiryOf(op))
 	}
 	e.out = command.AppendInt(e.out, oneIf(!skip))
 }

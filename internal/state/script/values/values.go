@@ -70,6 +70,8 @@ type Keyspace interface {
 	Delete(key []byte)
 	// EndOfLife is the Unix time after so many milliseconds. It is negative if that overflows.
 	EndOfLife(ms int64) int64
+	// ShowExpiry must come before a reply tells a key's ExpiresMs.
+	ShowExpiry(key []byte)
 	// MaxValueBytes limits a string, and one entry of a collection.
 	MaxValueBytes() int
 	MaxCollectionBytes() int
@@ -266,6 +268,7 @@ func lower(b byte) byte {
 }
 
 func expiretime(c *call) error {
+	c.ks.ShowExpiry(c.key)
 	switch v := c.ks.Get(c.key); {
 	case v.Type == None:
 		return c.integer(-2)
