@@ -8,8 +8,8 @@ import (
 // The rules of TH.HOLD and TH.CLOSE. The name is an id, whose entry lists what the hold has
 // drawn from each key, or else is the receipt of its close. On a counter it has a hold, under a name that TH.SETTLE does not find.
 
-// How long a receipt lasts without KEEP, and the least and the most for which a lapsed hold is remembered.
-const receiptMs, lapsedMs, longestLapsedMs = 30_000, 30_000, 86_400_000
+// How long a receipt lasts without KEEP, and the least for which a lapsed hold is remembered.
+const receiptMs, lapsedMs = 30_000, 30_000
 
 // standing is whether a hold is open, and whether it goes by the rules of format 8.
 type standing struct{ open, format8 bool }
@@ -188,7 +188,7 @@ func (c *clause) raise(before state, at standing, now span) (state, bool) {
 			e = e.holdingMore(hold{j.holdName, a.n, end, true}, at.format8)
 		} else if !at.format8 {
 			const roundingMs = 1000
-			id.deadline = id.deadline.later(span{min(e.deadline.lo, end.lo+longestLapsedMs), min(e.deadline.hi+roundingMs, end.hi+longestLapsedMs)})
+			id.deadline = id.deadline.later(span{e.deadline.lo, e.deadline.hi + roundingMs})
 		}
 		s[a.key] = d.add(&a, e, j, now)
 		id.draws = append(id.draws, d)

@@ -103,3 +103,8 @@ func (ks *keyspace) loadAdvances(c *cell) {
 		c.change()
 	}
 }
+
+// suits reports whether a cell holds that kind, or may come to. A missing key whose allowance is held is a budget.
+func (ks *keyspace) suits(c *cell, kind EntryKind) bool {
+	return c.kind == kind || !c.exists() && (kind == EntryCounter || !ks.deadlines.sumAfter(ks.advancesOn(c.key.Name), c.now).positive())
+}

@@ -30,7 +30,7 @@ func (e *evaluator) all(p command.Parts) {
 	}
 	all := e.checks
 	e.openChecks(all, p)
-	if !all.wellTyped() {
+	if !e.wellTyped(all) {
 		e.out = appendWrongType(e.out)
 	} else if hasLapsed(all) {
 		e.out = append(e.out, command.Lapsed...)
@@ -72,11 +72,11 @@ func (e *evaluator) openChecks(all *checks, group command.Parts) {
 }
 
 // wellTyped reports whether each check suits its key, and the other checks on that key.
-func (all *checks) wellTyped() bool {
+func (e *evaluator) wellTyped(all *checks) bool {
 	var used [command.MaxChecks]EntryKind
 	for i := range all.ops {
 		kind, at := needs[all.ops[i].Kind], all.cellOf[i]
-		if !all.cells[at].is(kind) || used[at] != EntryNothing && used[at] != kind {
+		if !e.suits(&all.cells[at], kind) || used[at] != EntryNothing && used[at] != kind {
 			return false
 		}
 		used[at] = kind

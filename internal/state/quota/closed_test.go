@@ -49,3 +49,24 @@ func TestConditionsNumberTheRecordsAsFormat8Did(t *testing.T) {
 		t.Errorf("got %v", reply)
 	}
 }
+
+// A connection lets later writes follow at once, unless it knows that this one may take the way through a runner.
+func TestASettleThatGoesToARunnerIsKnownToBeOvertaken(t *testing.T) {
+	m := NewMachine(worldConfig)
+	for _, line := range []string{"settle k h 1", "multi incrby k 1; settle k h 1"} {
+		if c := parse(line); m.Find(nil, c, epoch).hasRepeat() != c.MayBeOvertaken() {
+			t.Errorf("%s may be overtaken: %v", line, c.MayBeOvertaken())
+		}
+	}
+}
+
+func TestSettlesThatAConnectionJoinsCloseTheirNames(t *testing.T) {
+	m, line := NewMachine(worldConfig), "multi set k 1000"
+	for i := range 100 {
+		line += fmt.Sprint("; settle k h", i, " 0; incrby k 1")
+	}
+	apply(m, parse(line), epoch)
+	if err := errUnlessReplyBegins(m, "reserve k h99 5 1000", epoch, "ERR"); err != nil {
+		t.Error(err)
+	}
+}

@@ -23,15 +23,16 @@ type draw struct {
 	// at is when the first of that was counted, or the time from which a bucket has been regaining it.
 	// In format 8 a window has its end here.
 	at command.Time
-	// raises are those of a sliding window.
-	raises raises
+	// raises are those of a sliding window, and its record has room for raisesBytes of them.
+	raises      raises
+	raisesBytes int
 	// fastest is the highest rate at which a bucket was drawn from since then.
 	fastest Worth
 	// turnover is what the bucket's would be if nobody else had drawn on it after this hold.
 	turnover Turnover
 }
 
-const bucketDrawBytes, slidingDrawBytes = 3*8 + 8 + turnoverBytes, 3*8 + len(raises{})
+const bucketDrawBytes = limitDrawBytes + 8 + turnoverBytes
 
 // forfeited is what a budget's earlier counters have paid. That is neither refunded nor charged again.
 func (d *draw) forfeited() int64 { return d.amount - d.held - d.advanced }
@@ -67,7 +68,7 @@ func (d *draw) review(op *command.Op, c *cell, ofFormat8 bool) {
 		refundable = meters[op.Kind].(limitMeter).review(d, op, c)
 	}
 	if !refundable {
-		*d = draw{amount: d.amount}
+		*d = draw{amount: d.amount, raisesBytes: d.raisesBytes}
 	}
 }
 

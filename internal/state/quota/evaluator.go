@@ -134,7 +134,7 @@ func (e *evaluator) group(p command.Parts, runPart func(command.Parts) bool) boo
 
 // execute does one op to a cell, and appends its reply.
 func (e *evaluator) execute(op *command.Op, c *cell) {
-	if wanted := needs[op.Kind]; wanted != EntryNothing && !c.is(wanted) && !suitsOpaque(op.Kind, c.kind) {
+	if wanted := needs[op.Kind]; wanted != EntryNothing && !e.suits(c, wanted) && !suitsOpaque(op.Kind, c.kind) {
 		e.out = appendWrongType(e.out)
 		return
 	}

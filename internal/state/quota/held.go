@@ -33,7 +33,7 @@ const (
 )
 
 // The draws begin with the count of the budgets. From format 9 that has the bit drawsOfFormat9, and is followed by the
-// seconds for which the record outlasts lapsedLife. A check may then take drawExcessBytes more than it can in a reply.
+// record's afterlife. A check may then take drawExcessBytes more than it can in a reply, and a sliding window its raises too.
 const (
 	drawsOfFormat9   = 0x80
 	drawsHeadBytes   = 1 + 3
@@ -41,7 +41,7 @@ const (
 	maxOpenHoldBytes = maxOnceReplyBytes + drawsHeadBytes + command.MaxChecks*drawExcessBytes
 
 	_ = uint(table.CheckedValueBytes - rememberedBytes - maxOpenHoldBytes)
-	_ = uint(partReplyBytes + drawExcessBytes - max(slidingDrawBytes, bucketDrawBytes+turnoverBytes+sinceBytes))
+	_ = uint(partReplyBytes + drawExcessBytes - (bucketDrawBytes + turnoverBytes + sinceBytes))
 )
 
 func (first remembered) maxReplyBytes() int {
@@ -79,8 +79,8 @@ func (ks *keyspace) appendBudgetDraw(dst []byte, d *draw, op *command.Op, checks
 		dst = append(append(dst, byte(len(op.Key))), op.Key...)
 	} else {
 		hash, digest := ks.hashKeys.positions[spaceKeys].Sum(op.Key), DigestOfKey(op.Key)
-		if d.advanced > 0 && op.UsesBooks() { // its books outlast the advance, and its counter may not
-			hash = ks.hashKeys.positions[spaceOnce].Sum(ks.booksKeyOf(op).Name)
+		if d.advanced > 0 { // its books outlast the advance, and its counter may not
+			hash = ks.hashKeys.positions[spaceOnce].Sum(command.AppendBooksID(nil, op.Key))
 		}
 		dst = append(append(append(dst, 0), le.AppendUint64(nil, hash)[8-keyHashBytes:]...), digest[:]...)
 	}
@@ -208,7 +208,7 @@ func (first remembered) end() command.Time {
 	if first.isOfFormat8() {
 		return first.deadline - lapsedLife
 	}
-	return first.deadline - lapsedLife - command.Time(le.Uint32(first.contents(command.TypeDraws))>>8)*command.Second
+	return first.deadline - afterlife(le.Uint32(first.contents(command.TypeDraws))>>8).span()
 }
 
 // pins reports whether some counter may still count on the record, at that agreed clock. A
@@ -264,11 +264,19 @@ func drawsGrowth(body command.Parts) (growth Footprint) {
 	return growth.plus(drawsExcess(body))
 }
 
-// drawsExcess is the part of that for its limits.
+// drawsExcess is the part of that which format 9 adds.
 func drawsExcess(body command.Parts) (excess Footprint) {
+	if body[0].Kind != command.KindHold {
+		return excess
+	}
 	for op := range body.Ops {
-		if op.Kind.IsLimit() && body[0].Kind == command.KindHold {
-			excess = excess.plus(Footprint{drawExcessBytes, drawExcessBytes})
+		switch {
+		case op.Kind == command.KindSlide:
+			excess = excess.plus(named(0, 0, limitDrawBytes+raisesBytes(int(body[0].Count))-partReplyBytes))
+		case op.Kind.IsLimit():
+			excess = excess.plus(named(0, 0, drawExcessBytes))
+		case needsNameKept(op, int(body[0].Count)):
+			excess = excess.plus(emptyBooksFootprint)
 		}
 	}
 	return excess

@@ -17,8 +17,8 @@ import (
 // windows get nothing back at a lapse: they recover by themselves.
 
 // A lapsed hold is remembered for as long as its buckets and windows count it, so that a late close
-// does not charge them twice, but within these bounds. They must be the same on every replica.
-const lapsedLife, longestLapsedLife = 30 * command.Second, 24 * 3600 * command.Second
+// does not charge them twice, and for at least so long. That must be the same on every replica.
+const lapsedLife = 30 * command.Second
 
 const (
 	textNameTaken = "the name is that of a closed hold or a TH.ONCE id; give each hold a new name"
@@ -95,7 +95,7 @@ func (j *jointHold) run(group command.Parts, held remembered, arrival command.Ti
 	switch badPlan := e.openSpends(&j.checks, j.draws[:], j.ofFormat8); {
 	case !sameKeys:
 		e.out = command.AppendError(e.out, command.CodeErr, textOtherKeys)
-	case !j.wellTyped():
+	case !e.wellTyped(&j.checks):
 		e.out = appendWrongType(e.out)
 	case badPlan != nil:
 		e.out = command.AppendError(e.out, command.CodeErr, badPlan.Error())
@@ -175,20 +175,20 @@ func (o *drawOrder) decode(draws []draw, held remembered, ops []command.Op) {
 	for _, i := range o.limits {
 		draws[i].decode(&r, needs[ops[i].Kind], end)
 		if ops[i].Kind == command.KindSlide && !held.isOfFormat8() {
-			copy(draws[i].raises[:], r.Take(uint64(len(raises{}))))
+			copy(draws[i].raises[:], r.Take(uint64(raisesBytes(len(ops)))))
 		}
 	}
 }
 
 func (j *jointHold) hasRaises(i int) bool { return j.ops[i].Kind == command.KindSlide && !j.ofFormat8 }
 
-// secondsBeyondLapsedLife is for how much longer a limit may count the hold.
-func (j *jointHold) secondsBeyondLapsedLife() command.Time {
+// afterlife is for how long the limits may count the hold.
+func (j *jointHold) afterlife() afterlife {
 	life := lapsedLife
 	for _, i := range j.order.limits {
-		life = max(life, min(j.cells[i].ends-j.end, longestLapsedLife))
+		life = max(life, j.cells[i].ends-j.end)
 	}
-	return (life - lapsedLife + command.Second - 1) / command.Second
+	return afterlifeOf(life, j.end)
 }
 
 // saveDraws writes the record, whose size depends only on the keys and their kinds. So a raise needs no room for it.
@@ -196,8 +196,8 @@ func (j *jointHold) saveDraws() {
 	b, size := append(j.scratch[:0], byte(len(j.order.budgets))), receiptHeadBytes
 	deadline := j.end + lapsedLife
 	if !j.ofFormat8 {
-		seconds := j.secondsBeyondLapsedLife()
-		b, deadline = le.AppendUint32(b[:0], uint32(seconds)<<8|drawsOfFormat9|uint32(b[0])), deadline+seconds*command.Second
+		life := j.afterlife()
+		b, deadline = le.AppendUint32(b[:0], uint32(life)<<8|drawsOfFormat9|uint32(b[0])), j.end+life.span()
 	}
 	for _, i := range j.order.budgets {
 		b = j.e.appendBudgetDraw(b, &j.draws[i], &j.ops[i], len(j.ops), j.ofFormat8)
@@ -210,7 +210,7 @@ func (j *jointHold) saveDraws() {
 		}
 		b = j.draws[i].append(b, needs[j.ops[i].Kind], j.end)
 		if j.hasRaises(i) {
-			b = append(b, j.draws[i].raises[:]...)
+			b = append(b, j.draws[i].raises[:raisesBytes(len(j.ops))]...)
 		}
 	}
 	size += len(j.order.budgets)*spendReplyBytes + len(j.order.limits)*limitReceiptBytes
@@ -237,6 +237,7 @@ func (first remembered) isOpenHold() bool {
 // review finds out how much of each draw is still held.
 func (j *jointHold) review() {
 	for _, i := range j.order.limits {
+		j.draws[i].raisesBytes = raisesBytes(len(j.ops))
 		if j.e.format >= format.Nine && j.ofFormat8 && j.draws[i].countsInRewoundWindow(&j.ops[i], &j.cells[i]) {
 			continue
 		}
@@ -330,13 +331,13 @@ func (j *jointHold) raiseBudget(i int, end command.Time) {
 		advanced = j.spending.sources[i].advanced
 	}
 	d.held, d.advanced = d.held+op.N-advanced, d.advanced+advanced
+	if !j.ofFormat8 && needsNameKept(op, len(j.ops)) && j.spending.sources[i].hasCredit { // from the start, since a raise may take no room
+		e.keepName(op.Key, end+lapsedLife, c.now)
+	}
 	if op.N == 0 && (d.held == 0 || end == j.end) {
 		return
 	}
 	c.change()
-	if !op.UsesBooks() && !spellsKey(op.Key, len(j.ops)) {
-		c.become(EntryCounter) // or no record would have the key's name
-	}
 	if d.held == 0 {
 		return
 	}

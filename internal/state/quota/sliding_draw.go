@@ -10,7 +10,13 @@ import (
 // A hold that is raised has counts in several steps of a sliding window, and each must go back to its own.
 
 // raises encodes all but the first of a draw's grants: a period, and then for each its amount and how many steps later it came.
-type raises [30]byte
+// There is room for any.
+type raises [6 + slidingSteps*(9+1)]byte
+
+// raisesBytes is how much of that the record of a hold with so many checks has. Up to 16 checks it is all.
+func raisesBytes(checks int) int {
+	return min(mostDrawsBytes/checks+drawExcessBytes-limitDrawBytes, len(raises{}))
+}
 
 // grant is what a hold was given in one step.
 type grant struct {
@@ -59,7 +65,7 @@ func (d *draw) setGrants(grants []grant, periodMs int64) {
 				smallest = 1 + i
 			}
 		}
-		if len(encoded) <= len(d.raises) {
+		if len(encoded) <= d.raisesBytes {
 			copy(d.raises[:], encoded)
 			return
 		}

@@ -1,0 +1,82 @@
+package quota
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestALateCloseCountsOnceForAsLongAsItsLimitRemembers(t *testing.T) {
+	for _, days := range []int64{2, 200, 9000} {
+		m, periodMs := NewMachine(worldConfig), 2*days*24*hourMs
+		apply(m, parse(fmt.Sprint("hold h 1000 slide s 40 100 ", periodMs)), epoch)
+		m.Barrier(at(periodMs / 2))
+		sweepAll(m)
+		if err := errUnlessReplyBegins(twinOf(t, m), fmt.Sprint("close h 30000 slide s 40 100 ", periodMs), at(periodMs/2), "[0 [1 60 "); err != nil {
+			t.Errorf("after %d days, %v", days, err)
+		}
+	}
+}
+
+// refundSixteenRaises raises a hold in each step of a period, beside other callers.
+func refundSixteenRaises(each int64, checks int) error {
+	m, others := NewMachine(worldConfig), ""
+	for i := range checks - 1 {
+		others += fmt.Sprintf(", debit b%d 0", i)
+	}
+	slide := func(n int64) string { return fmt.Sprintf("slide s %d %d 1600", n*each, 99*each) }
+	for step := range int64(16) {
+		apply(m, parse("hold h 9000 "+slide(step+1)+others), at(100*step))
+		if step < 15 {
+			apply(m, parse(slide(1)), at(100*step))
+		}
+	}
+	apply(m, parse("close h 30000 "+slide(0)+others), at(1500))
+	return errUnlessReplyBegins(m, slide(99), at(3100), "[1 ")
+}
+
+func TestEveryRaiseGoesBackToItsOwnStep(t *testing.T) {
+	for each, checks := range map[int64]int{1000: 1, 1 << 56: 16} {
+		if err := refundSixteenRaises(each, checks); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheHeldOverdraftOfALongKeyThatIsGoneIsPurged(t *testing.T) {
+	key := strings.Repeat("k", 300)
+	for _, end := range []string{"del " + key, "expire " + key + " 1"} {
+		m := NewMachine(worldConfig)
+		for _, line := range []string{"plan set p 0 9 1000", "set " + key + " 1", "hold h 1000 spend 5 a=p " + key, end} {
+			apply(m, parse(line), epoch)
+		}
+		m.Barrier(at(5))
+		sweepAll(m)
+		_, items := m.List(command.Listing{Of: command.Holds, Count: 100}, at(5))
+		if len(items) != 1 {
+			t.Fatalf("%d holds are listed", len(items))
+		}
+		apply(m, command.ReleaseOf(items[0]), at(5))
+		if err := errUnlessReplyBegins(m, "spend 9 a=p "+key, at(5), "[1 0 9 "); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestNoLimitTakesTheNameOfAHeldAllowance(t *testing.T) {
+	m := NewMachine(worldConfig)
+	apply(m, parse("plan set p 99 0 month1"), epoch)
+	apply(m, parse("hold h 1000 spend 5 k=p"), epoch)
+	for _, line := range []string{"take k 1 9 1000", "window k 1 9 1000", "slide k 1 9 1000", "throttle k 1 9 1000 9", "all window k 1 9 1000", "hold g 9 take k 1 9 1000"} {
+		if err := errUnlessReplyBegins(m, line, at(1), "WRONGTYPE"); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, line := range []string{"close h 30000 spend 5 k=p", "window k 1 9 1000"} {
+		if err := errUnlessReplyBegins(m, line, at(2), "[1 "); err != nil {
+			t.Error(err)
+		}
+	}
+}
