@@ -165,11 +165,11 @@ func (t *flights) release(f *flight) {
 	if !f.givenUp {
 		t.awaited--
 	}
+	t.admission.Release(&f.allotment)
+	delete(t.byPosition, f.batch.Position)
 	if f.probes != nil {
 		f.probes.awaited = false
 	}
-	t.admission.Release(&f.allotment)
-	delete(t.byPosition, f.batch.Position)
 	t.recycle(f)
 }
 

@@ -31,7 +31,7 @@ func (a *Admission) WrapSets(c *command.Decoded) {
 	var commit command.Command
 	head, parts := command.CommitHead{Timeless: true}, 1
 	if c.Numbered {
-		commit, head.Identity = c.Numbering.Append(nil), fingerprintWith(a.summary.fingerprints, c.Body())
+		commit, head.Identity = c.Numbering.Append(nil), a.summary.fingerprints.Sum(c.Body())&^formerBit
 	}
 	if c.Kind() == command.KindMulti {
 		parts = int(c.Parts[0].Count)

@@ -44,10 +44,8 @@ const formerBit = 1
 
 // fingerprint tells commands apart. No client is shown one, and none can aim for a collision.
 func (ks *keyspace) fingerprint(cmd []byte) uint64 {
-	return fingerprintWith(ks.hashKeys.fingerprints, cmd)
+	return ks.hashKeys.fingerprints.Sum(cmd) &^ formerBit
 }
-
-func fingerprintWith(key keyed.Key, cmd []byte) uint64 { return key.Sum(cmd) &^ formerBit }
 
 // isFingerprintOf reports whether a TH.ONCE id's fingerprint is that command's. Whoever makes the former
 // hash collide gets the id's first reply in place of an error, alike on every replica, and runs nothing.
