@@ -61,7 +61,7 @@ func TestADroppedHoldNeverJoinsALaterSet(t *testing.T) {
 }
 
 func TestOnlyACommitThatUsedTheTimeFailsAtABarrier(t *testing.T) {
-	for line, survives := range map[string]bool{"incrby k 1": true, "multi get k; del k": true, "ttl k": false, "window k 1 5 10": false, "set k 1 5": true, "multi set k 1 5; ttl k": false, "set k 1 1900000000000 at": false} {
+	for line, survives := range map[string]bool{"incrby k 1": true, "multi get k; del k": true, "ttl k": false, "window k 1 5 10": false, "set k 1 5": true, "multi set k 1 5; ttl k": true, "multi set k 1 5 xx; ttl k": false, "set k 1 1900000000000 at": false} {
 		m, cmd := NewMachine(worldConfig), parse(line)
 		commit, _ := drafted(draftOf(m, epoch, cmd), cmd)
 		m.Barrier(at(20))
