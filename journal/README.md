@@ -801,6 +801,16 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3536: [3536: An interrupted init left a folder in use](3536-an-interrupted-init-left-a-folder-in-use.md)
 - 3537: [3537: A backup did not follow one address](3537-a-backup-did-not-follow-one-address.md)
 - 3538: [3538: A full share refused a close](3538-a-full-share-refused-a-close.md)
+- 3600: [A SET of format 8 is logged in a commit](3600-a-set-of-format-8-is-logged-in-a-commit.md)
+- 3601: [A close pays with what it frees](3601-a-close-pays-with-what-it-frees.md)
+- 3602: [A replica reads before it says OOM](3602-a-replica-reads-before-it-says-oom.md)
+- 3603: [An old edge purged every database's books](3603-an-old-edge-purged-every-databases-books.md)
+- 3604: [A lapsed hold lasts as long as its limits](3604-a-lapsed-hold-lasts-as-long-as-its-limits.md)
+- 3605: [A sliding window's draw has room for every raise](3605-a-sliding-window-has-room-for-every-raise.md)
+- 3606: [A pipeline's settles closed no name, or lost their place](3606-a-pipelines-settles-closed-no-name.md)
+- 3607: [A script may use a key whose life it has begun](3607-a-script-may-use-a-key-whose-life-it-began.md)
+- 3608: [Events of one moment keep their order](3608-events-of-one-moment-keep-their-order.md)
+- 3609: [A held allowance keeps its key's kind and name](3609-a-held-allowance-keeps-its-name.md)
 - 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
 - 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
 - 3800: [init beside voters that are down](3800-init-beside-voters-that-are-down.md)
