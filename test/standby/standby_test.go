@@ -190,7 +190,7 @@ func TestAGroupsFollowersArePromotedBesideANewMachine(t *testing.T) {
 		t.Errorf("a follower that was away claims to know what is lost:\n%s", said)
 	}
 	s.refuses("--alone", "restore last.backup %s", fresh.as(standby))
-	s.run("restore last.backup --alone %s", fresh.as(standby))
+	s.run("restore last.backup --alone --whole-store %s", fresh.as(standby))
 	startVoters(standby)
 	awaitReady(standby...)
 	for _, h := range standby {
