@@ -83,8 +83,12 @@ func (g *Group) Repoint(replica int, address string) {
 func (g *Group) weighWords() {
 	var best word
 	for _, w := range g.said {
-		if w.heard && w.cluster == g.client.Cluster() && (!best.heard || isNewer(w.ownership, best.ownership)) {
+		switch {
+		case !w.heard || w.cluster != g.client.Cluster():
+		case !best.heard || isNewer(w.ownership, best.ownership):
 			best = w
+		case w.ownership != nil && !isNewer(best.ownership, w.ownership):
+			best.ownership = withPrefixesOf(w.ownership, best.ownership)
 		}
 	}
 	if !best.heard {
@@ -124,3 +128,14 @@ func areOfSeveralGroups(said []word) bool {
 }
 
 func isNewer(a, b *slot.Ownership) bool { return a != nil && (b == nil || a.Version > b.Version) }
+
+// withPrefixesOf allows for replicas that show this user different prefixes, since only some have read its new rights.
+func withPrefixesOf(other, o *slot.Ownership) *slot.Ownership {
+	store, fits := o.Store.With(other.Store)
+	if !fits || slices.Equal(store.Prefixes, o.Prefixes) {
+		return o
+	}
+	more := *o
+	more.Store = store
+	return &more
+}

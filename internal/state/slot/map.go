@@ -45,7 +45,11 @@ func NewMap(claims []Claim) (m *Map, err error) {
 		if m == nil {
 			m = &Map{Store: c.Ownership.Store}
 		}
-		m.Final = m.Final || c.Ownership.IsGroup()
+		store, fits := m.Store.With(c.Ownership.Store)
+		if !fits {
+			return nil, fmt.Errorf("%s keeps the prefixes %q together, and %s %q", claims[first].Who, m.Prefixes, c.Who, c.Ownership.Prefixes)
+		}
+		m.Store, m.Final = store, m.Final || c.Ownership.IsGroup()
 		if err := m.add(i, c.Ownership.Ranges, kin); err != nil {
 			return nil, err
 		}
@@ -109,8 +113,6 @@ func (c Claim) belongsWith(first Claim) error {
 		return fmt.Errorf("%s is a cluster of its own, and no group of a store", c.Who)
 	case ours.Name != theirs.Name:
 		return fmt.Errorf("%s belongs to store %s, and %s to store %s", first.Who, theirs.Name, c.Who, ours.Name)
-	case !slices.Equal(ours.Prefixes, theirs.Prefixes):
-		return fmt.Errorf("%s keeps the prefixes %q together, and %s %q", first.Who, theirs.Prefixes, c.Who, ours.Prefixes)
 	}
 	return nil
 }

@@ -1,11 +1,9 @@
 package native
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -21,10 +19,7 @@ func TestATenantIsToldNoOtherTenantsPrefix(t *testing.T) {
 	l := connect(t, &Server{Backend: mirror{}, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers, Presence: func() *submit.Presence { return presence }}, reader)
 	l.Ping()
 	told := (<-l.pongs).Ownership.Prefixes
-	knownbug.Expect(t, "Any user can learn the prefixes that are kept together.", "told .*globex:", func() error {
-		if slices.Contains(told, "globex:") {
-			return fmt.Errorf("a reader of shop: was told %q", told)
-		}
-		return nil
-	})
+	if slices.Contains(told, "globex:") || !slices.Contains(told, "shop:") {
+		t.Errorf("a reader of shop: was told %q", told)
+	}
 }

@@ -2,6 +2,7 @@ package native
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,6 +25,8 @@ type told struct {
 	served      bool
 
 	ownership atomic.Pointer[slot.Ownership]
+	// prefixes are those of the ownership that its user was shown.
+	prefixes []string
 }
 
 // hasLeft reports that the backend is no longer of the cluster whose slots or service the client knows of.
@@ -43,9 +46,11 @@ func (c *serverConn) sendHello() {
 	p := c.presence()
 	ready, tail := c.Ready() && p.Serves, c.pongTail()
 	if p.Ownership != nil && c.version >= frame.FormatVersion {
+		shown := c.screen(p.Ownership)
+		c.told.prefixes = shown.Prefixes
 		c.told.ownership.Store(p.Ownership)
 		tail.Byte(frame.OwnershipMark)
-		tail.Bytes([]byte(p.Ownership.Encode()))
+		tail.Bytes([]byte(shown.Encode()))
 	}
 	c.told.cluster, c.told.successions, c.told.served = p.Cluster, p.Successions, ready
 	c.out.Send(frame.Hello, withGroups(tail, p), c.version, oneIf(ready), c.micros(), p.Cluster, uint64(c.allowance.most()))
@@ -129,8 +134,21 @@ func (c *serverConn) tellSlots() {
 
 // sendSlots tells only of those of the cluster that the client has been named.
 func (c *serverConn) sendSlots(p *submit.Presence) {
-	if p.Ownership != nil && p.Ownership != c.told.ownership.Load() && p.Cluster == c.told.cluster && c.version >= frame.FormatVersion {
-		c.out.Send(frame.Slots, []byte(p.Ownership.Encode()))
+	if p.Ownership == nil || p.Cluster != c.told.cluster || c.version < frame.FormatVersion {
+		return
+	}
+	if shown := c.screen(p.Ownership); p.Ownership != c.told.ownership.Load() || !slices.Equal(shown.Prefixes, c.told.prefixes) {
+		c.out.Send(frame.Slots, []byte(shown.Encode()))
+		c.told.prefixes = shown.Prefixes
 		c.told.ownership.Store(p.Ownership)
 	}
+}
+
+// screen leaves out other tenants' prefixes. A replica waits for format 9, since a client of
+// release 0.2 refuses groups whose lists differ. An edge, whose ownership has no version, speaks for them all.
+func (c *serverConn) screen(o *slot.Ownership) *slot.Ownership {
+	if o.Version > 0 && c.Format != nil && c.Format() < format.Nine {
+		return o
+	}
+	return o.Screened(c.user.SeesAnyUnder)
 }

@@ -1,0 +1,29 @@
+package slot
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestGroupsMayShowAUserDifferentPartsOfOneListOfPrefixes(t *testing.T) {
+	claim := func(group int, all, shown string) Claim {
+		o, _ := NewOwnership(Store{Name: "eu", Prefixes: strings.Fields(all)}, Part(group, 2))
+		return Claim{Heard: true, Ownership: o.Screened(func(prefix string) bool { return strings.Contains(shown, prefix) })}
+	}
+	for want, claims := range map[string][]Claim{
+		"a: b: " + hidden: {claim(0, "a: b: c:", "a:"), claim(1, "a: b: c:", "b:")},
+		"a: b:":           {claim(0, "a: b:", "a:"), claim(1, "a: b:", "a: b:")},
+	} {
+		if m, err := NewMap(claims); err != nil || strings.Join(m.Prefixes, " ") != want {
+			t.Errorf("the map lacks just %q: %v", want, err)
+		}
+	}
+	for _, claims := range [][]Claim{
+		{claim(0, "a:", "a:"), claim(1, "a: b: c:", "b:")},
+		{claim(0, "a: c:", "a:"), claim(1, "a:b c:", "a:b")},
+	} {
+		if _, err := NewMap(claims); err == nil {
+			t.Errorf("%q and %q pass for one list", claims[0].Ownership.Prefixes, claims[1].Ownership.Prefixes)
+		}
+	}
+}
