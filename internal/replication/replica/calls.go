@@ -16,6 +16,7 @@ type runnerHost struct {
 	paxos    *paxos.Node
 	executor *executor.Executor
 	beacons  *beacon.Exchange
+	place    *place
 }
 
 // Read spares a lone call the way to an idle executor and back.
@@ -44,3 +45,7 @@ func (h *runnerHost) Stamp() command.Time {
 func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.now) }
 
 func (h *runnerHost) Contests() quota.Contests { return h.executor.Summary().Contests }
+
+func (h *runnerHost) SharesGlance(a, b quota.Reads) bool {
+	return quota.SharesGlance(h.place.ownership, h.paxos.Format(), a, b)
+}

@@ -91,7 +91,7 @@ func newNode(s Settings, env Env) *Node {
 func (n *Node) wire(f *loadedFolder) {
 	l, beacons, replicas := n.life, n.beacons, n.Protocol.Replicas
 	admission := f.machine.NewAdmission(n.Protocol.ID, replicas)
-	n.clients = newClients(l, &runnerHost{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons})
+	n.clients = newClients(l, &runnerHost{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, place: n.place})
 	n.flights = &flights{
 		life: l, queue: n.clients.queue, runner: n.clients.runner,
 		admission: admission, byPosition: map[uint64]*flight{},

@@ -52,7 +52,7 @@ func (in *intake) turnAway(c *admit.Command) (turnedAway bool) {
 	cmd, source, tag, cost := command.Command(c.Body), c.Source, c.Tag, c.Cost
 	refusal := in.place.ownership.Refusal(cmd)
 	switch {
-	case refusal == nil:
+	case refusal == nil, quota.IsGlanceWithin(in.place.ownership, in.paxos.Format(), cmd):
 		return false
 	case cmd.Kind() != command.KindNumbered && cmd.Kind() != command.KindOnce:
 		in.queue.Reply(source, tag, refusal)

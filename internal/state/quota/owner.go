@@ -81,7 +81,7 @@ func (e *Entry) HasLeft(o *slot.Ownership) bool {
 // misplacement returns why the group may not run a job, if it may not.
 func (m *Machine) misplacement(j *job) command.Reply {
 	p := &m.place
-	if p.refusal = nil; p.ownership.OwnsAll(j.Parts) {
+	if p.refusal = nil; p.ownership.OwnsAll(j.Parts) || IsGlanceWithin(p.ownership, m.format, j.Command) {
 		return nil
 	}
 	if p.refusal = p.ownership.Refusal(j.Command); p.refusal != nil && !p.refusal.IsWrongGroup() {

@@ -49,7 +49,7 @@ func (j *job) admits(t *task) bool {
 	case !j.glances():
 		return !t.overtaken
 	}
-	return t.command.IsRead() && j.parts+t.parts() <= command.MaxOps && j.bytes+t.bytes <= command.MaxCommandBytes/2
+	return t.command.IsRead() && j.parts+t.parts() <= command.MaxOps && j.bytes+t.bytes <= command.MaxCommandBytes/2 && j.host.SharesGlance(j.tasks[0].reads, t.reads)
 }
 
 func (j *job) glances() bool { return j.tasks[0].overtaken }

@@ -43,6 +43,8 @@ type Host interface {
 	Contests() quota.Contests
 	// Distance is the round trip to a majority.
 	Distance() time.Duration
+	// SharesGlance is quota.SharesGlance, for the cluster as it is now.
+	SharesGlance(a, b quota.Reads) bool
 }
 
 // Runner gets calls run and committed. It is not safe for concurrent use.
@@ -214,7 +216,7 @@ func (r *Runner) Turn(now time.Duration, refusal command.Reply) (replied bool) {
 
 // nextJob empties a user's list, unless it fills a job first.
 func (r *Runner) nextJob(u *user, refusal command.Reply) *job {
-	j := new(job)
+	j := &job{host: r.host}
 	u.callers.rotate(u.ready)
 	for len(u.ready) > 0 && len(j.tasks) < jobTasks && j.admits(u.ready[0]) {
 		t := u.ready[0]

@@ -248,3 +248,5 @@ func TestASettleClosesItsNameUnlessThatHasNoRoom(t *testing.T) {
 		}
 	}
 }
+
+func (*bench) SharesGlance(_, _ quota.Reads) bool { return true }

@@ -95,6 +95,7 @@ func (t *task) size() int {
 
 // job is the tasks that run in one draft, in order.
 type job struct {
+	host  Host
 	tasks []*task
 	// parts and bytes are the sums of theirs.
 	parts, bytes int

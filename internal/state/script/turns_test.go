@@ -96,3 +96,5 @@ func TestADeepPipelinesCallsWaitInTheRunnerHoweverSlowItIs(t *testing.T) {
 		}
 	}
 }
+
+func (*promptHost) SharesGlance(_, _ quota.Reads) bool { return true }
