@@ -32,7 +32,7 @@ func TestAnUnfinishedSplitIsExportedOnceAndKeepsALivingChild(t *testing.T) {
 		}
 	}
 	edge.await("GET {a}", "60")
-	edge.expect("INCR {a}", "61", "TH.SPEND {a}month 1 PLAN pro", "[1")
+	edge.expect("INCR {a}", "61", "TH.SPEND {a}month 1 PLAN pro", "[1", "DBSIZE", "2")
 
 	folder := filepath.Join(t.TempDir(), "backup")
 	tool(t, true, "", "backup", folder, "--http", c.Replicas[0].HTTP+"/"+child[0].HTTP)

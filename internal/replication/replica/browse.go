@@ -223,6 +223,10 @@ func (s *Server) Events(ctx context.Context, q events.Query) (events.Page, error
 
 // Keys implements submit.Browser.
 func (s *Server) Keys(ctx context.Context) (keys int64, err error) {
-	err = s.browse(ctx, func(m *quota.Machine, _ command.Time) { keys = m.Keys() })
+	for cursor, more := uint64(0), true; err == nil && more; more = cursor != 0 {
+		var found int64
+		err = s.browse(ctx, func(m *quota.Machine, _ command.Time) { cursor, found = m.CountKeys(cursor, mostAtOnce) })
+		keys += found
+	}
 	return keys, err
 }

@@ -3,11 +3,21 @@ package quota
 import (
 	"bytes"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // Keys counts the keys, including those that have expired and are not yet swept.
 func (ks *keyspace) Keys() int64 { return ks.table.Usage(spaceKeys).Records - ks.removedKeys }
+
+// CountKeys is Keys without those that have gone to another group. While there may be any, it takes several calls, as Scan does.
+func (m *Machine) CountKeys(cursor uint64, atOnce int) (next uint64, keys int64) {
+	if cursor == 0 && !m.Shedding() && m.place.ownership.Stage() != slot.StageCeded {
+		return 0, m.Keys()
+	}
+	next = m.walkKeys(cursor, atOnce, func([]byte) { keys++ })
+	return next, keys
+}
 
 // Sessions counts the client sessions, including those that have ended and are not yet swept.
 func (m *Machine) Sessions() int { return len(m.sessions.byID) }
@@ -16,19 +26,24 @@ func (m *Machine) Sessions() int { return len(m.sessions.byID) }
 // since its work is bounded. Zero starts and ends. Cursors follow a hash,
 // so one from any replica is good on any other.
 func (m *Machine) Scan(cursor uint64, count int) (next uint64, keys [][]byte) {
+	next = m.walkKeys(cursor, count, func(key []byte) { keys = append(keys, bytes.Clone(key)) })
+	return next, keys
+}
+
+func (m *Machine) walkKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
 	now := max(m.clock, m.stamp)
-	next = m.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
+	return m.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
 		if space != spaceKeys {
 			return 0
 		}
 		var v value
 		v.decode(b)
 		if v.kind != EntryNothing && v.deadline() > now {
-			keys, listed = append(keys, bytes.Clone(name)), 1
+			visit(name)
+			return 1
 		}
-		return listed
+		return 0
 	})
-	return next, keys
 }
 
 // walk shows records to visit until it has listed about count, or seen enough for one call.

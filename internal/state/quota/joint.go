@@ -74,7 +74,7 @@ func (e *evaluator) joint(p command.Parts) {
 // lookUp returns the record that a name had when the command arrived, or none.
 func (j *jointHold) lookUp(name *table.Key, arrival command.Time) remembered {
 	j.record = name
-	if first := decodeRemembered(j.e.table.Get(j.record)); first.deadline > arrival {
+	if first := j.e.ownRecord(j.record); first.deadline > arrival {
 		return first
 	}
 	return remembered{}
@@ -86,7 +86,7 @@ func (j *jointHold) run(group command.Parts, held remembered, arrival command.Ti
 	e.openChecks(&j.checks, group)
 	j.now = max(e.stamp, e.clock)
 	j.order.arrange(&e.keyspace, j.ops)
-	stored := decodeRemembered(e.table.Get(j.record))
+	stored := e.ownRecord(j.record)
 	sameKeys := held.reply == nil && !stored.pins(e.clock) || j.order.fits(stored, j.ops)
 	if !sameKeys {
 		held = remembered{}

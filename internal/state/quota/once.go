@@ -112,7 +112,7 @@ func (e *evaluator) once(p command.Parts) {
 	earliest, _ := e.arrivalOf(p[0].Bytes)
 	key, ttlMs, body := e.keyOf(&p[0].Op), p[0].TTLMs, p[1:]
 	cmd, now := body[0].Bytes, max(e.stamp, e.clock)
-	switch first := decodeRemembered(e.table.Get(key)); {
+	switch first := e.ownRecord(key); {
 	case first.reply == nil || first.deadline <= earliest && !first.pins(e.clock):
 		start := len(e.out)
 		if !e.writePlainly(body) {
@@ -131,13 +131,16 @@ func (e *evaluator) once(p command.Parts) {
 	}
 }
 
-const textPinned = "the id is an open hold; close it, or TH.PURGE HOLDS"
+const (
+	textPinned = "the id is an open hold; close it, or TH.PURGE HOLDS"
+	textFrozen = "the id was an open hold when its keys were split off; forget it once that split has ended"
+)
 
 // forget runs TH.FORGET.
 func (e *evaluator) forget(key *table.Key) {
-	first := decodeRemembered(e.table.Get(key))
+	first := e.ownRecord(key)
 	if first.pins(e.clock) && e.format >= format.Nine && e.holdsElsewhere(first) {
-		e.out = command.AppendInt(e.out, 0) // it stays, since keys that are frozen here may count on it
+		e.out = command.AppendError(e.out, command.CodeErr, textFrozen)
 		return
 	}
 	if first.pins(e.clock) {

@@ -3,6 +3,7 @@ package quota
 import (
 	"bytes"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -65,4 +66,20 @@ func (ks *keyspace) holdsElsewhere(record remembered) bool {
 		}
 	}
 	return false
+}
+
+// ownRecord returns a name's record, or none if that holds only keys which a split has released. Until then they may yet go to another child.
+func (ks *keyspace) ownRecord(name *table.Key) remembered {
+	record := decodeRemembered(ks.table.Get(name))
+	if ks.place.kept.slots == nil || ks.format < format.Nine {
+		return record
+	}
+	left := record
+	for b := range record.openBudgets {
+		if key := b.spelledKey(); key == nil || !ks.place.kept.lacks(spaceKeys, key) {
+			return record
+		}
+		left = remembered{}
+	}
+	return left
 }
