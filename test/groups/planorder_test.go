@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -61,20 +60,29 @@ func TestARestoredGroupGetsTheChangesOfPlansThatItHasMissed(t *testing.T) {
 	connect(t, c.Replicas[1]).expect("TH.SPEND {c} 0 PLAN ended", "ERR", "TH.LIST PLANS ended 0", "[0 []]")
 }
 
+func TestPlansAreRepairedWhileTheFirstGroupIsDown(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, threeGroups(1))
+	c.Replicas[0].Kill()
+	connect(t, c.Replicas[1]).expect("TH.PLAN SET pro ALLOWANCE 5", "OK")
+	connect(t, c.Replicas[2]).await("TH.SPEND {a} 0 PLAN pro", "[1 5 ")
+}
+
 func TestAHoldThatWasOpenAtASplitIsForgottenOnceItIsClosed(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.Start(t, oneCluster(1))
 	edge := connect(t, c.Edges[0])
-	edge.expect("SET {a} 70", "OK", "TH.HOLD call 600000 DEBIT {a} 5", "[1")
+	edge.expect("SET {a} 70", "OK", "TH.HOLD call 600000 DEBIT {a} 5", "[1", "SET {b}kept 70", "OK", "TH.HOLD kept 600000 DEBIT {b}kept 5", "[1")
 	follow(t, c, c.Replicas)
 	tool(t, true, "The split is done", splitOf(c.Replicas)...)
 	edge.expect("TH.FORGET call", "ERR", "TH.CLOSE call DEBIT {a} 5", "[1", "TH.FORGET call", "1")
 	connect(t, c.Replicas[0]).expect("TH.LIST IDS call 0", "[0 []]")
-	knownbug.Expect(t, "The name of a hold that was open at a split stays taken in the other group.", "used for another command", func() error {
-		if got := edge.ask("TH.ONCE call 60000 INCR {b}"); got != "1" {
-			return errors.New(got)
-		}
-		return nil
-	})
+	edge.expect("TH.ONCE call 60000 INCR {b}", "1")
+
+	edge.expect("TH.CLOSE kept DEBIT {b}kept 5", "[1", "TH.HOLD kept 60000 DEBIT {a} 5", "[1", "GET {a}", "60")
+	c.Kill()
+	must(t, c.Start(localtest.Context(t)))
+	connect(t, c.Edges[0]).expect("TH.CLOSE kept DEBIT {a} 1", "[1", "GET {a}", "64", "TH.ONCE call 60000 INCR {b}", "1")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -40,24 +41,39 @@ func (e *Edge) RepairPlans() {
 	}
 }
 
-func (e *Edge) levelPlans(ctx context.Context) (failure error) {
-	l := command.Listing{Of: command.Plans, Count: 100}
-	for more := true; more; more = l.Cursor != 0 {
-		asking, cancel := context.WithTimeout(ctx, timeouts.NativeBrowse)
-		next, items, err := e.List(asking, l)
-		cancel()
-		if err != nil {
-			return err
-		}
-		for _, item := range items {
-			_, fields, _ := command.Reply(item).CutArray()
-			if name, _, _ := fields.Next(); !e.levelPlan(ctx, name.Bytes) {
+// levelPlans goes on past a group that is down, since the others can still give each other theirs.
+func (e *Edge) levelPlans(ctx context.Context) error {
+	pages, failure := overGroups(ctx, e.known, each(func(g *group) page { return e.plansOf(ctx, g) }))
+	levelled := map[string]bool{}
+	for _, p := range pages {
+		for _, name := range p.items {
+			if !levelled[string(name)] && !e.levelPlan(ctx, name) {
 				failure = errPlansNotLevel
 			}
+			levelled[string(name)] = true
 		}
-		l.Cursor = next
 	}
 	return failure
+}
+
+// plansOf returns all their names as one page.
+func (e *Edge) plansOf(ctx context.Context, g *group) (all page) {
+	for more := true; more && all.err == nil; more = all.number != 0 {
+		l := command.Listing{Of: command.Plans, Count: 100, Cursor: all.number}
+		asking, cancel := context.WithTimeout(ctx, timeouts.NativeBrowse)
+		p := e.browse(asking, g, func(ctx context.Context, c *upstream.Client) (p page) {
+			p.number, p.items, p.err = c.List(ctx, l)
+			return p
+		})
+		cancel()
+		for _, item := range p.items {
+			_, fields, _ := command.Reply(item).CutArray()
+			name, _, _ := fields.Next()
+			all.items = append(all.items, name.Bytes)
+		}
+		all.number, all.err = p.number, p.err
+	}
+	return all
 }
 
 func (e *Edge) levelPlan(ctx context.Context, name []byte) (ok bool) {
