@@ -26,6 +26,8 @@ type search struct {
 	rereadAt time.Duration
 	// holdsALog means that the folder has something to lose.
 	holdsALog bool
+	// holdsAChild means that the flags may still lead to its parent, which is a foreigner now.
+	holdsAChild bool
 	// uncalled ends a Node whose flags name no other voter, unless some call it soon.
 	uncalled error
 	// strangersAt is when it first heard of voters that it is not among, or zero.

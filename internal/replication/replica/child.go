@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -43,6 +44,8 @@ func (n *Node) branchOff(before *slot.Ownership) (cover paxos.Cover, named bool)
 	n.executor.Do((*quota.Machine).ForgetEvents, nil)
 	n.beacons.Adopt(name)
 	n.label.Rename(name)
+	birth := Standby{Name: name, Voters: members.Addresses(), Base: cover.Base}
+	n.background(LogWorker, func() error { return birth.write(n.Folder) }, func() {}) // ahead of the child's first vote
 	n.Handover.newest, n.Handover.child, n.labelled, n.saved.foundedAt = roster.Roster{}, name, 0, cover.Base
 	return cover, true
 }
@@ -64,6 +67,19 @@ func (n voter) saveFounding() {
 	if n.saved.isParents() && n.now > n.excusedUntil && !n.saved.manager.Saving() {
 		n.barriers.wantCheckpoint()
 	}
+}
+
+// unsavedChild returns the name of a child that the folder has founded since its saved state, or zero. Its log
+// may be the only copy of what that child has answered, so the parent must not refill the folder if it is damaged.
+func (n *Node) unsavedChild() (name lineage.Name) {
+	s, err := readStandby(n.Folder)
+	if err != nil || s.Promoted || !slices.Contains(s.Voters, n.Self.Address) || !holdsALog(n.Folder) {
+		return name
+	}
+	if saved, _ := paxos.ParseCover(checkpoint.HeadCover(n.Folder, n.Bounds.StoreOptions())); saved.Base < s.Base {
+		name = s.Name
+	}
+	return name
 }
 
 // forgetChild follows the loading of a state. If that is a parent's, the label or an earlier Node may know

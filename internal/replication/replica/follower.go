@@ -33,7 +33,7 @@ func newFollower(n *Node) *follower {
 }
 
 func (f *follower) checkPlace() {
-	if !f.Handover.joined && f.scout.amongForeigners() {
+	if !f.Handover.joined && f.scout.amongForeigners() && !f.holdsAChild {
 		f.stop(ErrForeign)
 	}
 }

@@ -77,7 +77,9 @@ func Open(s Settings, env Env) (*Node, error) {
 	}
 	waiting := newNode(s, env)
 	waiting.uncalled, waiting.holdsALog = uncalled, holdsALog(s.Folder)
-	waiting.beacons.Adopt(n.nameOnceBlank())
+	child := n.unsavedChild()
+	waiting.holdsAChild = child.Complete()
+	waiting.beacons.Adopt(cmp.Or(child, n.nameOnceBlank()))
 	if damaged && uncalled == nil { // a large folder is slow to read, and the peers must be heard in between
 		waiting.rereadAt = waiting.now + max(timeouts.Reread, waiting.now-began)
 	}
@@ -146,6 +148,7 @@ func (n *Node) load(kept *label.Kept) error {
 		}
 		return err
 	}
+	n.Protocol.Disk = cmp.Or(l.Salt, f.wal.Salt()) // a salvage may lack the label, and a split names its followers by their disks
 	n.take(n.seatUnder(f.cover.Roster))
 	n.recallTime(l.Lag)
 	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base), slog.Uint64("cluster", f.cover.Identity.Cluster))

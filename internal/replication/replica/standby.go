@@ -26,7 +26,7 @@ const (
 var ErrDeposed = errors.New("this cluster's followers have been promoted, and have taken its place, or 'split --child-lost' has given its slots to others. " +
 	"The folder is kept as it is: see \"The region is gone\" in the runbook")
 
-// Standby is what a follower's folder records of the cluster that it follows.
+// Standby is what a follower's folder records of the cluster that it follows, or of the child that it has founded.
 type Standby struct {
 	Name   lineage.Name
 	Voters []string

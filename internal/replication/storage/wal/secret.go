@@ -75,3 +75,6 @@ func (l *Log) begin() error {
 func (s secret) encode() []byte {
 	return binary.LittleEndian.AppendUint64([]byte{formatVersion}, uint64(s))
 }
+
+// Salt returns the one that the log began with.
+func (l *Log) Salt() uint64 { return uint64(l.secret) }
