@@ -54,3 +54,17 @@ func TestAChildIsRestoredBesideItsParent(t *testing.T) {
 	must(t, child.Wipe())
 	tool(t, true, "with slots 8192-16383", restoreOf(child, own, "--alone", "--beside", backUpAlone(t, c.Replicas[0]))...)
 }
+
+func TestAParentThatIsRestoredInASplitDoesNotTakeItsChildForLost(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	parent, child := c.Replicas[0], follow(t, c, c.Replicas)
+	cede(t, c.Replicas, child)
+	file := backUpAlone(t, parent)
+	must(t, parent.Wipe())
+	tool(t, true, "", restoreOf(parent, file, "--alone", "--beside", backUpAlone(t, child[0]))...)
+	lost := splitOf(c.Replicas, "--child-lost", "--to", follow(t, c, c.Replicas)[0].Peer)
+	tool(t, false, "in --child-http", lost...)
+	tool(t, false, "is not lost", append(lost, "--child-http", child[0].HTTP)...)
+}

@@ -2,6 +2,7 @@ package split
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 
@@ -11,19 +12,27 @@ import (
 
 // whyNotLost looks for any sign of life of the child. A process that is paused answers nothing, but its port still takes connections.
 func (s *run) whyNotLost(ctx context.Context) error {
-	child, _ := s.child()
+	child, members := s.child()
+	if len(child.addrs) == 0 {
+		return errors.New("this group has been restored, and no longer knows where the new group ran: name that one's replicas in --child-http")
+	}
 	if child.look(ctx) == nil && s.isChild(child) {
 		return fmt.Errorf("the new group is not lost, since it serves at %s: run this without --child-lost, which would lose what it has answered", child.speaker)
 	}
 	const remedy = "bring the group back and run this without --child-lost, or else stop that process for good"
-	name := lineage.Name{Cluster: s.parent.state.Cluster}.OfChild(s.parent.ownership.Leaving().Born)
+	parent := lineage.Name{Cluster: s.parent.state.Cluster}
+	name := parent.OfChild(s.parent.ownership.Leaving().Born)
 	for _, a := range child.client.Gather(ctx, child.addrs, 0) {
 		switch {
-		case a.Err == nil && a.Report.Cluster == name.String():
+		case a.Err == nil && a.Report.Cluster == name.String(),
+			a.Err == nil && members.Members == nil && a.Report.Cluster != parent.String(): // a restored parent cannot work out its name
 			return fmt.Errorf("a replica of the new group still runs at %s: %s", a.HTTP, remedy)
 		case a.Err != nil && takesConnections(ctx, a.HTTP):
 			return fmt.Errorf("the new group may only be paused, since %s takes connections: %s", a.HTTP, remedy)
 		}
+	}
+	if members.Members == nil {
+		s.say("a restored group cannot stop its lost child if that comes back: erase those replicas' folders")
 	}
 	return ctx.Err()
 }
