@@ -813,6 +813,13 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3609: [A held allowance keeps its key's kind and name](3609-a-held-allowance-keeps-its-name.md)
 - 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
 - 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
+- 3702: [A parent refilled its damaged child](3702-a-parent-refilled-its-damaged-child.md)
+- 3703: [Old disks do not make `split` found a child again](3703-old-disks-do-not-make-split-found-a-child-again.md)
+- 3704: [A hello named other tenants](3704-a-hello-named-other-tenants.md)
+- 3705: [A read of one busy key got `CROSSSLOT`](3705-a-glance-crossed-slots.md)
+- 3706: [What one side of a split kept of the other's](3706-what-a-parent-kept-of-its-childs.md)
+- 3707: [A repair of plans stopped at the first group that was down](3707-a-repair-stopped-at-the-first-group.md)
+- 3708: [A restored parent took its child for lost](3708-a-restored-parent-took-its-child-for-lost.md)
 - 3800: [init beside voters that are down](3800-init-beside-voters-that-are-down.md)
 - 3801: [A follower that cannot compare stops](3801-a-follower-that-cannot-compare-stops.md)
 - 3802: [A second invitation spoiled a candidate's marker](3802-a-second-invitation-spoiled-a-marker.md)
