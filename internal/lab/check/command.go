@@ -78,6 +78,8 @@ const (
 	flagFormat8
 	// flagLacksRoom goes with flagReused: see Op.
 	flagLacksRoom
+	// flagFirstRoom marks a firstRoom.
+	flagFirstRoom
 )
 
 func (a *action) has(f flag) bool { return a.flags&f != 0 }

@@ -13,7 +13,11 @@ type cause struct {
 	*action
 	joint *joint
 	when  span
+	op    *Op
 }
+
+// firstRoom is no real command. It has the words of a SPEND, and answers what the first key could give.
+const firstRoom = "\x00FIRST ROOM"
 
 // Feed judges a reply to TH.EVENTS 0 that has the whole feed, against all the commands that came before it.
 // Each event needs a command that can have caused it. Unless some were dropped, what replies showed must be among them.
@@ -23,6 +27,11 @@ func Feed(ops []Op, page string, options Options) error {
 	for i := range feed {
 		if e := &feed[i]; !slices.ContainsFunc(causes[e.field("key").text], func(c cause) bool { return c.explains(e) }) {
 			return fmt.Errorf("%w: nothing explains the event %s, that %s was %s", ErrWrong, e.field("id").text, e.field("key").text, e.field("kind").text)
+		}
+	}
+	if looks := looksAtFirstKeys(feed, causes); len(looks) > 0 {
+		if report := Recording(slices.Concat(ops, looks), options); report.Err() != nil {
+			return fmt.Errorf("with what the events say was left: %w", report.Err())
 		}
 	}
 	if r.field("dropped").n == 1 {
@@ -43,6 +52,26 @@ func Feed(ops []Op, page string, options Options) error {
 	return nil
 }
 
+// looksAtFirstKeys is for the refusals of SPENDs on several keys. No reply shows what their events
+// say the first key had left. So each becomes a look at that key, at the time of a command that may have caused it.
+func looksAtFirstKeys(feed []reply, causes map[string][]cause) (looks []Op) {
+	for i := range feed {
+		e := &feed[i]
+		possible := slices.DeleteFunc(slices.Clone(causes[e.field("key").text]), func(c cause) bool { return !c.explains(e) })
+		if e.field("kind").text != "refused" || slices.ContainsFunc(possible, func(c cause) bool { return !c.showsFirstKey() || c.op.Format8 }) {
+			continue
+		}
+		look := Op{Args: append([]string{firstRoom}, possible[0].spend.words...), Reply: Int(e.field("left").n), Call: never}
+		for _, c := range possible {
+			look.Call, look.Return = min(look.Call, c.op.Call), max(look.Return, c.op.Return, never*bit(c.reply.lost())-1)
+		}
+		looks = append(looks, look)
+	}
+	return looks
+}
+
+func (c cause) showsFirstKey() bool { return c.spend != nil && len(c.spend.sources) > 1 }
+
 func causesByKey(ops []Op, toleranceMs float64) map[string][]cause {
 	causes := map[string][]cause{}
 	for i := range ops {
@@ -53,7 +82,7 @@ func causesByKey(ops []Op, toleranceMs float64) map[string][]cause {
 		for _, clause := range c.clauses {
 			for j := range clause.actions {
 				a := &clause.actions[j]
-				causes[c.keys[a.key]] = append(causes[c.keys[a.key]], cause{a, clause.joint, span{float64(c.call)/1e6 - toleranceMs, float64(c.ret)/1e6 + toleranceMs}})
+				causes[c.keys[a.key]] = append(causes[c.keys[a.key]], cause{a, clause.joint, span{float64(c.call)/1e6 - toleranceMs, float64(c.ret)/1e6 + toleranceMs}, c.op})
 			}
 		}
 	}
@@ -87,8 +116,8 @@ func (c cause) explains(event *reply) bool {
 	during := func(s span) bool { return s.lo <= at && at <= s.hi }
 	switch kind := event.field("kind").text; kind {
 	case "refused", "limited":
-		asked := amount == c.n || c.joint != nil && amount < c.n // a raise asks only for what it adds
-		ofFirstKey := c.spend != nil && len(c.spend.sources) > 1 && 0 <= left && left <= c.reply.item(1).n
+		asked := amount == c.n || c.joint != nil && amount < c.n                  // a raise asks only for what it adds
+		ofFirstKey := c.showsFirstKey() && 0 <= left && left <= c.reply.item(1).n // see looksAtFirstKeys
 		return asked && during(c.when) && (c.reply.lost() || c.refusal() == kind && (kind == "limited" || ofFirstKey || c.reply.item(1).n == left))
 	case "lapsed":
 		name, lifeMs := c.holds()

@@ -13,6 +13,7 @@ func TestAWrongFeedIsCaught(t *testing.T) {
 	}
 	ops := []Op{
 		op(10, "TH.DEBIT k 9", Ints(0, 5)), op(20, "TH.DEBIT k 5", Ints(1, 0)),
+		op(1, "MSET k 5 j 5 a 3 b 4", OK), op(95, "TH.SPEND a 8 THEN b", Ints(0, 7, 0, -1, 0, 0)),
 		op(30, "TH.HOLD h 10 DEBIT j 1", "*2\r\n:1\r\n"+Ints(1, 4)), op(90, "TH.CLOSE h DEBIT j 1", "*2\r\n:0\r\n"+Ints(1, 4)),
 	}
 	judge := func(feed string, dropped int64) error {
@@ -30,7 +31,8 @@ func TestAWrongFeedIsCaught(t *testing.T) {
 		}
 		return Feed(ops, page, Options{})
 	}
-	const right = "kind refused key k time_ms 10 amount 9 left 5;kind exhausted key k time_ms 20 left 0;kind lapsed key j hold h time_ms 40"
+	const right = "kind refused key k time_ms 10 amount 9 left 5;kind exhausted key k time_ms 20 left 0;kind lapsed key j hold h time_ms 40;" +
+		"kind refused key a time_ms 95 amount 8 left 3"
 	if err := judge(right, 0); err != nil {
 		t.Error(err)
 	}
@@ -39,7 +41,7 @@ func TestAWrongFeedIsCaught(t *testing.T) {
 			t.Errorf("without %q it says %v, and %v if events were dropped", event, judge(without, 0), judge(without, 1))
 		}
 	}
-	for was, is := range map[string]string{"amount 9": "amount 8", "left 5": "left 4", "left 0": "left 1", "hold h": "hold i", "time_ms 40": "time_ms 35"} {
+	for was, is := range map[string]string{"amount 9": "amount 8", "left 5": "left 4", "left 0": "left 1", "left 3": "left 7", "8 left 3": "8 left 2", "hold h": "hold i", "time_ms 40": "time_ms 35"} {
 		if judge(strings.Replace(right, was, is, 1), 1) == nil {
 			t.Errorf("%q passes for %q", is, was)
 		}

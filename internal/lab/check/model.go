@@ -243,6 +243,9 @@ func (a *action) apply(e entry, now span) (entry, bool) {
 	if !a.suits(e.kind) {
 		return e, false
 	}
+	if a.has(flagGet) && (a.verb == verbExpire || a.verb == verbPersist) {
+		return a.getEx(e, now)
+	}
 	switch a.verb {
 	case verbAdd:
 		return e.credit(a.n), a.reply.isText("OK")

@@ -105,6 +105,11 @@ func (p *parser) clause(r reply) {
 	case "TH.PLAN":
 		c.actions = []action{p.plan()}
 		c.actions[0].reply = r
+	case "GETSET", "GETEX", "INCRBYFLOAT", "INCREX":
+		c.actions = []action{p.stringAction(name, r)}
+	case firstRoom:
+		c.actions = p.spend(r)
+		c.actions[0].flags |= flagFirstRoom
 	case "MGET":
 		for p.more() {
 			c.actions = append(c.actions, action{verb: verbMGet, key: p.key(), reply: r.item(len(c.actions))})

@@ -16,6 +16,8 @@ type spend struct {
 	n       int64
 	upTo    bool
 	sources []source
+	// words are all that follow SPEND.
+	words []string
 }
 
 // source has indexes into the command's keys.
@@ -32,6 +34,7 @@ type source struct {
 
 // spend parses what follows SPEND.
 func (p *parser) spend(r reply) (actions []action) {
+	words := p.args
 	sp := &spend{sources: []source{{key: p.key()}}, n: p.int()}
 	for more := true; more; {
 		switch {
@@ -45,6 +48,7 @@ func (p *parser) spend(r reply) (actions []action) {
 			more = false
 		}
 	}
+	sp.words = words[:len(words)-len(p.args)]
 	hasPlan := false
 	for i, src := range sp.sources {
 		hasPlan = hasPlan || src.planned
@@ -167,6 +171,9 @@ func (src *source) useAllowance(s state, cost, payable int64, now span) (due int
 func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	sp := a.spend
 	shares, _ := sp.rooms(before, format8)
+	if a.has(flagFirstRoom) {
+		return before, shares != nil && a.reply.isInt(shares[0])
+	}
 	short := sp.divide(shares, nil)
 	if shares == nil {
 		return nil, false

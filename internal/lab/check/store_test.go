@@ -96,6 +96,31 @@ func TestModelAcceptsBalancesThatAreSetUnderHolds(t *testing.T) {
 		"TH.PLAN SET P ALLOWANCE 8 OVERDRAFT 3 EVERY 200")
 }
 
+func TestModelAcceptsBalancesThatEndOrAreRewrittenUnderHolds(t *testing.T) {
+	wantAccepted(t, strings.Split(`SET R N; SET R N PX T; PEXPIRE R T; PEXPIRE W T; GETDEL R; GETSET R N; GETSET W N; GETEX R; GETEX R PX T; GETEX R PERSIST;
+		INCRBYFLOAT R N; INCREX R BYINT N; INCREX W BYINT N; TH.SPEND R 0 PLAN P THEN W;
+		TH.HOLD J T SPEND R N PLAN P THEN W; TH.HOLD J 900 SPEND R N PLAN P THEN W; TH.HOLD J 900 SPEND R 12 PLAN P THEN W UPTO;
+		TH.CLOSE J SPEND R N PLAN P THEN W; TH.CLOSE J SPEND R 12 PLAN P THEN W`, ";"),
+		"TH.PLAN SET P ALLOWANCE 8 OVERDRAFT 3 EVERY 200")
+}
+
+// The rules of format 8, in which a SET can drop holds, must excuse nothing in a later one.
+func TestASetThatDropsAHoldPassesOnlyInFormat8(t *testing.T) {
+	for _, format8 := range []bool{true, false} {
+		var ops []check.Op
+		for i, step := range [][2]string{
+			{"TH.PLAN SET p ALLOWANCE 100", check.OK}, {"SET k 10", check.OK}, {"TH.RESERVE k r 10 60000", check.Ints(1, 0)},
+			{"TH.HOLD h 60000 SPEND k 50 PLAN p", ""}, {"SET k 20", check.OK}, {"TH.SETTLE k r 0", check.Ints(0, 20)},
+		} {
+			at := int64(1_800_000_000e9 + i*1e6)
+			ops = append(ops, check.Op{Call: at, Return: at, Format8: format8, Args: strings.Fields(step[0]), Reply: step[1]})
+		}
+		if report := check.Recording(ops, check.Options{}); (report.Wrong == 0) != format8 {
+			t.Errorf("in format 8: %v; the verdict is %v", format8, report.Err())
+		}
+	}
+}
+
 // wantAccepted begins each recording with the openings.
 func wantAccepted(t *testing.T, templates []string, openings ...string) {
 	wantAcceptedIn(t, format.Supported.Newest, templates, openings...)

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"strings"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -19,8 +20,12 @@ func (w *world) tryMetering() {
 	}
 }
 
-func (w *world) newMeteredWorld() *world {
+func (w *world) newMeteredWorld() *world { return w.newMeteredWorldIn(0) }
+
+// newMeteredWorldIn takes zero for the newest format.
+func (w *world) newMeteredWorldIn(f format.Number) *world {
 	s := randomShape(w.rand)
+	s.foundedIn = f
 	// The usual bounds are made for commands on a key or two, and would refuse one on five as too large.
 	s.keysBytes, s.stateBytes, s.changesBytes = 8*32<<10, 8*52<<10, max(s.changesBytes, 16<<10)
 	s.feedBytes *= 8

@@ -49,30 +49,31 @@ func TestPeriods(t *testing.T) {
 // Package time, with its whole database, says which local day each end of a period is in.
 func TestPeriodsFollowEachOtherAtLocalMidnights(t *testing.T) {
 	t.Parallel()
-	random := rand.New(rand.NewPCG(1, 1))
 	for _, name := range []string{"Europe/Dublin", "America/Santiago", "America/Havana", "Africa/Casablanca", "Asia/Gaza", "Australia/Lord_Howe", "Pacific/Pago_Pago", "Pacific/Chatham"} {
-		place := zoneNamed(t, name)
-		for _, c := range []Calendar{{Unit: Daily}, {Unit: Weekly, From: 1 + random.Int64N(7)}, {From: 1}, {From: 29}, {From: 31}} {
-			c.Zone = ZoneOf(place)
-			if err := SetPlan([]byte("p"), &Plan{Calendar: c}).Append(nil).Validate(); err != nil {
-				t.Fatalf("%s: %v", name, err)
-			}
-			_, start := c.Period(time.Date(firstZoneYear, 2, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
-			for time.UnixMilli(start).Year() < lastZoneYear {
-				_, end := c.Period(start)
-				for _, at := range []int64{start, start + random.Int64N(end-start), end - 1} {
-					if from, to := c.Period(at); from != start || to != end || end-start > c.LongestMs() {
-						t.Fatalf("%s, %v from %d: %d is in %d to %d, and not %d to %d", name, c.Unit, c.From, at, from, to, start, end)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, 1))
+			place := zoneNamed(t, name)
+			for _, c := range []Calendar{{Unit: Daily}, {Unit: Weekly, From: 1 + random.Int64N(7)}, {From: 1}, {From: 29}, {From: 31}} {
+				c.Zone = ZoneOf(place)
+				if err := SetPlan([]byte("p"), &Plan{Calendar: c}).Append(nil).Validate(); err != nil {
+					t.Fatalf("%s: %v", name, err)
+				}
+				_, start := c.Period(time.Date(firstZoneYear, 2, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+				for time.UnixMilli(start).Year() < lastZoneYear {
+					_, end := c.Period(start)
+					for _, at := range []int64{start, start + random.Int64N(end-start), end - 1} {
+						if from, to := c.Period(at); from != start || to != end || end-start > c.LongestMs() {
+							t.Fatalf("%s, %v from %d: %d is in %d to %d, and not %d to %d", name, c.Unit, c.From, at, from, to, start, end)
+						}
 					}
-				}
-				if day := time.UnixMilli(start).In(place); !beginsPeriod(&c, day) || day.Add(-time.Millisecond).Day() == day.Day() {
-					t.Fatalf("%s, %v from %d: a period begins at %v", name, c.Unit, c.From, day)
-				}
-				if start = end; c.Unit == Daily && time.UnixMilli(start).Year() == 2033 { // the days in between are many, and alike
-					_, start = c.Period(time.Date(lastZoneYear-4, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+					if day := time.UnixMilli(start).In(place); !beginsPeriod(&c, day) || day.Add(-time.Millisecond).Day() == day.Day() {
+						t.Fatalf("%s, %v from %d: a period begins at %v", name, c.Unit, c.From, day)
+					}
+					start = end
 				}
 			}
-		}
+		})
 	}
 }
 

@@ -19,13 +19,13 @@ type call struct {
 
 const (
 	lapsedAmount = 40
-	// lapseMemory is how long a lapsed hold is remembered.
+	// lapseMemory is how long format 8 remembers a lapsed hold.
 	lapseMemory = 30 * time.Second
 )
 
-// mayBeForgotten reports whether a close may be charged to the limits on top of what was held, as P117 allows.
+// mayBeForgotten reports whether a close may be charged to the limits on top of what was held, as in format 8.
 func (c call) mayBeForgotten() bool {
-	return !c.lapsedAfter.IsZero() && time.Since(c.lapsedAfter) > lapseMemory
+	return c.mayBeInFormat8() && !c.lapsedAfter.IsZero() && time.Since(c.lapsedAfter) > lapseMemory
 }
 
 func (c call) command(head string, amount int) []string {

@@ -53,7 +53,8 @@ type Load struct {
 	// activatedFrom is when format 8 may first have replaced it, or zero.
 	activatedFrom time.Duration
 	// format8 means that the cluster began in that format, which no round leaves.
-	format8 bool
+	format8        bool
+	beganInFormat7 bool
 
 	stop    context.CancelFunc
 	clients sync.WaitGroup
@@ -67,6 +68,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 	}
 	ld.format7.Store(slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "7" }))
 	ld.format8 = slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "8" })
+	ld.beganInFormat7 = ld.Format7()
 	var err error
 	if ld.fronts, err = openFronts(c); err != nil {
 		return nil, err
@@ -102,6 +104,9 @@ func (ld *Load) Stop() {
 
 // Format7 is true of a cluster that keeps the meanings of version 0.1.
 func (ld *Load) Format7() bool { return ld.format7.Load() }
+
+// mayBeInFormat8 is also true of a cluster that began in format 7.
+func (ld *Load) mayBeInFormat8() bool { return ld.format8 || ld.beganInFormat7 }
 
 // WhileActivating lets requests have the meaning of either format, until format 8 is in force.
 func (ld *Load) WhileActivating(activate func() (inForce bool)) {

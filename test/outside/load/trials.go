@@ -52,6 +52,7 @@ func (ld *Load) trials() []trial {
 		{"fresh-listing", 2 * time.Second, freshListing},
 		{"events", 3 * time.Second, followEvents},
 		{"credits-in-order", 3 * time.Second, creditsInOrder},
+		{"top-up-in-a-call", 2 * time.Second, topUpInACall},
 		{"books-that-close", 5 * time.Second, booksThatClose},
 	}
 	if ld.Timed {

@@ -1,0 +1,7 @@
+package sim
+
+import "testing"
+
+func TestBalancesThatAreSetAndEndedUnderOpenCalls(t *testing.T) {
+	wantTrialToPass(t, (*world).tryTopUps, 60)
+}
