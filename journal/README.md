@@ -811,6 +811,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3607: [A script may use a key whose life it has begun](3607-a-script-may-use-a-key-whose-life-it-began.md)
 - 3608: [Events of one moment keep their order](3608-events-of-one-moment-keep-their-order.md)
 - 3609: [A held allowance keeps its key's kind and name](3609-a-held-allowance-keeps-its-name.md)
+- 3610: [The checks change balances under open calls](3610-the-checks-change-balances-under-open-calls.md)
 - 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
 - 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
 - 3702: [A parent refilled its damaged child](3702-a-parent-refilled-its-damaged-child.md)
