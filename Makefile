@@ -90,6 +90,11 @@ sim-splits:
 sim-followers:
 	go run ./internal/lab/sim/simulate -followers -seeds 2000 $(ARGS)
 
+# A restarted replica and a wiped one rejoin at 300,000 commands a second, with the default bounds three quarters
+# full of each kind of record in turn. It needs 16 cores, 14 GB of memory and 12 GB of disk.
+rejoin:
+	go test ./test/rejoin -count 1 -timeout 0 -v -bounds '' -rate 300000 -patience 10m $(ARGS)
+
 # Plants each bug of internal/lab/mutants/bugs, and requires it to be caught.
 # Flags go in ARGS: make mutants ARGS='-only quorum', or ARGS='-since HEAD~3'
 mutants:

@@ -5,8 +5,9 @@ import "github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 // countingFolder knows how many files a process has open, and what it has written to them.
 type countingFolder struct {
 	disk.Folder
-	open         int
-	writtenBytes int64
+	open           int
+	writtenBytes   int64
+	readStateBytes int64
 	// readsPanic stands for a bug in whatever reads.
 	readsPanic bool
 }
@@ -14,19 +15,21 @@ type countingFolder struct {
 type countedFile struct {
 	disk.File
 	folder *countingFolder
+	name   string
 }
 
-func (c *countingFolder) Open(name string) (disk.File, error) { return c.count(c.Folder.Open(name)) }
+func (c *countingFolder) Open(name string) (disk.File, error) { return c.count(name, c.Folder.Open) }
 func (c *countingFolder) Create(name string) (disk.File, error) {
-	return c.count(c.Folder.Create(name))
+	return c.count(name, c.Folder.Create)
 }
 
-func (c *countingFolder) count(f disk.File, err error) (disk.File, error) {
+func (c *countingFolder) count(name string, open func(string) (disk.File, error)) (disk.File, error) {
+	f, err := open(name)
 	if err != nil {
 		return nil, err
 	}
 	c.open++
-	return countedFile{f, c}, nil
+	return countedFile{f, c, name}, nil
 }
 
 func (f countedFile) WriteAt(p []byte, offset int64) (int, error) {
@@ -37,6 +40,9 @@ func (f countedFile) WriteAt(p []byte, offset int64) (int, error) {
 func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if f.folder.readsPanic {
 		panic("a planted bug")
+	}
+	if f.name == "state-segments" {
+		f.folder.readStateBytes += int64(len(p))
 	}
 	return f.File.ReadAt(p, offset)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -94,36 +93,6 @@ func TestAKillAfterAnOverloadThatLeftAReplicaBehind(t *testing.T) {
 	knownbug.Expect(t, "After a long overload, losing one replica can stop service for seconds.", `for (\d(\.\d+)?s|\d+ms)`, func() error {
 		if waited := d.now - killedAt; waited > time.Second {
 			return fmt.Errorf("a write waited for %v", waited)
-		}
-		return nil
-	})
-}
-
-func TestAReplicaWhoseLoadOutlastsTheLogs(t *testing.T) {
-	t.Parallel()
-	s := plainShape(3)
-	s.logBytes, s.checkpointBytes, s.barrierEvery = 32<<10, 1<<10, 100*ms
-	w := servingWorld(s)
-	m := w.machines[2]
-	// A simulated load takes no time, so each Node sits out as long as it would, and hears nothing meanwhile.
-	m.kill()
-	m.start()
-	var loadEndsAt time.Duration
-	for end, last := w.now+5*time.Second, (*replica.Node)(nil); w.now < end && w.err == nil && !m.ready(); {
-		if m.process.node != last {
-			last, loadEndsAt = m.process.node, w.now+time.Second
-		}
-		for _, other := range []int{0, 1} {
-			w.links[other][m.id].cut, w.links[m.id][other].cut = w.now < loadEndsAt, w.now < loadEndsAt
-		}
-		w.requireAnswers(w.machines[:1])
-	}
-	if w.err != nil {
-		t.Fatal(w.err)
-	}
-	knownbug.Expect(t, "A replica that takes longer to load than the logs last does not rejoin under traffic.", `installed \d states`, func() error {
-		if !m.ready() {
-			return fmt.Errorf("it has installed %d states", w.reached["installed a snapshot"])
 		}
 		return nil
 	})

@@ -66,6 +66,8 @@ type machine struct {
 	flipped bool
 	// bug, if set, sees its trace, and may panic where the state machine writes that. Only halt_test.go sets it.
 	bug func(message string, values []any)
+	// loadTimePerByte is what it takes to load the saved state, if anything.
+	loadTimePerByte time.Duration
 	// loadPanics has the next loads do so. Only halt_test.go sets it.
 	loadPanics bool
 	// rewound means that it was once resumed from a snapshot.
@@ -126,6 +128,8 @@ type process struct {
 	// A paused process keeps what happens to it in backlog.
 	paused  bool
 	backlog []func()
+	// One that is loading drops its frames.
+	loading bool
 
 	nextTurn alarm
 	// applied counts the commands whose cost the executor has been charged.
@@ -224,10 +228,12 @@ func (p *process) open() {
 	p.learner = p.w.oracle.newLearner(p.id)
 	p.observer = p.learner
 	var err error
+	p.folder.readStateBytes = 0
 	if p.node, err = replica.Open(p.settings, p); err != nil {
 		p.exit(err)
 		return
 	}
+	p.sitOutLoad(p.folder.readStateBytes)
 	p.wake(0)
 }
 
@@ -356,7 +362,7 @@ func (m *machine) ready() bool { return m.process != nil && m.process.node.Ready
 // inbox returns the delivery of a frame to the process that is running now.
 func (m *machine) inbox(from int, data []byte) func() {
 	p := m.process
-	if p == nil {
+	if p == nil || p.loading {
 		return func() {}
 	}
 	return func() {

@@ -25,6 +25,9 @@ type fetcher struct {
 	// transfer is nil unless the standing is fetching.
 	transfer   *catchup.Transfer
 	transferAt time.Duration
+	// wholeAt is the last cut that the machine is known to have reached, or zero if it means nothing. used is set by an install: see reuse.go.
+	wholeAt uint64
+	used    *usedMachine
 	// offers is by replica id.
 	offers []catchup.Offer
 	// receiver belongs to the StateWorker. That has a bundle while storing, and the transfer's last step while committing.

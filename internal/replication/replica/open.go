@@ -34,6 +34,7 @@ func Open(s Settings, env Env) (*Node, error) {
 	n := newNode(s, env)
 	began := n.now
 	err := n.recover()
+	s.Handover.dropUsedMachine()
 	if err == nil {
 		s.Handover.damage, s.Handover.heardOf = "", lineage.Name{}
 		return n, nil
@@ -187,13 +188,9 @@ func (f *loadedFolder) load(s *Settings, env Env, kept *label.Kept) (err error) 
 	if f.wal, err = wal.Open(s.Folder, wal.Options{FileBytes: s.Bounds.LogFileBytes, MaxBytes: s.Bounds.LogBytes, Salt: f.label.Salt}); err != nil {
 		return err
 	}
-	f.machine = quota.NewMachine(s.Bounds.Machine)
-	f.machine.SetTenants(s.tenants())
-	f.machine.ReportStrays(func(key []byte) {
-		s.Log.Error("a SET came between two holds, so this balance may be wrong: activate format 9, and then set it again", "key", string(key))
-	})
 	v := f.store.View()
 	if v.Head.ID == 0 {
+		f.machine = s.newMachine()
 		return nil
 	}
 	cover, err := paxos.ParseCover(v.Head.Cover)
@@ -204,6 +201,10 @@ func (f *loadedFolder) load(s *Settings, env Env, kept *label.Kept) (err error) 
 		return fmt.Errorf("%w: the cover of cut %d", errDamaged, v.Head.ID)
 	}
 	f.cover = cover
+	if reused := f.reuse(s); reused {
+		return nil
+	}
+	f.machine = s.newMachine()
 	f.machine.SetFormat(cover.Format)
 	f.machine.SetSecrets(cover.Identity.Secrets)
 	if v.Hollow {
@@ -213,6 +214,15 @@ func (f *loadedFolder) load(s *Settings, env Env, kept *label.Kept) (err error) 
 	}
 	f.machine.SetOwnership(f.ownership)
 	return nil
+}
+
+func (s *Settings) newMachine() *quota.Machine {
+	m, log := quota.NewMachine(s.Bounds.Machine), s.Log // it may outlive this Node, and must not keep it
+	m.SetTenants(s.tenants())
+	m.ReportStrays(func(key []byte) {
+		log.Error("a SET came between two holds, so this balance may be wrong: activate format 9, and then set it again", "key", string(key))
+	})
+	return m
 }
 
 func (f *loadedFolder) close() {
@@ -294,6 +304,6 @@ func (n *Node) Close() {
 		n.putBackDeleted()
 		n.log.wal.Close()
 		n.saved.store.Close()
-		n.executor.Close()
+		n.closeMachine()
 	}
 }

@@ -95,6 +95,8 @@ type Handover struct {
 	haltedAt uint64
 	// filling lasts from when one of them has installed a state, or has begun with none, until one is ready.
 	filling bool
+	// used is the last one's machine, if the next may reuse it.
+	used *usedMachine
 	// joined is set once any of them has joined.
 	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy.

@@ -21,6 +21,9 @@ func (f *fetcher) beginTransfer() {
 	if f.saved.store.View().Fetching() {
 		f.trace.Print("resumed a transfer")
 	}
+	if f.standing == whole {
+		f.wholeAt = f.saved.store.View().Head.ID
+	}
 	f.history.Stop(f.request)
 	f.standing.become(fetching)
 	f.transfer, f.transferAt = catchup.NewTransfer(f.history, f.saved.store.View().Received()), f.now
@@ -105,6 +108,7 @@ func (f *fetcher) install(cut uint64) {
 	f.background(StateWorker, func() error { return f.saved.store.Install(logStart) }, func() {
 		f.trace.Print("installed a snapshot")
 		f.Log.Info("installed a snapshot", "cut", cut, "bytes", f.Totals.fetchedBytes, "took", f.now-f.transferAt)
+		f.used = f.machineToReuse()
 		f.Handover.filling = true
 		f.stop(ErrReopen)
 	})

@@ -25,7 +25,7 @@ type endings struct {
 	// bounds has, for each block, an ending that none of its own comes after, and none of the next block's before.
 	bounds []ending
 	count  int64
-	// While an empty list is gathering, add only appends to gathered. Nothing else may be done with it until sortGathered.
+	// While the list is gathering, add only appends to gathered. Nothing else may be done with it until sortGathered.
 	gathering bool
 	gathered  []ending
 }
@@ -64,10 +64,15 @@ func countBefore(sorted []ending, x ending) (count int) {
 // sortGathered makes blocks that are half full, as after a split.
 func (l *endings) sortGathered() {
 	slices.SortFunc(l.gathered, func(a, b ending) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.place, b.place)) })
-	for block := range slices.Chunk(l.gathered, blockEndings/2) {
+	rest := l.gathered
+	l.gathering, l.gathered = false, nil
+	for ; len(rest) > 0 && len(l.bounds) > 0 && rest[0].before(l.bounds[len(l.bounds)-1]); rest = rest[1:] {
+		l.count--
+		l.add(rest[0])
+	}
+	for block := range slices.Chunk(rest, blockEndings/2) {
 		l.blocks, l.bounds = append(l.blocks, slices.Clone(block)), append(l.bounds, block[len(block)-1])
 	}
-	l.gathering, l.gathered = false, nil
 }
 
 func (l *endings) add(x ending) {

@@ -238,12 +238,16 @@ func (ks *keyspace) replaceID(name *table.Key, next remembered) {
 		return
 	}
 	if more := next.countBudgets() - old.countBudgets(); more != 0 {
-		ks.budgetDraws += more
-		ks.countForTenant(spaceOnce, name.Position(), name.Name, budgetDrawFootprint.times(more))
+		ks.countDraws(name, more)
 	}
 	ks.relistJointHold(name, old, next)
 	ks.removeAdvances(old)
 	ks.enterAdvances(next)
+}
+
+func (ks *keyspace) countDraws(name *table.Key, more int64) {
+	ks.budgetDraws += more
+	ks.countForTenant(spaceOnce, name.Position(), name.Name, budgetDrawFootprint.times(more))
 }
 
 // unpaidNodeBytes is what the trees take beyond the nodes that joint holds have paid for.

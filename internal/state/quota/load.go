@@ -157,11 +157,16 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 		m.ledger.add(i, room)
 	}
 	for _, e := range sessions {
-		s := m.newSession(e.Session)
-		s.lastActive, s.acked, s.floor = max(s.lastActive, e.Deadline-m.sessions.horizon), e.Number, e.Floor
-		s.seal()
+		m.loadSession(&e)
 	}
 	return nil
+}
+
+func (m *Machine) loadSession(e *Entry) *session {
+	s := m.newSession(e.Session)
+	s.lastActive, s.acked, s.floor = max(s.lastActive, e.Deadline-m.sessions.horizon), e.Number, e.Floor
+	s.seal()
+	return s
 }
 
 // loadDependent leaves out a hold or an outcome that its owner is done with.

@@ -41,6 +41,15 @@ func (r *Reader) load(machine *quota.Machine, chunk int, head Cut) error {
 	return asDamage(err)
 }
 
+// Update brings a machine to the state at Head. It must have reached the cut since, and have nothing that Head lacks.
+// The error is ErrGone if the store has some chunk only whole.
+func (s *Store) Update(machine *quota.Machine, since uint64) error {
+	v, r := s.View(), s.NewReader()
+	filter := quota.FilterForChanges(v.Head.Moment)
+	changes := func(chunk int) ([]byte, error) { return r.read(v.current, chunk, since, v.Head.ID, filter, nil) }
+	return machine.Update(v.Head.Moment, changes, s.CheckLoad)
+}
+
 // loadedTogether returns the end of the run of chunks that may be loaded side by side with the
 // first. Owners must all be in before what depends on them.
 func (s *Store) loadedTogether(first int) (end int) {
