@@ -829,6 +829,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3805: [Founders of two releases](3805-founders-of-two-releases.md)
 - 3806: [An activation overlooked followers](3806-an-activation-overlooked-followers.md)
 - 3807: [A panic in a load](3807-a-panic-in-a-load.md)
+- 3808: [A second load applies only the changes](3808-a-second-load-applies-only-the-changes.md)
 - 3900: [Reports that an edge leaves have one keeper at a time](3900-left-reports-have-one-keeper.md)
 - 3901: [A pause hid reports from the edge](3901-a-pause-hid-reports-from-the-edge.md)
 - 3902: [Whole users files stopped an upgrade](3902-whole-users-files-stopped-an-upgrade.md)
