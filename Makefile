@@ -137,6 +137,7 @@ faults-scripts:
 
 # Every front end over TLS, with deadlines, transfers by script and WATCH; then backups in a full store.
 faults-fronts:
+	go test ./examples -run TestReportsOfUsageThroughARoundOfFaults -count 5 -v
 	$(FAULTS) -books -tls -rate 6000 -seed 80000 -rounds 6 $(ARGS)
 	$(FAULTS) -kind mixed -books -backups -hold 500ms -rate 4000 -seed 80100 -rounds 3 $(ARGS)
 

@@ -36,8 +36,16 @@ func (c redisClient) with(name string, values ...string) redisClient {
 	return c
 }
 
+// impatient is for connections that will break. Redisson waits out its timeout even then.
+func (c redisClient) impatient() redisClient {
+	if c.library == "redisson" {
+		return c.with("timeout", "1")
+	}
+	return c
+}
+
 func (c redisClient) actions() []string {
-	hasTransactions := c.String() != "jedis/cluster"
+	hasTransactions := c.String() != "jedis/cluster" && c.String() != "lettuce/cluster"
 	return append([]string{"incr", "pipeline", "script", "once"}, only(hasTransactions, "transaction")...)
 }
 
@@ -56,7 +64,7 @@ func (c redisClient) resendsByDefault() bool {
 
 // needsBalancer is true of those that the guide says cannot outlive an edge without one.
 func (c redisClient) needsBalancer() bool {
-	return c.mode == "sentinel" && (c.library == "jedis" || strings.HasPrefix(c.library, "redis-py"))
+	return c.library == "redisson" || c.mode == "sentinel" && (c.library == "jedis" || strings.HasPrefix(c.library, "redis-py"))
 }
 
 // charge is one action on a key of its own, and how it ended for the client.
@@ -148,7 +156,7 @@ func startRedisClients(t *testing.T, authority string) (all redisClients) {
 	}, "clients/clients.py", "redis-py", "redis-py-asyncio")
 	start(func(e example, env []string, path string) { e.runNode(env, "node", path) }, "clients/clients.mjs", "ioredis", "node-redis")
 	start(func(e example, env []string, path string) { e.runGo(env, "clients-go", path) }, "clients/go", "go-redis", "rueidis")
-	start(example.runJava, "clients/Clients.java", "jedis")
+	start(example.runJava, "clients/Clients.java", "jedis", "lettuce", "redisson")
 	return all
 }
 
@@ -241,7 +249,7 @@ func (all redisClients) workWhenGuarded(t *testing.T, certificate authtest.Certi
 
 func (all redisClients) areRefusedACache(t *testing.T) {
 	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Announce: true, EdgeFlags: masterName}).Edges[0]
-	all.without("ioredis", "redis-py-asyncio").each(t, func(t *testing.T, c redisClient) { // which have no cache
+	all.without("ioredis", "redis-py-asyncio", "lettuce", "redisson").each(t, func(t *testing.T, c redisClient) { // which have no such option
 		want := map[string]string{
 			"rueidis": "DisableCache", "node-redis": "clientSideCache", "redis-py": "cache_config",
 			"jedis":    "side caching", // it goes by the version, and does not ask
@@ -285,8 +293,12 @@ func (all redisClients) loseAReply(t *testing.T) {
 			t.Fatalf("%s never ran", action)
 			return charge{}
 		}
-		c = c.with("addrs", b.addr)
-		if _, times := l.times(t, lose(c, "incr", 0)); times != map[bool]int{false: 1, true: 2}[c.resendsByDefault()] {
+		c = c.with("addrs", b.addr).impatient()
+		resent := "incr"
+		if c.library == "redisson" { // which spares a lone increment
+			resent = "script"
+		}
+		if _, times := l.times(t, lose(c, resent, 0)); times != map[bool]int{false: 1, true: 2}[c.resendsByDefault()] {
 			t.Errorf("with its defaults it charged %d times, which is not what the guide says", times)
 		}
 		l.expectOnce(t, lose(c, "once", 0))
@@ -297,7 +309,21 @@ func (all redisClients) loseAReply(t *testing.T) {
 			}
 		}
 		l.expectOnce(t, lose(c.with("careful", "1").with("timeout", "1"), "incr", 3*time.Second))
+		if c.library == "lettuce" && c.mode != "cluster" {
+			c.with("careful", "1").loseAWatch(t, b, l)
+		}
 	})
+}
+
+// loseAWatch breaks the connection after a watched key has changed. The transaction must not then run on another.
+func (c redisClient) loseAWatch(t *testing.T, b *balancer, l ledger) {
+	c.await(t)
+	key := newKey()
+	b.loseReplyTo(key, 0)
+	done := c.do("watched", key)
+	if _, times := l.times(t, done); times > 0 || done.err == nil {
+		t.Errorf("a transaction whose watch had failed ran %d times, and its error is %v", times, done.err)
+	}
 }
 
 // load charges from several callers until it is stopped.
@@ -340,7 +366,9 @@ func (all redisClients) outliveEdges(t *testing.T, balanced bool) {
 	together := func(step func(c redisClient) []charge) {
 		var wg sync.WaitGroup
 		for i, c := range all {
-			wg.Go(func() { records[i] = append(records[i], step(c.with("addrs", addrs).with("careful", "1"))...) })
+			wg.Go(func() {
+				records[i] = append(records[i], step(c.with("addrs", addrs).with("careful", "1").impatient())...)
+			})
 		}
 		wg.Wait()
 	}

@@ -17,15 +17,7 @@ import (
 func TestReportsKeepTheirCountersAndPlansThroughAnOutageThatKillsTheirEdge(t *testing.T) {
 	needEnvoy(t)
 	t.Parallel()
-	rules := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(rules, "shop.yaml"), []byte(`
-domain: shop
-descriptors:
-  - key: tokens
-    descriptors:
-      - {key: tier, rate_limit: {algorithm: budget, charge: always, sources: [{plan_from: tier}, {name: prepaid}]}}
-`), 0o600))
-	cluster := localtest.Start(t, local.Config{Groups: 2, Replicas: 1, Edges: 1, Rules: rules})
+	cluster := localtest.Start(t, local.Config{Groups: 2, Replicas: 1, Edges: 1, Rules: rulesByTier(t)})
 	edge := cluster.Edges[0]
 	await := func(path string, holds func(response) bool) {
 		t.Helper()
@@ -64,4 +56,17 @@ descriptors:
 
 	send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=red:prepaid", "").expect(t, 200, fmt.Sprintf(`"value":%d}`, -tokensEach))
 	send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=blue:prepaid", "").expect(t, 200, fmt.Sprintf(`"value":%d}`, -2*tokensEach))
+}
+
+// rulesByTier charge a team's tokens to the plan that its tier names, and then to its prepaid credit.
+func rulesByTier(t *testing.T) string {
+	rules := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(rules, "shop.yaml"), []byte(`
+domain: shop
+descriptors:
+  - key: tokens
+    descriptors:
+      - {key: tier, rate_limit: {algorithm: budget, charge: always, sources: [{plan_from: tier}, {name: prepaid}]}}
+`), 0o600))
+	return rules
 }
