@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // wrongCredential is ErrWrongCredential, with what only the audit log may know.
@@ -36,4 +38,23 @@ func AuditLogin(trail *audit.Log, c audit.Caller, err error) {
 		reason = "no credential"
 	}
 	trail.LoginFailed(c, reason)
+}
+
+// MayHaveDenial is a quick test for AuditReply, of one reply or of many.
+func MayHaveDenial(replies []byte) bool {
+	return bytes.Contains(replies, []byte(" has no permissions "))
+}
+
+// AuditReply records the denials that only a backend can make: of what a script calls, and of an edge's own
+// user. They may lie inside a transaction's reply. A script may make one up, but only in its own user's name.
+func AuditReply(trail *audit.Log, c audit.Caller, reply command.Reply) {
+	for value, rest, ok := reply.Next(); ok; value, rest, ok = rest.Next() {
+		reason, denied := value.Bytes, value.Code == command.CodeNoPerm
+		if value.Code.IsVerbatim() {
+			reason, denied = bytes.CutPrefix(reason, []byte("NOPERM "))
+		}
+		if denied {
+			trail.Denied(c, string(reason))
+		}
+	}
 }

@@ -134,6 +134,7 @@ func TestAUsersLimitOnConnectionsCoversEveryPort(t *testing.T) {
 	if err := grpcAs(t, edge, "acme", "ann"); !strings.Contains(fmt.Sprint(err), "REFUSED_STREAM") {
 		t.Errorf("gRPC answered %v", err)
 	}
+	wantAudited(t, edge, `event=login_failed user=acme via=grpc FROM detail="`+refusal)
 	must(t, respAs(t, edge, "globex", "PING"))
 	for _, conn := range held[1:] {
 		conn.Close()

@@ -272,6 +272,10 @@ func TestATransactionThatGetsOOMGoesAgainInParts(t *testing.T) {
 	expectRefusalOfOnePart(t, command.TenantHurried)
 }
 
+func TestAKeyThatTheEdgesUserLacksFailsOnlyItsOwnCommand(t *testing.T) {
+	expectRefusalOfOnePart(t, command.AppendError(nil, command.CodeNoPerm, "not that key"))
+}
+
 func expectRefusalOfOnePart(t *testing.T, refusal command.Reply) {
 	g := Gate{OrdersWrites: true}
 	commands := []command.Command{op(command.KindGet, "old"), op(command.KindDebit, "old"),

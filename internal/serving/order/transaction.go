@@ -177,7 +177,7 @@ func (t *Ticket) Copies() int {
 // Replies splits the backend's reply into one for each tag, oldest first. Range
 // over it once, before Done.
 //
-// It gives none if a transaction got OOM, was refused for a ttl or a tenant's haste, or was aborted, which only some of
+// It gives none if a transaction got OOM or NOPERM, was refused for a ttl or a tenant's haste, or was aborted, which only some of
 // its parts may deserve. Release then returns the ticket again for each part in turn.
 func (t *Ticket) Replies(reply command.Reply) iter.Seq2[uint64, command.Reply] {
 	return func(yield func(uint64, command.Reply) bool) { t.split(reply, yield) }
@@ -185,7 +185,7 @@ func (t *Ticket) Replies(reply command.Reply) iter.Seq2[uint64, command.Reply] {
 
 func (t *Ticket) split(reply command.Reply, yield func(uint64, command.Reply) bool) {
 	tags, whole := t.Tags(), len(t.ends) > 0 && !t.apart
-	if whole && (reply.Code() == command.CodeOOM || reply.Code() == command.CodeAborted || reply.BreaksRule() || reply.IsHurried()) {
+	if whole && (reply.Code() == command.CodeOOM || reply.Code() == command.CodeNoPerm || reply.Code() == command.CodeAborted || reply.BreaksRule() || reply.IsHurried()) {
 		t.apart, t.at = true, -1
 		return
 	}

@@ -23,3 +23,13 @@ func TestOnlyAReplicaInFormat9IsSentACallsPlans(t *testing.T) {
 		t.Errorf("without its list the call is %q", []byte(stripped))
 	}
 }
+
+func TestAnEdgeWithGroupsIsSentACallsPlans(t *testing.T) {
+	s := unlinked(t, 1)
+	s.connectToEdges(6, 0)
+	s.submit(command.Call{ListsPlans: true, Plans: command.NewPlanList("free")}.Append(nil, [][]byte{[]byte("k")}))
+	_, sent, _ := s.waitForOne().command.Numbering()
+	if call, _ := sent.Call(); string(call.UsablePlans()) != "free" {
+		t.Errorf("the call has the plans %s", call.UsablePlans())
+	}
+}

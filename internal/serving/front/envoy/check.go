@@ -49,12 +49,10 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 	if request.Domain == "" {
 		return nil, errors.New("the domain must not be empty")
 	}
-	if n := len(request.Descriptors); n == 0 {
+	if len(request.Descriptors) == 0 {
 		return nil, errors.New("a request must have a descriptor")
-	} else if n > maxDescriptors {
-		return nil, errTooLarge
 	}
-	checks := make([]*check, len(request.Descriptors))
+	checks, limits := make([]*check, len(request.Descriptors)), 0
 	for i, descriptor := range request.Descriptors {
 		match, err := findRule(domain, descriptor)
 		c := &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
@@ -74,6 +72,12 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 		}
 		if c.inQuotaMode() {
 			c.alternative = found.way.with(descriptor.Entries).alternative(c.Match)
+		}
+		if c.limited() {
+			limits++
+		}
+		if limits > maxDescriptors {
+			return nil, errTooLarge
 		}
 		checks[i] = c
 	}

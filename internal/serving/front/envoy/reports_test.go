@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -129,7 +130,10 @@ func TestAReportWithoutRoomInTheEdgeIsKeptIfItsKeyIsKnown(t *testing.T) {
 	if keys, _ := f.backend.Keys(t.Context()); keys != 1 || f.balance(annsAccount) != `"-5"` {
 		t.Errorf("there are %d keys, and the balance is %s", keys, f.balance(annsAccount))
 	}
-	eventually(t, "a call whose request never came is counted", func() bool { return f.lost(lostUnread) >= 2 })
+	// No deadline and no reset has ended them yet, so only their shedding can have.
+	eventually(t, "the calls that were shed without a request are counted", func() bool {
+		return f.lost(lostUnread) >= 2 && strings.Contains(f.log.String(), rpc.ErrNoMemory.Error())
+	})
 }
 
 func TestAReportOutlivesItsConnection(t *testing.T) {

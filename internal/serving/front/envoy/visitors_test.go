@@ -64,7 +64,7 @@ func TestWhatIsTooLargeToJudgeIsRefused(t *testing.T) {
 		"too long":            {"user=" + strings.Repeat("x", largeRequestBytes)},
 		"no room to receive":  {"user=" + strings.Repeat("x", 1<<20)},
 		"no room to decode":   {"user=" + strings.Repeat("x", 120<<10)},
-		"many descriptors":    many(maxDescriptors+1, "other"),
+		"many descriptors":    many(maxDescriptors+1, "user"),
 		"many in one command": many(65, "credit"),
 	} {
 		if got := answerTo(t, conn, asEnvoySends(append(entries, "user=ann")...)); got != "OVER_LIMIT" {
@@ -78,6 +78,15 @@ func TestWhatIsTooLargeToJudgeIsRefused(t *testing.T) {
 		t.Errorf("afterwards: %s", got)
 	}
 	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
+}
+
+func TestDescriptorsWithoutALimitMakeNoRequestTooLarge(t *testing.T) {
+	f := start(t, metered, Config{})
+	descriptors := append(slices.Repeat([]string{"other=x"}, 4*maxDescriptors), "account=ann hits=3")
+	callAs(dial(t, f.listen(t), nil), "", "shop", descriptors...)
+	if refused := testutil.ToFloat64(f.server.metrics.tooLarge); refused > 0 || f.balance(annsAccount) != `"-3"` {
+		t.Errorf("%v were too large, and the balance is %s", refused, f.balance(annsAccount))
+	}
 }
 
 // Envoy can take hits from a header.

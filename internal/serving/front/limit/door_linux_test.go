@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
@@ -111,24 +113,25 @@ func TestADoorThatClosesRefusesNewCallersAndKeepsItsQueue(t *testing.T) {
 	}
 }
 
-// Such as `echo PING | nc`. A busy host can part its write from its close, so it has a few tries.
+// Such as `echo PING | nc`. MSG_MORE keeps a busy host from parting its write from its close.
 func TestAClientThatHasOnlyFinishedWritingGetsIn(t *testing.T) {
-	for range 20 {
-		d, began := newDoor(t), time.Now()
-		call(t, d, "finished").CloseWrite()
-		if time.Since(began) > leastPatienceMs*time.Millisecond/3 {
-			continue
-		}
-		for range crowd {
-			call(t, d, "waiting")
-		}
-		time.Sleep(4 * leastPatienceMs * time.Millisecond)
-		if request := next(t, d); request != "finished" || backlog(d) == narrowest {
-			t.Errorf("%q got in first", request)
-		}
-		return
+	d := newDoor(t)
+	conn := call(t, d, "")
+	raw, _ := conn.SyscallConn()
+	raw.Control(func(fd uintptr) {
+		unix.Sendto(int(fd), []byte("finished"), unix.MSG_MORE, nil)
+		unix.Shutdown(int(fd), unix.SHUT_WR)
+	})
+	for range crowd {
+		call(t, d, "waiting")
 	}
-	t.Skip("this host is too busy to write and close at once")
+	time.Sleep(4 * leastPatienceMs * time.Millisecond)
+	if request := next(t, d); request != "finished" || backlog(d) == narrowest {
+		t.Errorf("%q got in first", request)
+	}
+	if givenUp(&unix.TCPInfo{State: unix.BPF_TCP_CLOSE_WAIT, Last_data_recv: 100 + leastPatienceMs/3, Last_ack_recv: 100}) {
+		t.Error("a close just after the write counts as giving up")
+	}
 }
 
 func TestWithoutACrowdEverybodyGetsIn(t *testing.T) {

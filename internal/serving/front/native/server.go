@@ -97,6 +97,7 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	defer c.allowance.close()
 	c.source = s.Backend.Open(func(replies submit.Pack) {
 		c.tellSlots()
+		c.auditReplies(replies)
 		c.allowance.deliver(replies)
 	})
 
@@ -125,6 +126,15 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 		c.out.Send(frame.Goodbye, []byte(err.Error()))
 	}
 	return c.out.Close(err)
+}
+
+func (c *serverConn) auditReplies(replies submit.Pack) {
+	if !auth.MayHaveDenial(replies) {
+		return
+	}
+	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
+		auth.AuditReply(c.Audit, c.caller(), reply)
+	}
 }
 
 func (c *serverConn) auditDenial(err error) {

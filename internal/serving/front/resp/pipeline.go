@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -272,7 +273,7 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 	if p.freeRoom(s); s.room.showsValue && isLong(reply, int(s.size)) {
 		p.noteLong(s)
 	}
-	if reply.Code() != 0 {
+	if reply.Code() != 0 || auth.MayHaveDenial(reply) {
 		p.sawError(s.account, reply)
 	}
 	if tag != p.head {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -90,14 +91,39 @@ func scriptFor(r *request, hash []byte) (h script.Hash, source []byte, ok bool) 
 	if slices.Contains(r.missing, h) {
 		return h, nil, false
 	}
+	wanted, began := userScript{r.user.Name(), h}, time.Now()
 	_ = r.aside(nil, r.server.loading, func() error { // without a turn, the script is as good as missing
+		if r.server.misses[wanted].After(began) {
+			return nil
+		}
+		asked := time.Now()
 		r.useScripts(func(ctx context.Context, user string) { source, ok = r.server.scripts.Find(ctx, user, hash) })
+		if !ok {
+			r.server.misses.note(wanted, asked)
+		}
 		return nil
 	})
 	if !ok && len(r.missing) < mostMissed {
 		r.missing = append(r.missing, h)
 	}
 	return h, source, ok
+}
+
+// misses says when the replicas were last asked in vain for a script. That answer
+// serves all who were waiting by then, since a silent replica makes each one slow.
+type misses map[userScript]time.Time
+
+type userScript struct {
+	user string
+	hash script.Hash
+}
+
+func (m *misses) note(wanted userScript, asked time.Time) {
+	const most = 64
+	if *m == nil || len(*m) == most {
+		*m = misses{}
+	}
+	(*m)[wanted] = asked
 }
 
 // useScripts runs what may wait for other processes.

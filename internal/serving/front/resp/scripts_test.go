@@ -3,8 +3,10 @@ package resp
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -30,4 +32,28 @@ func TestAPipelineDoesNotAskForAMissingScriptAtEveryCall(t *testing.T) {
 	}
 	loaded.Store(true)
 	w.play("EVALSHA " + hash + " 0 → 1")
+}
+
+func TestOneSlowMissServesAllWhoWaitedForThatScript(t *testing.T) {
+	const callers = 100
+	var asked atomic.Int32
+	scripts := &library.Library{Fetch: func(context.Context, string, []byte) ([]byte, bool) {
+		asked.Add(1)
+		time.Sleep(50 * time.Millisecond)
+		return nil, false
+	}}
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{}), Scripts: scripts})
+	var all sync.WaitGroup
+	dialled := make(chan struct{})
+	for range callers {
+		w := dial(t, addr)
+		all.Go(func() {
+			<-dialled
+			w.play("EVALSHA " + script.HashOf(nil).String() + " 0 → -NOSCRIPT…")
+		})
+	}
+	close(dialled)
+	if all.Wait(); asked.Load() > callers/2 {
+		t.Errorf("the replicas were asked %d times", asked.Load())
+	}
 }

@@ -45,6 +45,8 @@ type Server struct {
 	// Those who load or look for a script wait for other processes, and take loading.
 	// TH.PLAN waits for the cluster, and takes planning. TH.TOP takes ranking.
 	answering, surveying, loading, planning, ranking *share.Turns
+	// misses belongs to whoever has the turn of loading.
+	misses misses
 
 	// reserve pays for replies that their users' buffers have no room for.
 	reserve *share.Pool

@@ -1,18 +1,19 @@
 package resp
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // The methods in this file need mu.
 
-// noteError takes each of the backend's replies that is an error.
+// noteError takes each of the backend's replies that is an error, or may hold a denial.
 func (c *conn) noteError(account *usage.Account, reply command.Reply) {
 	if usage.IsFailure(reply.Code()) {
 		account.CountFailure()
 	} else {
-		c.auditReply(reply)
+		auth.AuditReply(c.server.config.Audit, c.caller(c.userName()), reply)
 	}
 }
 

@@ -94,7 +94,26 @@ func (a api) judge(r *http.Request, callers []*auth.User, op command.Op) (ask.Ve
 	if err != nil {
 		return ask.Verdict{}, err
 	}
-	return ask.ReadVerdict(reply)
+	verdict, err := ask.ReadVerdict(reply)
+	if err == nil && op.Kind == command.KindSlide && verdict.Granted && verdict.Left == 0 && op.Limit > 1 {
+		verdict.ResetAfterMs = cmp.Or(a.nextRoomMs(r, user, op), verdict.ResetAfterMs)
+	}
+	return verdict, err
+}
+
+// nextRoomMs is the time until a full sliding window's oldest hit leaves, or zero if that cannot be learnt.
+// A look under a limit of one less has to wait just so long.
+func (a api) nextRoomMs(r *http.Request, user *auth.User, op command.Op) int64 {
+	op.N, op.Limit = 0, op.Limit-1
+	replies, err := ask.Run(r.Context(), a.Backend, user, op.Append(nil))
+	if err != nil {
+		return 0
+	}
+	look, err := ask.ReadVerdict(replies[0])
+	if err != nil {
+		return 0
+	}
+	return max(look.RetryAfterMs, 1)
 }
 
 // readGate returns the op to run, and the status with which to refuse.

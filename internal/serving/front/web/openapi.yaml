@@ -509,7 +509,7 @@ components:
       description: The verdict. A debit has none of these headers.
       headers:
         RateLimit:
-          description: What remains, and the seconds until more does. A sliding window that has granted gives the seconds until all does.
+          description: What remains, and the seconds until more does. A sliding window that still has room gives the seconds until all does.
           schema: {type: string, pattern: '^"default";r=\d+;t=\d+$'}
         RateLimit-Policy:
           description: The limit, and its period if that is whole seconds.

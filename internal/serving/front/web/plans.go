@@ -25,7 +25,7 @@ func (a api) setPlan(r *http.Request, user *auth.User) (any, error) {
 		return err
 	})
 	if err == nil {
-		_, err = a.changePlan(r, user, "set", op)
+		_, err = a.changePlan(r, user, "SET", op)
 	}
 	return object{}, err
 }
@@ -71,7 +71,7 @@ func (a api) changePlan(r *http.Request, user *auth.User, verb string, op comman
 }
 
 func (a api) deletePlan(r *http.Request, user *auth.User) (any, error) {
-	reply, err := a.changePlan(r, user, "del", command.DeletePlan([]byte(r.URL.Query().Get("name"))))
+	reply, err := a.changePlan(r, user, "DEL", command.DeletePlan([]byte(r.URL.Query().Get("name"))))
 	if err != nil {
 		return nil, err
 	}
