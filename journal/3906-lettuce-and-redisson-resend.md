@@ -11,7 +11,7 @@
 No server can mend these, since the new connection carries the same bytes as a new request would. No refusal made either resend what had run. With those settings neither charged twice while edges were killed. Redisson has no call for `WATCH`.
 
 **Staying on a dead edge.** Given a list of edges, Redisson was still dialling the dead one after 90 s, in both modes. So it needs a balancer, as redis-py and Jedis do in Sentinel mode.
-An edge could announce a failover to each new subscriber. That was not built: go-redis answers such news by dropping its connections and resending, and a wait is better than a second charge.
+An edge could announce a failover to each new subscriber. That was not built, since by its source go-redis answers news of another master by dropping its connections and resending.
 
 **django-redis,** whose increment is known by two hashes, was suspected of having other texts in other releases. 4.12.1, 5.4.0 and 7.0.0 have the same two.
 Its fork django-valkey calls `server.call`, which neither Redis nor this store has. By its source it then adds by `GET` and `SET` every time, so the guide warns of it. It was not run.
