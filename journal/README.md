@@ -835,6 +835,10 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3902: [Whole users files stopped an upgrade](3902-whole-users-files-stopped-an-upgrade.md)
 - 3903: [An edge of 0.2 passed on every plan](3903-an-old-edge-passed-on-every-plan.md)
 - 3904: [A stalled writer made a password of a secret's start](3904-a-stalled-writer-made-a-short-secret.md)
+- 3905: [One table of rights, and the denials that left no line](3905-one-table-of-rights.md)
+- 3906: [Lettuce and Redisson resend, and Lettuce drops its WATCH](3906-lettuce-and-redisson-resend.md)
+- 3907: [Three needless waits and refusals](3907-three-needless-waits-and-refusals.md)
+- 3908: [Reports of usage through a round of faults](3908-reports-through-a-round-of-faults.md)
 - 4000: [4000: A lone replica's salvage lacked its last answers](4000-a-lone-replicas-salvage-lacked-its-last-answers.md)
 - 4001: [4001: Restored voters did not fence](4001-restored-voters-did-not-fence.md)
 - 4002: [4002: A promotion reads the log in place](4002-a-promotion-reads-the-log-in-place.md)
