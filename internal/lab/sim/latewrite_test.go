@@ -3,14 +3,12 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -147,7 +145,7 @@ func TestAKeyWithAnEndTakesTwoDelaysAtAnyDistance(t *testing.T) {
 
 // lifeLostWithItsProposer has replicas 3 and 4 alone vote on a key, and acts while they are cut off from the rest.
 // Then 4 restarts, and 0 and 1 stop. It returns how much of the key's life was gone when it could first be seen.
-func lifeLostWithItsProposer(t *testing.T, before, meanwhile func(*lagTrial)) (lost time.Duration) {
+func lifeLostWithItsProposer(t *testing.T, before, meanwhile func(*lagTrial)) (lost time.Duration, made bool) {
 	const life = time.Hour
 	withLagTrial(t, func(t *lagTrial) {
 		before(t)
@@ -167,31 +165,25 @@ func lifeLostWithItsProposer(t *testing.T, before, meanwhile func(*lagTrial)) (l
 		t.heal(t.machines)
 		t.runFor(3 * time.Second)
 		leftMs, _, _ := t.replyTo(say(command.Op{Kind: command.KindPTTL, Key: []byte("k")}, "PTTL", "k")).CutInt()
-		if lost = life - time.Duration(leftMs)*ms - (t.now - unseenUntil); leftMs < 0 {
-			t.failf("the key was not made")
-		}
+		lost, made = life-time.Duration(leftMs)*ms-(t.now-unseenUntil), leftMs >= 0
 	})
-	return lost
-}
-
-func requireNoLoss(lost time.Duration) error {
-	if lost > 2*timeouts.LateStamp {
-		return fmt.Errorf("the key lost %v of its life", lost)
-	}
-	return nil
+	return lost, made
 }
 
 func TestAKeyThatIsHeldUpAndLosesItsProposer(t *testing.T) {
-	lost := lifeLostWithItsProposer(t, func(*lagTrial) {}, func(t *lagTrial) {
+	lost, made := lifeLostWithItsProposer(t, func(*lagTrial) {}, func(t *lagTrial) {
 		t.runFor(300 * ms)
 		t.replyTo(get("k"))
 	})
-	if err := requireNoLoss(lost); err != nil {
-		t.Error(err)
+	if !made || lost > 2*timeouts.LateStamp {
+		t.Errorf("made: %t; the key lost %v of its life", made, lost)
 	}
 }
 
+// Nobody has answered the write, so it need not run at all.
 func TestAKeyFromAFrozenPairThatLosesItsProposer(t *testing.T) {
-	lost := lifeLostWithItsProposer(t, func(t *lagTrial) { t.freeze(300*ms, t.machines[3:]...) }, func(*lagTrial) {})
-	knownbug.Expect(t, "A write that two frozen machines took as they woke can end early, if its replica then crashes.", `lost 3\d\dms`, func() error { return requireNoLoss(lost) })
+	lost, made := lifeLostWithItsProposer(t, func(t *lagTrial) { t.freeze(300*ms, t.machines[3:]...) }, func(*lagTrial) {})
+	if made && lost > 2*timeouts.LateStamp {
+		t.Errorf("the key lost %v of its life", lost)
+	}
 }

@@ -111,7 +111,7 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 	case max(from.reached, missedAt)-c.time <= tolerance:
 	case missedAt-c.time > tolerance:
 		o.w.failf("%v ran at a time %v before a command that did not see it was proposed", c, time.Duration(missedAt-c.time))
-	case from.guessed: // the stamp was old from the start, and a second voter called it clean
+	case from.guessed && o.formatOfEra(c.era) == format.Eight: // the stamp was old from the start, and a second voter called it clean
 		o.w.reach("ran a command at a stamp that was too old, for want of its proposer")
 	default:
 		o.w.failf("%v ran at a time %v before it was proposed", c, time.Duration(from.reached-c.time))

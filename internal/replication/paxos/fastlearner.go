@@ -19,6 +19,7 @@ const maxUnreadVotes = 4 * maxLaneBatches
 type fastLearner struct {
 	cfg    *Config
 	base   *base
+	log    *logBuffer
 	lanes  *lanes
 	voters [MaxReplicas]voter
 	// ready holds the slots that have enough durable votes to be worth counting.
@@ -175,24 +176,32 @@ func (s *slot) durableVotes() (durable int) {
 }
 
 // tally is the rule of the fast path. It returns a slot's commands that are chosen,
-// and whether some of its votes can be counted only once the base has grown.
-func (f *fastLearner) tally(s *slot) (chosen Bits, needsBase bool) {
+// and whether some of its votes can be counted only later.
+func (f *fastLearner) tally(s *slot) (chosen Bits, later bool) {
 	var clean counter
+	var unlogged Bits
 	for id := range f.cfg.Replicas {
 		switch v := &s.votes[id]; {
 		case !v.durable:
 		case v.base > f.base.length:
 			// The vote may be clean only because a conflicting command had
 			// been settled, which must be applied here first.
-			needsBase = true
+			later = true
 		case v.base < f.base.eraStart:
 			// The vote is from before the last barrier. If that was the voter's own Join, it has emptied
 			// its pending set since, and may have called a conflicting command clean too.
+		case id == f.cfg.ID && !s.ownVote.counts(f.log):
+			unlogged = v.clean
 		default:
 			clean.add(v.clean)
 		}
 	}
-	return clean[f.cfg.quorum().fast], needsBase
+	chosen = clean[f.cfg.quorum().fast]
+	if clean.add(unlogged); clean[f.cfg.quorum().fast] != chosen {
+		f.affirm(s)
+		later = true
+	}
+	return chosen, later
 }
 
 // learn yields what is newly chosen, until the caller has had enough.
@@ -202,8 +211,8 @@ func (f *fastLearner) learn(yield func(Chosen) bool) {
 			s.ready = false
 			continue
 		}
-		chosen, needsBase := f.tally(s)
-		s.ready, s.answered = needsBase, s.answered.or(chosen)
+		chosen, later := f.tally(s)
+		s.ready, s.answered = later, s.answered.or(chosen)
 		if fresh := s.markApplied(chosen); !fresh.empty() && !yield(Chosen{s.batch, fresh, s.batch.Stamp}) {
 			break
 		}

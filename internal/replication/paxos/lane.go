@@ -67,6 +67,7 @@ type slot struct {
 	// own means that this process proposed it. answered is the commands that its proposer has learned fast.
 	own      bool
 	answered Bits
+	ownVote  ownVote
 	// votes are the fastLearner's, and ready is set while that has the slot in its queue.
 	votes [MaxReplicas]heardVote
 	ready bool

@@ -22,6 +22,9 @@ type logBuffer struct {
 	// lastVoted is the incarnation in the last record of progress, even if that is of an epoch that a snapshot has left behind.
 	lastVoted rejoin.Incarnation
 
+	// affirmations counts the proposer's own clean votes that have been recorded (ownvote.go).
+	affirmations uint64
+
 	// syncing means that the group before is sealed and not yet durable.
 	syncing   bool
 	replaying bool
@@ -41,7 +44,8 @@ type durability struct {
 	standing rejoin.Record
 	// unverified keeps a replica from serving until its owner has synced, and so marked, its Join.
 	// Whoever sees it serve may then restart it at no cost.
-	unverified bool
+	unverified   bool
+	affirmations uint64
 }
 
 func (l *logBuffer) record(m message) {
@@ -65,7 +69,7 @@ type recorder struct {
 
 func (r *recorder) written() durability {
 	a := r.acceptor
-	return durability{r.base.length, a.votes.end(), a.promised, a.through, r.log.progress, r.self.Record(), r.self.Unverified()}
+	return durability{r.base.length, a.votes.end(), a.promised, a.through, r.log.progress, r.self.Record(), r.self.Unverified(), r.log.affirmations}
 }
 
 func (r *recorder) recordState() {
@@ -129,7 +133,7 @@ func (r *recorder) Restate() (at uint64) {
 	}
 	for i := range a.votes.cast {
 		if v := &a.votes.cast[i]; !v.slot.gone {
-			log.record(&v.vote)
+			log.record(v.logged())
 		}
 	}
 	log.record(&extend{ballot: a.accepted, extensions: a.tail})

@@ -106,7 +106,7 @@ func (n *Node) begin(config Config, cover Cover, log *logBuffer, t *timing) {
 	*n = Node{shared: s}
 	n.acceptor = acceptor{cfg: cfg, base: base, log: log, timing: n.timing, votes: voteLog{start: 1}, promised: base.firstBallot()}
 	n.learner = learner{cfg: cfg, base: base, lanes: n.lanes, known: map[uint64]*chosen{}}
-	n.fastLearner = fastLearner{cfg: cfg, base: base, lanes: n.lanes}
+	n.fastLearner = fastLearner{cfg: cfg, base: base, log: log, lanes: n.lanes}
 	n.coordinator = coordinator{shared: s, voters: &n.fastLearner.voters}
 	n.recorder = recorder{shared: s, acceptor: &n.acceptor}
 	n.health = health{shared: s}

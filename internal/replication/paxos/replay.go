@@ -82,6 +82,10 @@ func (n *Node) replay(m message) (*Replayed, error) {
 }
 
 func (a *acceptor) restoreVote(v vote, s *slot) {
+	if s.isPending {
+		a.restoreAffirmation(v, s)
+		return
+	}
 	a.pending.admit(s.batch)
 	a.appendVote(v, s)
 }

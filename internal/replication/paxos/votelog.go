@@ -51,8 +51,9 @@ func (a *acceptor) vote(s *slot, member bool) {
 	if a.abstaining() {
 		v.clean, v.abstains = Bits{}, true
 	}
+	s.ownVote.withheld = a.withholds(s.batch)
 	a.appendVote(v, s)
-	a.log.recordAct(&v)
+	a.log.recordAct(a.votes.cast[len(a.votes.cast)-1].logged())
 }
 
 func (a *acceptor) appendVote(v vote, s *slot) {
