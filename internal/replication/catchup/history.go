@@ -228,7 +228,7 @@ func (h *HistoryReader) grant(send Send) {
 // Hear takes in a piece, and reports whether it belongs to the stream.
 func (h *HistoryReader) Hear(now time.Duration, from int, piece *Piece) (wanted bool) {
 	if piece.StreamID == h.overdue {
-		h.timeout.saw(now - h.overdueAt)
+		h.timeout.sawLate(now - h.overdueAt)
 		h.overdue = 0
 	}
 	if h.streamID == 0 || piece.StreamID != h.streamID || from != h.donor {
@@ -236,7 +236,7 @@ func (h *HistoryReader) Hear(now time.Duration, from int, piece *Piece) (wanted 
 	}
 	for _, p := range h.hear(now, piece) {
 		if !h.answered {
-			h.answered, h.base, h.roundTrip = true, max(h.base, p.Base), now-h.movedAt
+			h.answered, h.base, h.roundTrip = true, max(h.base, p.Base), h.timeout.awake(now-h.movedAt)
 			h.timeout.took = h.roundTrip
 		}
 		if p.Last || h.queuedBytes > 2*uint64(h.ReadAheadBytes) { // a donor runs over by a piece at most

@@ -55,18 +55,43 @@ func TestOnlyWhenEveryDonorLacksTheHistoryIsATransferDue(t *testing.T) {
 	}
 }
 
-func TestHistoryIsGivenAsLongAsTheLastPieceTook(t *testing.T) {
-	r := newReader()
-	slow := 100 * r.Timeout
-	r.Start(0, 5, everybody, r.send)
+// hearLate has a stream's first piece come after the stream was given up.
+func (r *reader) hearLate(t *testing.T, start, wait time.Duration) {
+	t.Helper()
+	r.Start(start, 5, everybody, r.send)
 	donor, late := r.Donor(), r.piece(0)
-	if r.Watch(slow, behind, r.send); r.Reading() {
+	if r.Watch(start+wait, behind, r.send); r.Reading() {
 		t.Fatal("it waits for ever")
 	}
-	r.Hear(slow, donor, late)
-	r.Start(slow, 6, everybody, r.send)
-	if r.Watch(2*slow, behind, r.send); !r.Reading() {
+	r.Hear(start+wait, donor, late)
+}
+
+func TestHistoryIsGivenAsLongAsTheLastPiecesTook(t *testing.T) {
+	r := newReader()
+	slow := 100 * r.Timeout
+	r.hearLate(t, 0, slow)
+	r.hearLate(t, slow, slow)
+	r.Start(2*slow, 6, everybody, r.send)
+	if r.Watch(3*slow, behind, r.send); !r.Reading() {
 		t.Error("it gave the next piece up too")
+	}
+}
+
+func TestAPieceThatSatOutAPauseMakesNobodyWaitForASilentDonor(t *testing.T) {
+	const pause = 15 * time.Minute
+	for _, givenUp := range []bool{false, true} {
+		r := newReader()
+		if givenUp {
+			r.hearLate(t, 0, pause)
+		} else {
+			r.Start(0, 5, everybody, r.send)
+			r.Hear(pause, r.Donor(), r.piece(0))
+			r.Stop(r.send)
+		}
+		r.Start(pause, 6, everybody, r.send)
+		if r.Watch(pause+4*longestWait*r.Timeout, behind, r.send); r.Reading() {
+			t.Errorf("given up first: %t; it still waits", givenUp)
+		}
 	}
 }
 
