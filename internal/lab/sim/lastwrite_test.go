@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func pagesWith(disk *disktest.Memory, text string) (pages []disktest.Page) {
+	for _, p := range disk.Pages() {
+		page := make([]byte, 4096)
+		n, _ := must(disk.Open(p.Name)).ReadAt(page, int64(p.Offset))
+		if bytes.Contains(page[:n], []byte(text)) {
+			pages = append(pages, p)
+		}
+	}
+	return pages
+}
+
+// Each of the two takes that write for torn. They make a majority with the one that never had it.
+func TestALastWriteThatRotsOnTwoDisksInAPowerCutSurvives(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(5)
+	shape.strictStart, shape.maxDiskBytes, shape.maxMemoryBytes = true, 64<<20, 1<<30
+	s := newStory(shape)
+	s.play(t, func() {
+		text := strings.Repeat("k", 200)
+		s.do("ask via 0 INCRBY k 1", "crash 4", "ask via 0 INCRBY k 1", "wait 200ms")
+		adds := command.AppendGroup(nil, command.KindMulti, 80)
+		for i := range 80 {
+			adds = append(adds, incrBy(fmt.Sprint(text, i), 1).command...)
+		}
+		s.scripted = true
+		last := s.dial(s.machines[0]).send(incrBy(text+"0", 1).args, adds)
+		s.runUntil(time.Second, func() bool { return pagesWith(s.machines[1].disk, text) != nil })
+		s.do("cut 0123 > 12") // so that they write nothing more
+		s.runUntil(time.Second, last.ran)
+		s.do("crash 0123", "mend 0123 > 12")
+		for _, m := range s.machines[1:3] {
+			m.damaged, m.spoiled = true, true
+			pages := pagesWith(m.disk, text)
+			if len(pages) < 4 || !last.ran() {
+				s.failf("the last write is on %d pages, and got %v", len(pages), last.reply)
+				return
+			}
+			m.disk.Rot(pages[1])
+			m.disk.Rot(pages[2])
+		}
+		s.do("start 124", "wait 3s")
+		if s.machines[4].ready() {
+			s.failf("three serve without a sound copy")
+		}
+		s.do("start 03", "until ready 01234", "ask via 1 GET "+text+"0")
+		if got := s.requests[len(s.requests)-1].reply.String(); got != `"1"` {
+			s.failf("an acknowledged addition reads %s", got)
+		}
+	})
+}
