@@ -13,8 +13,7 @@
  *   - no command runs at a time before one that precedes it was sent, so a key lives its
  *     whole life after the last read that missed it.
  *
- * The second does not hold for a frozen stamp that is kept because its proposer is gone, and the
- * votes that can be heard leave open whether it was answered. WEAKEN=NO_EXCUSE shows that case.
+ * A proposer that restarts finds its own vote unclean, unless that had completed a fast quorum.
  *
  * Other batches, which conflict with neither command, show only in that their voters have passed the first time.
  */
@@ -30,7 +29,7 @@
 #define LEARNS_AFTER_ITS_WORD	8	/* a proposer answers what it has given up */
 #define READS_PAST_DOUBT	9	/* votes count although an undecided one precedes them */
 #define IGNORES_STAMPS		10	/* an extension's time is before a stamp that its coordinator has seen */
-#define NO_EXCUSE		11
+#define LOGS_OWN_VOTE		11	/* a proposer logs its own clean vote at once, as in format 8 */
 #define FORGETS_CLOSING		12	/* a coordinator keeps a stamp that the history has closed */
 #define CLOSES_ON_FEWER		13	/* one voter fewer closes a time */
 #define CLOSES_PAST_DOUBT	14	/* a time is closed although a command with that stamp is undecided */
@@ -67,7 +66,7 @@ byte word[2];
 
 /* The history. extension is zero until the command is placed. */
 byte length, extension[2];
-bit first, runsAt[2], guessed[2], historyTime[3];
+bit first, runsAt[2], historyTime[3];
 bit closed;	/* no command with the first stamp can be answered, unless it is placed already */
 
 /* What a coordinator makes of a command. */
@@ -114,7 +113,7 @@ inline tidy() {
 		if
 		:: extension[c] != 0 ->
 			assert(word[c] != LEARNED || runsAt[c] == stamp[c]);
-			assert(runsAt[c] >= sentAt[c] || guessed[c] && !weak(NO_EXCUSE));
+			assert(runsAt[c] >= sentAt[c]);
 			assert(first == c || runsAt[c] >= (sentAt[first] && runsAt[first]))
 		:: else
 		fi;
@@ -158,6 +157,10 @@ inline judge(c) {
 	}
 	late[c] = stamp[c] < time;
 	guess[c] = 0;
+	/* A clean vote that no restart would find is from the process that is gone, and does not count as that of another. */
+	heard = 0;
+	for (i : 0 .. N - 1) { heard = heard + (vote(i, c) >= CLEAN) }
+	voted = voted - (reads(c) && vote(c, c) >= CLEAN && heard < FAST && !weak(LOGS_OWN_VOTE));
 	if
 	:: extension[c] != 0 || clean < MAYBE || closed && stamp[c] == 0 && !weak(FORGETS_CLOSING) -> verdict[c] = REST
 	:: else ->
@@ -204,7 +207,6 @@ inline place(c) {
 	first = (extension[1 - c] == 0 -> c : first);
 	extension[c] = length;
 	runsAt[c] = (verdict[c] == PICKED -> stamp[c] : max(stamp[c], time));
-	guessed[c] = guess[c];
 	historyTime[length] = max(historyTime[length], runsAt[c]);
 	printf("extension %d: command %d, sent at %d, runs at %d\n", length, c, sentAt[c], runsAt[c])
 }
@@ -265,6 +267,20 @@ end:	do
 			:: !told && clean >= FAST && (word[which] == 0 || weak(LEARNS_AFTER_ITS_WORD)) ->
 				word[which] = LEARNED;
 				printf("replica %d answers its command\n", which)
+			:: else
+			fi;
+			tidy()
+		}
+	}
+	/* A proposer restarts. It has logged its clean vote if its answer needed that. */
+	:: atomic {
+		choose(which, 0, 1);
+		d_step {
+			clean = 0;
+			for (i : 0 .. N - 1) { clean = clean + (i != which && vote(i, which) >= CLEAN) }
+			if
+			:: vote(which, which) >= CLEAN && extension[which] == 0 && (word[which] != LEARNED || clean >= FAST) ->
+				replica[which] = replica[which] & ~(3 << 3 * which) | UNCLEAN << 3 * which
 			:: else
 			fi;
 			tidy()

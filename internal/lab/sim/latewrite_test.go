@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -185,5 +186,40 @@ func TestAKeyFromAFrozenPairThatLosesItsProposer(t *testing.T) {
 	lost, made := lifeLostWithItsProposer(t, func(t *lagTrial) { t.freeze(300*ms, t.machines[3:]...) }, func(*lagTrial) {})
 	if made && lost > 2*timeouts.LateStamp {
 		t.Errorf("the key lost %v of its life", lost)
+	}
+}
+
+func TestAKeyFromAFrozenMinorityMeetsAPowerCut(t *testing.T) {
+	const life = time.Hour
+	for _, replicas := range []int{3, 5, 7} {
+		shape := plainShape(replicas)
+		shape.strictStart = true
+		w := newWorld(shape, rand.New(rand.NewPCG(1, 0)), nil)
+		w.leap, w.clockError = life, life
+		trial := &lagTrial{world: w}
+		result := w.run(1, func() {
+			w.healAll()
+			frozen := w.machines[replicas/2+1:]
+			trial.freeze(time.Minute, frozen...)
+			for _, m := range frozen {
+				trial.isolate(m.id)
+			}
+			trial.heal(frozen)
+			s := psetex("k", life)
+			w.dial(frozen[0]).send(s.args, s.command)
+			w.runFor(10 * ms)
+			for _, m := range w.machines {
+				m.crash()
+				m.gained = 0
+			}
+			trial.serve(w.machines)
+			leftMs, _, _ := trial.replyTo(say(command.Op{Kind: command.KindPTTL, Key: []byte("k")}, "PTTL", "k")).CutInt()
+			if lost := life - time.Duration(leftMs)*ms; leftMs >= 0 && lost > time.Minute/2 {
+				w.failf("the key lost %v of its life", lost)
+			}
+		})
+		for _, err := range result.Failures {
+			t.Errorf("%d replicas: %v", replicas, err)
+		}
 	}
 }

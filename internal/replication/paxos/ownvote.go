@@ -17,9 +17,10 @@ type ownVote struct {
 	affirmation uint64
 }
 
-// withholds reports whether a new vote on a batch is to be logged as unclean.
+// withholds reports whether a new vote on a batch is to be logged as unclean. A cluster so small that
+// one unclean vote rules the fast path out has no need of that.
 func (a *acceptor) withholds(b *Batch) bool {
-	return b.Lane.Replica == a.cfg.ID && a.cfg.Replicas > 1 && a.base.format >= format.Nine
+	return b.Lane.Replica == a.cfg.ID && a.cfg.quorum().maybeChosen > 1 && a.base.format >= format.Nine
 }
 
 // logged returns the vote as the log may have it.

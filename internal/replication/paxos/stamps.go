@@ -88,20 +88,25 @@ func (j *stampJudge) confirmed(s *slot, time int64) bool {
 	return witnesses >= j.cfg.quorum().majority
 }
 
-// neverFast returns a batch's commands that cannot get a fast quorum in this era. A disk
-// that may have been rolled back is left out, since it may have forgotten a clean vote.
+// neverFast returns a batch's commands that cannot get a fast quorum in this era. A disk that was
+// rolled back may have forgotten a clean vote, and any minority of the unverified ones may have been.
 func (j *stampJudge) neverFast(s *slot, counted []int) Bits {
-	var unclean counter
+	var ofAll, ofVerified counter
 	for _, id := range counted {
-		switch v, all := &s.votes[id], firstBits(s.batch.Len()); {
-		case !v.heard() || j.voters[id].needs != 0:
-		case v.base < j.lead.eraStart:
-			unclean.add(all)
-		default:
-			unclean.add(all.without(v.clean))
+		v, unclean := &s.votes[id], firstBits(s.batch.Len())
+		if !v.heard() {
+			continue
+		}
+		if v.base >= j.lead.eraStart {
+			unclean = unclean.without(v.clean)
+		}
+		ofAll.add(unclean)
+		if j.voters[id].needs == 0 {
+			ofVerified.add(unclean)
 		}
 	}
-	return unclean[j.cfg.quorum().maybeChosen]
+	q := j.cfg.quorum()
+	return ofVerified[q.maybeChosen].or(ofAll[q.maybeChosen+j.cfg.Replicas-q.majority])
 }
 
 // nobodyCanTell reports that a batch's proposer is gone, and that a majority of others have
