@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 func pagesWith(disk *disktest.Memory, text string) (pages []disktest.Page) {
@@ -29,14 +28,14 @@ func TestALastWriteThatRotsOnTwoDisksInAPowerCutSurvives(t *testing.T) {
 	shape.strictStart, shape.maxDiskBytes, shape.maxMemoryBytes = true, 64<<20, 1<<30
 	s := newStory(shape)
 	s.play(t, func() {
-		text := strings.Repeat("k", 200)
+		text := strings.Repeat("k", 300)
 		s.do("ask via 0 INCRBY k 1", "crash 4", "ask via 0 INCRBY k 1", "wait 200ms")
-		adds := command.AppendGroup(nil, command.KindMulti, 80)
-		for i := range 80 {
-			adds = append(adds, incrBy(fmt.Sprint(text, i), 1).command...)
+		checks := []spoken{debit("k", 1)}
+		for i := range 60 {
+			checks = append(checks, debit(fmt.Sprint(text, i), 0))
 		}
-		s.scripted = true
-		last := s.dial(s.machines[0]).send(incrBy(text+"0", 1).args, adds)
+		long := all(checks...)
+		last := s.dial(s.machines[0]).send(long.args, long.command)
 		s.runUntil(time.Second, func() bool { return pagesWith(s.machines[1].disk, text) != nil })
 		s.do("cut 0123 > 12") // so that they write nothing more
 		s.runUntil(time.Second, last.ran)
@@ -55,9 +54,9 @@ func TestALastWriteThatRotsOnTwoDisksInAPowerCutSurvives(t *testing.T) {
 		if s.machines[4].ready() {
 			s.failf("three serve without a sound copy")
 		}
-		s.do("start 03", "until ready 01234", "ask via 1 GET "+text+"0")
+		s.do("start 03", "until ready 01234", "ask via 1 GET k")
 		if got := s.requests[len(s.requests)-1].reply.String(); got != `"1"` {
-			s.failf("an acknowledged addition reads %s", got)
+			s.failf("after the debit, the balance reads %s", got)
 		}
 	})
 }
