@@ -847,3 +847,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4005: [4005: A salvage passed for the newest backup](4005-a-salvage-passed-for-the-newest-backup.md)
 - 4006: [4006: A schedule kept its first secret](4006-a-schedule-kept-its-first-secret.md)
 - 4100: [An expected failure names its symptom](4100-an-expected-failure-names-its-symptom.md)
+- 4101: [A proposer withholds its own vote](4101-a-proposer-withholds-its-own-vote.md)
+- 4102: [One late piece stalled a catch-up](4102-one-late-piece-stalled-a-catch-up.md)
+- 4103: [A last write that rots](4103-a-last-write-that-rots.md)
