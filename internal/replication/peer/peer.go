@@ -222,7 +222,8 @@ func (t *Transport) BulkBytes(to int) int {
 // addressee returns nil for a link that is not kept. A worker may still send on one that has just been given up.
 func (t *Transport) addressee(to int, frame []byte) *remote {
 	if len(frame) > MaxFrameBytes {
-		panic(fmt.Sprintf("peer: replica %d sends %d bytes to replica %d", t.config.ID, len(frame), to))
+		t.config.Log.Error("a frame is too large to send, and counts as lost", "peer", to, "bytes", len(frame))
+		return nil
 	}
 	return t.peer(to)
 }
@@ -245,9 +246,9 @@ func (t *Transport) Stats(peer int) (s Stats) {
 
 // Close gives queued frames a moment to leave, and closes everything.
 func (t *Transport) Close() error {
-	deadline := time.Now().Add(timeouts.PeerFlush)
+	left := timeouts.PeerFlush // counted in sleeps, so that a stall of this process does not use it up
 	for r := range t.allRoutes {
-		for r.flushing() && time.Now().Before(deadline) {
+		for ; r.flushing() && left > 0; left -= time.Millisecond {
 			time.Sleep(time.Millisecond)
 		}
 	}

@@ -152,6 +152,17 @@ func TestCloseFlushes(t *testing.T) {
 	eventually(t, "they arrive", func() bool { return len(b.received(0)) == 1 })
 }
 
+func TestAFrameThatIsTooLargeIsLostAndHarmsNoOther(t *testing.T) {
+	t.Parallel()
+	a, b := startPair(t, Config{}, Config{})
+	a.settle(t, 1)
+	a.Send(1, make([]byte, MaxFrameBytes+1))
+	a.reaches(t, b)
+	if first := b.received(0)[0]; len(first) > MaxFrameBytes {
+		t.Errorf("%d bytes arrived", len(first))
+	}
+}
+
 func TestLargestFrameFitsThroughASmallQueue(t *testing.T) {
 	longtest.Mark(t)
 	a, b := startPair(t, Config{QueueBytes: 1000}, Config{})
