@@ -10,7 +10,7 @@ import (
 
 // Inspection describes a key. Fields that do not apply to its Kind are zero.
 type Inspection struct {
-	// Kind is "none", "counter", "bucket", "window", "sliding", "string", "hash", "list" or "zset".
+	// Kind is "none", "counter", "bucket", "window", "sliding", "string", "hash", "list", "set" or "zset".
 	Kind string
 	// TTL is how long the key has left, if it Expires. A bucket ends when it is full.
 	TTL     time.Duration
