@@ -850,3 +850,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4101: [A proposer withholds its own vote](4101-a-proposer-withholds-its-own-vote.md)
 - 4102: [One late piece stalled a catch-up](4102-one-late-piece-stalled-a-catch-up.md)
 - 4103: [A last write that rots](4103-a-last-write-that-rots.md)
+- 4104: [A frame over the limit](4104-a-frame-over-the-limit.md)
+- 4105: [Pages that disagreed](4105-pages-that-disagreed.md)
