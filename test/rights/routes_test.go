@@ -43,7 +43,7 @@ type route struct {
 }
 
 var routes = []route{
-	{"alone", "resp", byRESP(alone, false), 146, false},
+	{"alone", "resp", byRESP(alone, false), 147, false},
 	{"in a transaction", "resp", byRESP(alone, true), 130, false},
 	{"with an id", "resp", byRESP(withID, false), 47, true},
 	{"in a script", "resp", byRESP(inScript(keysOf), false), 130, true},

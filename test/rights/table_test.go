@@ -47,7 +47,7 @@ var needs = map[level]string{
 		LPUSH t:k e; RPUSH t:k e; LPUSHX t:k e; RPUSHX t:k e; LPOP t:k; RPOP t:k; LSET t:list 0 e; LTRIM t:k 0 1; LREM t:k 0 e
 		SADD t:k m; SREM t:k m; SMOVE t:k t:j m; ZADD t:k 1 m; ZINCRBY t:k -1 m; ZREM t:k m; ZPOPMIN t:k; ZPOPMAX t:k
 		ZREMRANGEBYSCORE t:k 0 1; ZREMRANGEBYLEX t:k - +; ZREMRANGEBYRANK t:k 0 1; ZUNIONSTORE t:k 1 t:j`,
-	adminOfAll: `TH.PLAN SET t:new ALLOWANCE 1; TH.PLAN DEL t:gold; FLUSHDB; FLUSHALL; SCRIPT FLUSH
+	adminOfAll: `TH.PLAN SET t:new ALLOWANCE 1; TH.PLAN DEL t:gold; FLUSHDB; FLUSHALL; SCRIPT FLUSH; TH.PURGE PLANS t: 0
 		MGET t:k x:k; EXISTS t:k x:k; DEL t:k x:k; MSET t:k 1 x:k 1; MSETNX t:k 1 x:k 1; MSETEX 2 t:k 1 x:k 1; WATCH t:k x:k
 		RENAME t:list x:k; SMOVE t:k x:k m; ZUNIONSTORE t:k 1 x:k; TH.FORGET x:id; TH.ONCE x:id 60000 TH.DEBIT t:k 1
 		TH.SPEND t:k 1 THEN x:k; TH.ALL DEBIT t:k 1 DEBIT x:k 1; TH.HOLD x:h 60000 DEBIT t:k 1; TH.CLOSE x:h DEBIT t:k 1`,

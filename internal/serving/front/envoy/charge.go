@@ -61,7 +61,7 @@ func (c *charging) start() {
 
 // runTogether follows the checks that stand apart, and charges only as their verdicts allow.
 func (c *charging) runTogether(all round) {
-	wasRefused, inDoubt := refused(c.checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
+	wasRefused, inDoubt := refused(c.checks), slices.ContainsFunc(c.checks, (*check).inDoubt)
 	for _, one := range all.together {
 		one.looking = one.waitsForOthers() && (wasRefused || inDoubt)
 	}
@@ -125,6 +125,14 @@ func (c *charging) salvage(checks []*check) {
 		c.done(nil)
 		return
 	}
+	// Only those that wait for the others' verdicts have to share a slot.
+	if parted := part(checks); crossesSlots(failure) && len(parted.apart) > 0 {
+		for _, one := range checks {
+			one.err, one.crowdedOut = nil, false
+		}
+		c.run(round{apart: parted.apart}, func() { c.runTogether(parted) })
+		return
+	}
 	for _, one := range checks {
 		one.looking = one.waitsForOthers()
 	}
@@ -139,6 +147,22 @@ func (c *charging) salvage(checks []*check) {
 		}
 		c.done(nil)
 	})
+}
+
+func part(checks []*check) (r round) {
+	for _, c := range checks {
+		if c.waitsForOthers() {
+			r.together = append(r.together, c)
+		} else {
+			r.apart = append(r.apart, c)
+		}
+	}
+	return r
+}
+
+func crossesSlots(err error) bool {
+	failed, ok := errors.AsType[*ask.Error](err)
+	return ok && command.AppendError(nil, command.CodeAborted, failed.Text).IsMisplaced()
 }
 
 // probe makes sure of room for the limits that were only looked at, and whose usage will be
@@ -195,7 +219,9 @@ func lasts(err error) bool {
 }
 
 // inDoubt reports whether the check got no verdict this time, though it may the next.
-func (c *check) inDoubt() bool { return c.err != nil && !c.Rule.Shadow && !c.crowdedOut }
+func (c *check) inDoubt() bool {
+	return c.err != nil && c.limited() && !c.Rule.Shadow && !c.crowdedOut
+}
 
 // plan uses a TH.ALL only if some check must know the others' verdicts.
 func plan(checks []*check) (r round) {

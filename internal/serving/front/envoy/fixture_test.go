@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // fixture is a server over a state machine in memory, with a clock that stands still.
@@ -90,6 +91,8 @@ type faulty struct {
 	refusesDates command.Reply
 	// noRoom, if set, is the refusal of a new key in place of OOM.
 	noRoom command.Reply
+	// slots, if set, keeps each command to one.
+	slots *slot.Store
 	// observe, if set, sees the terms of each submission.
 	observe func(submit.Terms)
 }
@@ -144,7 +147,9 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 				code = command.CodeOOM
 			}
 		}
-		if p.backend.refusesDates != nil && command.Command(cmd).Lapses() {
+		if p.backend.slots != nil && p.backend.slots.Of(cmd) == slot.Crossed {
+			p.deliver(submit.Pack(nil).Append(tag, command.CrossSlot))
+		} else if p.backend.refusesDates != nil && command.Command(cmd).Lapses() {
 			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesDates))
 		} else if stalled {
 			late := submit.Pack(nil).Append(tag, cmd)

@@ -51,15 +51,22 @@ func TestATopUpReachesALongAccountThatHasAPlanAndATag(t *testing.T) {
 	}
 }
 
-func TestARequestsLimitsShareASlotThoughAPrefixLiesInsideTheirDomain(t *testing.T) {
-	store := &slot.Store{Prefixes: []string{annsAccount}}
-	all := command.AppendGroup(nil, command.KindAll, 2)
-	for _, key := range []string{annsAccount, "shop:team=red"} {
-		all = command.Op{Kind: command.KindDebit, Key: []byte(key), N: 1}.Append(all)
+func TestOnlyLimitsThatAreAllOrNothingNeedOneSlot(t *testing.T) {
+	const credit = "shop:credit=ann"
+	f, store := start(t, metered, Config{}), &slot.Store{Prefixes: []string{credit}}
+	f.backend.slots, f.server.config.Backend = store, ByDomain{Backend: f.backend, Store: func() (*slot.Store, bool) { return store, true }}
+	for _, key := range []string{credit, "shop:credit=team"} {
+		f.backend.Do(command.Op{Kind: command.KindAdd, Key: []byte(key + "{shop}"), N: 10}.Append(nil))
 	}
-	knownbug.Expect(t, "A prefix of --together inside an Envoy domain can get its requests refused for good.", "the limits of one request lie in two slots", func() error {
-		if store.Of(inOneSlot(store, all)) == slot.Crossed {
-			return errors.New("the limits of one request lie in two slots")
+	conn := dial(t, f.listen(t), nil)
+	for _, want := range []string{"OK", "OVER_LIMIT"} {
+		if got := callAs(conn, "", "shop", "tokens=ann hits=600", "credit=ann"); !strings.HasPrefix(got, want) || f.balance(credit+"{shop}") != `"9"` {
+			t.Errorf("the credit is %s after the answer %s", f.balance(credit+"{shop}"), got)
+		}
+	}
+	knownbug.Expect(t, "A prefix of --together inside an Envoy domain can get its requests refused for good.", `(?s)^OVER_LIMIT.*CROSSSLOT`, func() error {
+		if got := callAs(conn, "", "shop", "credit=team", "credit=ann"); !strings.HasPrefix(got, "OK") {
+			return errors.New(got)
 		}
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"google.golang.org/grpc"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -227,5 +228,31 @@ func TestUsageThatWouldHaveLapsedIsNotChargedLate(t *testing.T) {
 		if got != c.want {
 			t.Errorf("a %v is charged %d at %d s, not %d", c.op.Kind, got, c.now, c.want)
 		}
+	}
+}
+
+func TestEveryReportOfAnOutageIsKept(t *testing.T) {
+	f := start(t, metered, Config{})
+	domain, reports := f.server.config.Rules.Rules().Domain("shop"), 0
+	for ; reports < 50_000 && f.lost(lostNoRoom) == 0; reports++ {
+		checks, _ := makeChecks(domain, makeRequest("shop", fmt.Sprint("account=", reports)))
+		forgo(checks, errNoRoom)
+		f.server.reports.keep(domain, f.server.config.Users.Anonymous(), &rpc.Call{Arrived: time.Now()}, checks)
+	}
+	if waiting := f.server.reports.backlog.waiting(); waiting+f.lost(lostNoRoom) != reports {
+		t.Errorf("of %d reports %d wait, and %d are counted", reports, waiting, f.lost(lostNoRoom))
+	}
+	knownbug.Expect(t, "A report of usage can be given up.", `^report 3\d{4} has no room$`, func() error {
+		if f.lost(lostNoRoom) > 0 {
+			return fmt.Errorf("report %d has no room", reports)
+		}
+		return nil
+	})
+}
+
+func TestARefundOfNothingUnderAPlanThatIsNotSetFailsNoCall(t *testing.T) {
+	f := start(t, metered+"  - {key: planned, rate_limit: {algorithm: budget, charge: always, plan: unset}}\n", Config{})
+	if got := callAs(dial(t, f.listen(t), nil), "", "shop", "planned=ann hits=0 refund", "tokens=ann"); strings.HasPrefix(got, "error") {
+		t.Errorf("got %s", got)
 	}
 }

@@ -103,6 +103,9 @@ func withDatabaseLast(hold command.Reply) command.Reply {
 // commands, so it conflicts only with what uses those very ids and keys.
 func answerPurge(r *request, args [][]byte) error {
 	l, fenced, err := readListing(r, args)
+	if err == nil && l.Of == command.Plans {
+		err = r.user.AllowEverywhere("th.purge|plans")
+	}
 	if err != nil {
 		return err
 	}
