@@ -40,6 +40,19 @@ func withoutForeigners(answers []Answer) []Answer {
 	return kept
 }
 
+// IsForeignTo reports that some of its replicas have named their cluster, and none has named that one.
+func (v View) IsForeignTo(cluster string) (foreign bool) {
+	for _, group := range v.Clusters() {
+		for _, m := range group.Replicas {
+			if m.Report != nil && m.Report.Cluster == cluster {
+				return false
+			}
+			foreign = foreign || m.Report != nil && m.Report.Cluster != ""
+		}
+	}
+	return foreign && cluster != ""
+}
+
 // OfOneCluster returns those of some replicas' addresses that lead to the cluster which most
 // of them do. It is for whoever is about to act on any one of them. skipped says why each other was left out.
 func (c Client) OfOneCluster(ctx context.Context, addrs []string) (kept []string, skipped []error) {
