@@ -35,6 +35,7 @@ func TestArchives(t *testing.T) {
 		"a mistake is named, and removes nothing":         s.namesMistakes,
 		"backups that begin together get their own names": s.givesEachItsOwnName,
 		"one group's backup is not the store's":           s.keepsOneGroupApart,
+		"an unreadable backup is in nobody's way":         s.passesAnUnreadableOneBy,
 		"a salvage is as old as its state":                s.datesASalvageByItsState,
 		"a schedule follows its secrets":                  s.followsItsSecrets,
 	} {

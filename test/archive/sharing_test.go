@@ -2,6 +2,9 @@ package archive
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,4 +97,24 @@ func (s *storage) datesASalvageByItsState(t *testing.T) {
 	s.run(t, "backup", archive, "--salvage", p.Dir)
 	s.run(t, "backup", archive, "--salvage", oldCopy)
 	requireNewest(300)
+}
+
+func (s *storage) passesAnUnreadableOneBy(t *testing.T) {
+	const archive = "s3://backups/unreadable"
+	replica := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small}).Replicas[0]
+	first := strings.Fields(s.run(t, "backup", archive, "--http", replica.HTTP))[0]
+	behind := httputil.NewSingleHostReverseProxy(s.EndpointURL())
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, filepath.Base(first)) {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			behind.ServeHTTP(w, r)
+		}
+	}))
+	defer front.Close()
+	if s.command(t, "export", archive, "--s3-endpoint", front.URL).Run() == nil {
+		t.Error("it has exported a backup that it cannot read")
+	}
+	s.run(t, "backup", archive, "--http", replica.HTTP, "--keep", "1", "--s3-endpoint", front.URL)
+	s.run(t, "export", archive, "--s3-endpoint", front.URL)
 }

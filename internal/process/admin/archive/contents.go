@@ -65,7 +65,7 @@ func (a *Archive) describe(ctx context.Context, all []Stored) error {
 	return reads.Wait()
 }
 
-// readContents fails only if the storage does. One backup's flaw must not keep others from being saved or read.
+// readContents notes a failure as that backup's flaw, which must not keep others from being saved or read.
 func (a *Archive) readContents(ctx context.Context, s *Stored) error {
 	const maxContentsBytes = 16 << 20
 	object, err := a.client.GetObject(ctx, a.bucket, a.keyOf(s.Time, contentsFile), minio.GetObjectOptions{})
@@ -74,18 +74,16 @@ func (a *Archive) readContents(ctx context.Context, s *Stored) error {
 	}
 	defer object.Close()
 	text, err := io.ReadAll(io.LimitReader(object, maxContentsBytes))
-	switch code := minio.ToErrorResponse(err).Code; {
-	case code == minio.NoSuchKey: // another process is removing it
+	switch {
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey: // another process is removing it
 		s.isWhole = false
-	case code == "InvalidObjectState": // the bucket has moved it to cold storage
-		s.flaw = err
-	case err != nil:
-		return fmt.Errorf("cannot read %s/%s: %w", s.Place, contentsFile, err)
+	case err != nil: // it may be in cold storage, or under a key that has been retired
+		s.flaw = fmt.Errorf("%s: %w", contentsFile, err)
 	default:
 		s.contents, s.flaw = parseContents(text, s.files)
 		s.Slots, s.Salvaged = s.contents.slots(), s.contents[clusterFile].Salvaged
 	}
-	return nil
+	return ctx.Err()
 }
 
 func parseContents(text []byte, files []string) (c contents, err error) {
