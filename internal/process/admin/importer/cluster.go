@@ -3,8 +3,11 @@ package importer
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -106,9 +109,33 @@ func (l layout) masters(given redis.Options) (all []redis.Options) {
 	}
 	for _, r := range l {
 		if !slices.ContainsFunc(all, func(known redis.Options) bool { return known.Addr == r.master.Addr }) {
-			given.Addr = r.master.Addr
-			all = append(all, given)
+			master := given
+			master.Addr, master.TLSConfig = r.master.Addr, alsoFor(r.master.Addr, given.TLSConfig)
+			all = append(all, master)
 		}
 	}
 	return all
+}
+
+// alsoFor accepts a certificate for a node's own host too. Some clusters have one for each node, and others one for the name that was given.
+func alsoFor(addr string, given *tls.Config) *tls.Config {
+	if given == nil || given.InsecureSkipVerify {
+		return given
+	}
+	host, _, _ := net.SplitHostPort(addr)
+	config := given.Clone()
+	config.InsecureSkipVerify = true // since the built-in check takes only one name
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		leaf := state.PeerCertificates[0]
+		check := x509.VerifyOptions{DNSName: cmp.Or(given.ServerName, host), Roots: given.RootCAs, Intermediates: x509.NewCertPool()}
+		if leaf.VerifyHostname(host) == nil {
+			check.DNSName = host
+		}
+		for _, signer := range state.PeerCertificates[1:] {
+			check.Intermediates.AddCert(signer)
+		}
+		_, err := leaf.Verify(check)
+		return err
+	}
+	return config
 }

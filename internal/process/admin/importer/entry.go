@@ -81,18 +81,22 @@ func (e entry) endsVaguely() bool { return e.endsBefore.Sub(e.endsAfter) > slack
 // A step queues commands about an entry, and returns what takes their replies.
 type step func(ctx context.Context, p redis.Pipeliner, e *entry) (finish func() error)
 
-// forEach takes a step for all entries that are still in play, in one pipeline. An error about a single key becomes its obstacle.
+// forEach takes a step for all entries that are still in play. An error about a single key becomes its obstacle.
 func forEach(ctx context.Context, server *redis.Client, entries []entry, step step) error {
 	pipeline, finishes := server.Pipeline(), make([]func() error, len(entries))
 	for i := range entries {
 		if e := &entries[i]; e.kind != missing && e.obstacle == "" {
 			finishes[i] = step(ctx, pipeline, e)
 		}
-	}
-	replies, _ := pipeline.Exec(ctx)
-	for _, reply := range replies {
-		if err := reply.Err(); err != nil && err != redis.Nil && !isAboutOneKey(err) {
-			return err
+		// A pipeline has one deadline, and a large collection takes hundreds of commands.
+		if pipeline.Len() < pageKeys && i < len(entries)-1 {
+			continue
+		}
+		replies, _ := pipeline.Exec(ctx)
+		for _, reply := range replies {
+			if err := reply.Err(); err != nil && err != redis.Nil && !isAboutOneKey(err) {
+				return err
+			}
 		}
 	}
 	for i, finish := range finishes {
