@@ -56,25 +56,35 @@ func upgradeOfFullStores(t *testing.T, previous, this release) {
 		}
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			config := local.Config{Replicas: 1, ServeFlags: []string{"--max-memory=160MiB", "--max-disk=32MiB"}}
+			config := local.Config{Replicas: 3, ServeFlags: []string{"--max-memory=160MiB", "--max-disk=32MiB"}}
 			c, file := startCluster(t, previous, config), filepath.Join(t.TempDir(), "backup")
-			f.fill(t, connect(t, c.Replicas[0]))
-			mustRun(t, c.tool("backup", file)...)
-			c.Replicas[0].Kill()
-
-			c.start(c.Replicas[0], this)
-			if previous.newest == format.First && f.name == "holds" {
-				expectNoMargin(t, c)
+			used := 0
+			install := func(r release, processes ...*local.Process) {
+				for _, p := range processes {
+					p.Kill()
+					c.start(p, r)
+					f.goOn(c, &used)
+				}
 			}
-			f.goOn(t, c, 0)
-			mustRun(t, c.activation(this.newest)...)
-			f.goOn(t, c, 20)
-			c.Replicas[0].Kill()
-			c.start(c.Replicas[0], this)
-			f.goOn(t, c, 40)
+			must(t, c.Replicas[0].Stop())
+			c.start(c.Replicas[0], this) // which must hold whatever the others admit
+			f.fill(t, connect(t, c.Replicas[1]))
+			mustRun(t, c.tool("backup", file)...)
 
-			config.Backup = file
-			f.goOn(t, startCluster(t, this, config), 0)
+			install(this, c.Replicas[1:]...)
+			f.requireMargin(c, previous)
+			install(previous, c.Replicas[0])
+			install(this, c.Replicas[0])
+			mustRun(t, c.activation(this.newest)...)
+			f.requireMargin(c, previous)
+			install(this, c.Replicas[1])
+			c.requireOneState()
+			c.Kill()
+
+			config.Backup, used = file, 0
+			c = startCluster(t, this, config)
+			f.requireMargin(c, previous)
+			f.goOn(c, &used)
 		})
 	}
 }
@@ -100,22 +110,26 @@ func (f filling) fill(t *testing.T, client *redis.Client) {
 	}
 }
 
-func (f filling) goOn(t *testing.T, c cluster, first int) {
-	t.Helper()
-	client := connect(t, c.Replicas[0])
-	for i := first; i < first+20; i++ {
-		if reply := client.Do(t.Context(), f.then(fmt.Sprint(i))...); reply.Err() != nil {
-			t.Fatal(reply)
+// goOn takes the next few records through each replica.
+func (f filling) goOn(c cluster, used *int) {
+	c.t.Helper()
+	for _, p := range slices.Repeat(c.Replicas, 4) {
+		if reply := connect(c.t, p).Do(c.t.Context(), f.then(fmt.Sprint(*used))...); reply.Err() != nil {
+			c.t.Fatal(p.Name, reply)
 		}
+		*used++
 	}
 }
 
-func expectNoMargin(t *testing.T, c cluster) {
-	knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "OOM", func() error {
-		err := connect(t, c.Replicas[0]).RPush(t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
-		if !redis.HasErrorPrefix(err, "OOM") {
-			must(t, err)
-		}
-		return err
-	})
+// requireMargin makes a small value longer.
+func (f filling) requireMargin(c cluster, previous release) {
+	c.t.Helper()
+	grow := func() error {
+		return connect(c.t, c.Replicas[1]).RPush(c.t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
+	}
+	if previous.newest == format.First && f.name == "holds" {
+		knownbug.Expect(c.t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", grow)
+	} else {
+		must(c.t, grow())
+	}
 }

@@ -75,15 +75,31 @@ func TestAClusterThatAnEarlierReleaseLeftStoppedStarts(t *testing.T) {
 	c := startOnFolders(t, this, "testdata/format8.stopped.tar.gz")
 	c.awaitStatus("healthy", "known wrong answers")
 	c.requireOneState()
+	file := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, c.tool("backup", file)...)
 	mustRun(t, c.activation(this.newest)...)
-	_, err := send(connect(t, c.Replicas[0]), strings.Fields("TH.CLOSE second SPEND acme 5 PLAN basic"))
+
+	folders, salvaged := t.TempDir(), filepath.Join(t.TempDir(), "salvaged")
+	mustRun(t, "tar", "-xzf", "testdata/format8.stopped.tar.gz", "--no-same-owner", "-C", folders)
+	mustRun(t, this.binary, "backup", salvaged, "--salvage", filepath.Join(folders, "replica-0"))
+	restored := func(from string) cluster { return startCluster(t, this, local.Config{Replicas: 1, Backup: from}) }
+	fromSalvage := restored(salvaged)
+	// That folder does not know the close to be final. It got no answer, so its caller sends it again.
+	_, err := send(connect(t, fromSalvage.Replicas[0]), strings.Fields("TH.CLOSE first SPEND acme 10 PLAN basic"))
 	must(t, err)
-	for _, p := range c.Replicas {
-		if got, err := send(connect(t, p), []string{"MGET", "acme", "other"}); fmt.Sprint(got) != "[100 500]" {
-			t.Errorf("%s has the balances %v (%v)", p.Name, got, err)
+
+	for _, c := range []cluster{c, restored(file), fromSalvage} {
+		closed, err := send(connect(t, c.Replicas[0]), strings.Fields("TH.CLOSE second SPEND acme 5 PLAN basic"))
+		if !strings.HasPrefix(fmt.Sprint(closed), "[1 ") {
+			t.Errorf("the close gave %v (%v)", closed, err)
 		}
+		for _, p := range c.Replicas {
+			if got, err := send(connect(t, p), []string{"MGET", "acme", "other"}); fmt.Sprint(got) != "[100 500]" {
+				t.Errorf("%s has the balances %v (%v)", p.Name, got, err)
+			}
+		}
+		c.requireOneState()
 	}
-	c.requireOneState()
 }
 
 func startOnFolders(t *testing.T, r release, archive string) cluster {
