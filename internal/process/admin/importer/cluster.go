@@ -64,6 +64,10 @@ func askSlots(ctx context.Context, server *redis.Client) (l layout, err error) {
 		if len(s.Nodes) == 0 {
 			return nil, fmt.Errorf("it names no master for slot %d", s.Start)
 		}
+		if host, port, _ := net.SplitHostPort(s.Nodes[0].Addr); host == "" { // which stands for the one that was asked
+			host, _, _ = net.SplitHostPort(server.Options().Addr)
+			s.Nodes[0].Addr = net.JoinHostPort(host, port)
+		}
 		l = append(l, slotRange{s.Start, s.End, s.Nodes[0]})
 	}
 	if len(l) == 0 {

@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
 
 func TestAMastersCertificateMayBeForItsOwnNameOrTheGivenOne(t *testing.T) {
@@ -36,5 +39,20 @@ func TestAMastersCertificateMayBeForItsOwnNameOrTheGivenOne(t *testing.T) {
 			t.Errorf("%q, found through %s: %v", test.own, test.given, err)
 		}
 		socket.Close()
+	}
+}
+
+func TestAClusterOfOneShardIsReadAtTheGivenHost(t *testing.T) {
+	t.Parallel()
+	addrs, release, err := local.Reserve()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	_, bus, _ := net.SplitHostPort(addrs[0])
+	node := dial(t, localtest.Redis(t, "--cluster-enabled", "yes", "--cluster-port", bus), 0)
+	do(t, node, "CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+	if l, err := askSlots(t.Context(), node); err != nil || l[0].master.Addr != node.Options().Addr {
+		t.Errorf("it would read from %v (%v)", l, err)
 	}
 }

@@ -3,9 +3,12 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -42,6 +45,8 @@ type job struct {
 	to       *redis.Client
 	reader   reader
 	underWay keySet
+	// target is shared by the pages, but for one that it has had no room for.
+	target sync.RWMutex
 
 	mu     sync.Mutex
 	result Result
@@ -149,12 +154,26 @@ func blame(name string, server *redis.Client, err error) error {
 }
 
 // atTarget outlasts a failover. All that we send is safe to repeat.
-func (j *job) atTarget(ctx context.Context, try func() error) error {
-	err := try()
-	for began := time.Now(); hasCode(err, "TRYAGAIN", "LOADING", "CLUSTERDOWN", "UNKNOWN") && time.Since(began) < timeouts.ImportPage && ctx.Err() == nil; err = try() {
+func (j *job) atTarget(ctx context.Context, send func() error) error {
+	err := j.try(send)
+	for began := time.Now(); hasCode(err, "TRYAGAIN", "LOADING", "CLUSTERDOWN", "UNKNOWN") && time.Since(began) < timeouts.ImportPage && ctx.Err() == nil; err = j.try(send) {
 		time.Sleep(timeouts.StatusRetry)
 	}
 	return blame("the target", j.to, err)
+}
+
+// try sends again, and alone, if the target hangs up. A small replica does when long commands have used up its buffers.
+func (j *job) try(send func() error) error {
+	j.target.RLock()
+	err := send()
+	j.target.RUnlock()
+	hangUps := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}
+	if !slices.ContainsFunc(hangUps, func(kind error) bool { return errors.Is(err, kind) }) {
+		return err
+	}
+	j.target.Lock()
+	defer j.target.Unlock()
+	return send()
 }
 
 func (j *job) copy(ctx context.Context, originals []entry) error {

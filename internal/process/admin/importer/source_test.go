@@ -1,10 +1,13 @@
 package importer
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -88,5 +91,32 @@ func TestAValueThatIsSlowToComeLivesNoLonger(t *testing.T) {
 	ms, err := to.Do(t.Context(), "PEXPIRETIME", "long").Int64()
 	if late := time.UnixMilli(ms).Sub(end); err != nil || late.Abs() >= delay-time.Second/4 {
 		t.Errorf("it ends %v late (%v)", late, err)
+	}
+}
+
+// hangsUp ends the first of all connections that is written a list.
+type hangsUp struct {
+	net.Conn
+	done *atomic.Bool
+}
+
+func (h hangsUp) Write(p []byte) (int, error) {
+	if strings.Contains(string(p), "RPUSH") && !h.done.Swap(true) {
+		return 0, syscall.ECONNRESET
+	}
+	return h.Conn.Write(p)
+}
+
+func TestAPageIsSentAgainIfTheTargetHangsUp(t *testing.T) {
+	t.Parallel()
+	from, done := dial(t, localtest.Redis(t), 0), new(atomic.Bool)
+	do(t, from, "RPUSH", "list", "a", "b")
+	to := &redis.Options{Addr: startTarget(t, 1), Dialer: func(_ context.Context, network, addr string) (net.Conn, error) {
+		conn, err := net.Dial(network, addr)
+		return hangsUp{conn, done}, err
+	}}
+	result, err := Import{From: &redis.Options{Addr: from.Options().Addr}, To: to, Patterns: []string{"*"}, Progress: func(string, int) {}, Problem: func(string, string) {}}.Run(t.Context())
+	if err != nil || result.Verified != 1 || !done.Load() {
+		t.Errorf("%+v (%v)", result, err)
 	}
 }
