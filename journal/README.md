@@ -848,6 +848,10 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4004: [4004: A rewind left plans' versions in the future](4004-a-rewind-left-plans-versions-in-the-future.md)
 - 4005: [4005: A salvage passed for the newest backup](4005-a-salvage-passed-for-the-newest-backup.md)
 - 4006: [4006: A schedule kept its first secret](4006-a-schedule-kept-its-first-secret.md)
+- 4007: [4007: A restored copy spoke for another cluster](4007-a-restored-copy-spoke-for-another-cluster.md)
+- 4008: [4008: One unreadable backup blocked all](4008-one-unreadable-backup-blocked-all.md)
+- 4009: [4009: Imports that could not finish](4009-imports-that-could-not-finish.md)
+- 4010: [4010: The runbook forgot the scheduled backups](4010-the-runbook-forgot-the-scheduled-backups.md)
 - 4100: [An expected failure names its symptom](4100-an-expected-failure-names-its-symptom.md)
 - 4101: [A proposer withholds its own vote](4101-a-proposer-withholds-its-own-vote.md)
 - 4102: [One late piece stalled a catch-up](4102-one-late-piece-stalled-a-catch-up.md)
