@@ -123,13 +123,12 @@ func (f filling) goOn(c cluster, used *int) {
 
 // requireMargin makes a small value longer.
 func (f filling) requireMargin(c cluster, previous release) {
-	c.t.Helper()
-	grow := func() error {
-		return connect(c.t, c.Replicas[1]).RPush(c.t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
-	}
+	t := c.t
+	t.Helper()
+	err := connect(t, c.Replicas[1]).RPush(t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
 	if previous.newest == format.First && f.name == "holds" {
-		knownbug.Expect(c.t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", grow)
+		knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", func() error { return err })
 	} else {
-		must(c.t, grow())
+		must(t, err)
 	}
 }
