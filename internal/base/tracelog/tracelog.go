@@ -40,7 +40,7 @@ const (
 	Drafted = "drafted a commit"
 	// Probed says that a proposer reads the names of a command for which it may lack room: read.
 	Probed = "probed a command's names"
-	// Spared: a command runs again without the tombstones of unknown holds, for which there was no room.
+	// Spared: a command runs again without the tombstones of unknown holds, and with its pages packed, since there was no room.
 	Spared = "spared tombstones"
 	// Late says that a founder has found its cluster founded without it, and doubts its disk.
 	Late = "came late to the founding"

@@ -57,6 +57,8 @@ type draftPages struct {
 	// loadedBytes is the size of all that were loaded, and copiedBytes that of those that the cache lacked.
 	loadedBytes, copiedBytes int
 	putBytes                 int
+	// packs and loosened are of the command in hand.
+	packs, loosened bool
 }
 
 func (p *draftPages) begin(config Config) {
@@ -113,11 +115,35 @@ func (d *Draft) PutCollection(key []byte, kind EntryKind, pages []*collection.Pa
 		return
 	}
 	w := d.writeOfHead(key, &c.value)
+	if records := w.replacedHead.Records(); len(pages) > records && collection.Bytes(pages) <= w.replacedBytes {
+		pages = d.pages.tighten(kind, pages, records)
+	}
 	head, fresh := w.replacedHead.Next(byte(kind), pages, w.replacedBytes)
 	w.put.Hold, w.put.TTLMs, w.pages = head, expiresMs, fresh
 	d.pages.byKey[string(key)] = pages
 	d.runPut(w.put)
 	d.pages.putBytes += len(head)
+}
+
+// PackPages follows Start. It is on for a command whose last commit found no room. A collection that
+// grows no longer then keeps within its records, though more of its pages must be written for that.
+func (d *Draft) PackPages(on bool) { d.pages.packs, d.pages.loosened = on, false }
+
+// LoosenedPages reports whether PackPages might have spared the command's commit some room.
+func (d *Draft) LoosenedPages() bool { return d.pages.loosened }
+
+var layouts = map[EntryKind]collection.Layout{
+	EntryHash: collection.NamesThenValues, EntryList: collection.Names, EntrySet: collection.Names, EntrySortedSet: collection.ValuesThenNames,
+}
+
+// tighten is for a collection that has more pages than records, and no more bytes than before.
+func (p *draftPages) tighten(kind EntryKind, pages []*collection.Page, records int) []*collection.Page {
+	if !p.packs {
+		p.loosened = true
+	} else if packed, ok := collection.Pack(layouts[kind], pages, records); ok {
+		return packed
+	}
+	return pages
 }
 
 // TakeBytesPut measures the work of PutCollection since the last call. Apply does some too, to set an expiry.

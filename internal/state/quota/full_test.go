@@ -47,25 +47,38 @@ func TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom(t *testing.T) {
 	}
 }
 
-// ZINCRBY moves an entry so.
-func TestMovingAnEntryOfALargeCollectionNeedsNoRoom(t *testing.T) {
-	m, key := NewMachine(Config{Chunks: 2, OffHeap: true}), []byte("log")
+// moveEntries does what ZINCRBY does, to a collection whose pages are all full at first.
+func moveEntries(t *testing.T, entries int) error {
+	m, key, half := NewMachine(Config{Chunks: 2, OffHeap: true}), []byte("log"), entries/2
 	defer m.Close()
-	for serial := range 100 {
+	for serial := range entries / 50 {
 		slideList(t, m, 0, 50, serial)
 	}
-	knownbug.Expect(t, "A full store can refuse to move a member of a large sorted set.", "needs room", func() error {
-		for move := range 2000 {
-			d := startOn(NewDraft(), m, epoch, key)
-			list, _ := listIn(d, key)
-			from, to := move*397%2400, 2500+move*631%2400
-			list.Apply(collection.Edit{From: from, To: from + 1}, collection.Edit{From: to, To: to, With: []collection.Entry{{Name: fmt.Appendf(nil, "%015d", move)}}})
-			if commitList(t, m, d, key, list) != needNothing {
-				return fmt.Errorf("move %d needs room", move)
-			}
+	for move := range 2000 {
+		d := startOn(NewDraft(), m, epoch, key)
+		d.PackPages(true)
+		list, _ := listIn(d, key)
+		from, to := move*397%(half-100), half+move*631%(half-100)
+		list.Apply(collection.Edit{From: from, To: from + 1}, collection.Edit{From: to, To: to, With: []collection.Entry{{Name: fmt.Appendf(nil, "%015d", move)}}})
+		if commitList(t, m, d, key, list) != needNothing {
+			return fmt.Errorf("move %d needs room", move)
 		}
-		return nil
-	})
+		if stored, _ := listIn(startOn(NewDraft(), m, epoch, key), key); !slices.Equal(collection.Join(stored.Pages()), collection.Join(list.Pages())) {
+			t.Fatalf("move %d has stored other entries", move)
+		}
+	}
+	return nil
+}
+
+func TestMovingAnEntryOfALargeCollectionNeedsNoRoom(t *testing.T) {
+	if err := moveEntries(t, 5000); err != nil {
+		t.Error(err)
+	}
+}
+
+// Its spare room is spread over more pages than one commit can write.
+func TestMovingAnEntryOfAVeryLargeCollectionNeedsNoRoom(t *testing.T) {
+	knownbug.Expect(t, "A full store can refuse to move a member of a large sorted set.", `^move \d{3,} needs room`, func() error { return moveEntries(t, 20_000) })
 }
 
 func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {

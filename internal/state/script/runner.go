@@ -336,9 +336,9 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 		r.waiting.release(t, false)
 		return
 	}
-	if reply.Code() == command.CodeOOM && t.madeTombstones {
+	if reply.Code() == command.CodeOOM && t.couldSpareRoom && t.lackOfRoom == nil {
 		r.trace.Print(tracelog.Spared)
-		t.reply, t.commit, t.sparesTombstones = nil, nil, true
+		t.reply, t.commit, t.lackOfRoom = nil, nil, slices.Clone(reply)
 		r.waiting.release(t, false)
 		return
 	}

@@ -53,8 +53,9 @@ type task struct {
 	yielding    bool
 	// overtaken means that it only reads, and goes on by glances.
 	overtaken bool
-	// madeTombstones is of its latest run, and sparesTombstones means that those have found no room.
-	madeTombstones, sparesTombstones bool
+	// couldSpareRoom is of its latest run. lackOfRoom is the refusal since which it spares what it can.
+	couldSpareRoom bool
+	lackOfRoom     command.Reply
 	place
 
 	// What its latest run came to.

@@ -68,11 +68,12 @@ func (w *worker) run(t *task) (spoiled bool) {
 	w.wants, w.part = wants{}, 0
 	w.draft.Start(t.reads, t.ticks)
 	w.draft.Insist(t.insists)
-	if t.sparesTombstones {
+	w.draft.PackPages(t.lackOfRoom != nil)
+	if t.lackOfRoom != nil {
 		w.draft.SpareTombstones()
 	}
 	w.out = w.runParts(w.out[:0])
-	t.madeTombstones = w.draft.MadeTombstones()
+	t.couldSpareRoom = w.draft.MadeTombstones() || w.draft.LoosenedPages()
 	if len(w.wants.list) > 0 { // whatever else went wrong may have come of the keys that it lacked
 		w.abortion = w.wants.reply()
 	}
@@ -82,7 +83,9 @@ func (w *worker) run(t *task) (spoiled bool) {
 	t.reply, t.commit = w.out, nil
 	if w.abortion == nil && !w.unread && len(t.reads) > 0 {
 		var fits bool
-		if t.commit, fits = w.draft.Commit(nil, t.command, t.reply); !fits {
+		if t.commit, fits = w.draft.Commit(nil, t.command, t.reply); !fits && t.lackOfRoom != nil {
+			w.abortion = t.lackOfRoom // its packed pages are what is too large
+		} else if !fits {
 			w.abortTooLarge()
 		}
 	}
