@@ -852,6 +852,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4008: [4008: One unreadable backup blocked all](4008-one-unreadable-backup-blocked-all.md)
 - 4009: [4009: Imports that could not finish](4009-imports-that-could-not-finish.md)
 - 4010: [4010: The runbook forgot the scheduled backups](4010-the-runbook-forgot-the-scheduled-backups.md)
+- 4011: [4011: A full store refused to move a member](4011-a-full-store-refused-to-move-a-member.md)
 - 4100: [An expected failure names its symptom](4100-an-expected-failure-names-its-symptom.md)
 - 4101: [A proposer withholds its own vote](4101-a-proposer-withholds-its-own-vote.md)
 - 4102: [One late piece stalled a catch-up](4102-one-late-piece-stalled-a-catch-up.md)
