@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -85,21 +86,26 @@ func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask pager) (next uin
 
 // pageOf asks the group that a cursor has reached.
 func (e *Edge) pageOf(ctx context.Context, groups []*group, cursor uint64, ask pager) page {
-	number, inner := 0, cursor
-	if len(groups) > 1 {
-		cursor = e.view.Load().StoreCursor(cursor)
-		number, inner = route.SplitCursor(cursor)
+	at := e.view.Load().PageAt(cursor, len(groups))
+	if at.Number >= len(groups) {
+		return page{err: route.BeyondLast(at.Number)}
 	}
-	if number >= len(groups) {
-		return page{err: route.BeyondLast(number)}
-	}
-	p := e.browse(ctx, groups[number], func(ctx context.Context, c *upstream.Client) (p page) {
-		p.number, p.items, p.err = ask(ctx, c, inner)
+	p := e.browse(ctx, groups[at.Number], func(ctx context.Context, c *upstream.Client) (p page) {
+		p.number, p.items, p.err = ask(ctx, c, at.Cursor)
 		return p
 	})
-	if len(groups) > 1 {
-		p.number = route.NextCursor(cursor, p.number, len(groups))
+	if p.number = at.Next(p.number); p.err != nil {
+		return p
 	}
+	for _, news := range each(func(g *group) page { return e.browse(ctx, g, passFence) })(groups[:at.ToConfirm(p.number)]) {
+		p.err = cmp.Or(p.err, news.err)
+	}
+	return p
+}
+
+// passFence begins a scan, whose answer comes behind the news of any earlier split.
+func passFence(ctx context.Context, c *upstream.Client) (p page) {
+	_, _, p.err = c.Scan(ctx, 0, 1)
 	return p
 }
 

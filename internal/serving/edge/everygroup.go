@@ -60,12 +60,10 @@ func (e *Edge) inOrder(ctx context.Context) ([]*group, error) {
 	switch view, err := e.currentView(ctx); {
 	case err != nil:
 		return nil, err
-	case view.Stage == route.Whole:
-		return e.groupsAt(view.InUse), nil
-	case view.Map == nil || view.Map.Order() == nil:
+	case view.Order() == nil:
 		return nil, errGroupDown
 	default:
-		return e.groupsAt(view.Map.Order()), nil
+		return e.groupsAt(view.Order()), nil
 	}
 }
 

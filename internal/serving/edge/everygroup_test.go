@@ -45,3 +45,25 @@ func TestACountThatBringsNewsOfASplitTakesInTheChild(t *testing.T) {
 		t.Errorf("it counts %d keys: %v", keys, err)
 	}
 }
+
+func (g *countedGroup) Scan(context.Context, uint64, int) (uint64, [][]byte, error) {
+	g.now.Store(g.next)
+	return 0, nil, nil
+}
+
+func TestAScanDoesNotEndAtAnEdgeThatHasMissedTheSplitOfAnEarlierGroup(t *testing.T) {
+	const born, inSecondGroup = 4, 1 << 45
+	owning := func(cluster uint64, o slot.Ownership) *submit.Presence {
+		o.Name = "eu"
+		return &submit.Presence{Cluster: cluster, Serves: true, Ownership: &o}
+	}
+	second := owning(9, slot.Ownership{Version: 1, Ranges: slot.Set{slot.Part(1, 2)}})
+	child := owning(slot.ChildName(7, born), slot.Ownership{Version: 5, Born: born, Ranges: slot.Set{slot.Part(1, 4)}})
+	first := serveCounted(t, owning(7, slot.Ownership{Version: 1, Ranges: slot.Set{slot.Part(0, 2)}}), owning(7, slot.Ownership{Version: 6, Ranges: slot.Set{slot.Part(0, 4)},
+		Children: []slot.Child{{Born: born, State: slot.Released, Ranges: child.Ownership.Ranges, Addresses: []string{serveCounted(t, child, child)}}}}))
+	e := start(t, Config{Replicas: []string{first + "/" + serveCounted(t, second, second)}})
+	waitUntilUsable(t, e)
+	if next, _, err := e.Scan(t.Context(), inSecondGroup, 10); next == 0 && err == nil {
+		t.Error("it ends without the child's keys")
+	}
+}

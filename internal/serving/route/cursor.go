@@ -78,3 +78,51 @@ func BeyondLast(group int) error {
 	}
 	return nil
 }
+
+// Order returns the groups by their numbers, or nil unless they are known to make a whole store.
+func (v *View) Order() []int {
+	switch {
+	case v.Stage == Whole:
+		return v.InUse
+	case v.Map == nil:
+		return nil
+	}
+	return v.Map.Order()
+}
+
+// Page is one step of a listing.
+type Page struct {
+	// Number is that of the group to ask, and Cursor what to give it.
+	Number int
+	Cursor uint64
+
+	ofStore uint64
+	groups  int
+}
+
+// PageAt takes a client's cursor, and how many groups are being listed.
+func (v *View) PageAt(cursor uint64, groups int) Page {
+	p := Page{Cursor: cursor, groups: groups}
+	if groups > 1 {
+		p.ofStore = v.StoreCursor(cursor)
+		p.Number, p.Cursor = SplitCursor(p.ofStore)
+	}
+	return p
+}
+
+// Next returns the client's cursor, once the group has answered with one of its own.
+func (p Page) Next(inner uint64) uint64 {
+	if p.groups == 1 {
+		return inner
+	}
+	return NextCursor(p.ofStore, inner, p.groups)
+}
+
+// ToConfirm returns how many of the first groups must pass a fence before the client gets its next cursor. They may
+// have been listed through another edge, after a split that this one has yet to hear of, and then the listing must not end.
+func (p Page) ToConfirm(next uint64) int {
+	if next != 0 {
+		return 0
+	}
+	return p.groups - 1
+}
