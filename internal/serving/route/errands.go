@@ -43,6 +43,13 @@ func (r *Router) askEach(now time.Duration, groups []*Group, op command.Op, then
 	}
 }
 
+// later returns a function that leaves a reply to a sequel.
+func (r *Router) later(then func(time.Duration, command.Reply)) func(command.Reply) {
+	return func(reply command.Reply) {
+		r.sequels = append(r.sequels, func(now time.Duration) { then(now, reply) })
+	}
+}
+
 func (r *Router) runSequels(now time.Duration) {
 	for len(r.sequels) > 0 {
 		due := r.sequels

@@ -20,8 +20,8 @@ type spread struct {
 	withdraws bool
 	// sentTo may lack a group that a split has founded meanwhile.
 	sentTo []*Group
-	// change, if set, takes the reply and goes on from there.
-	change *planChange
+	// change is set for a change of a plan. It takes the reply and goes on from there.
+	change func(command.Reply)
 }
 
 var replyPartly = command.AppendError(nil, command.CodeUnknown, "not every group answered, so it may have taken effect in some and not in others; send it again")
@@ -48,6 +48,7 @@ func (r *Router) placeEverywhere(s *Source, user string, tag uint64, cmd command
 	for _, g := range serving {
 		r.add(g, tag, cmd)
 	}
+	all.change = r.unorderedChange(s, tag, cmd)
 	s.await(tag, all)
 	return nil
 }
@@ -63,15 +64,19 @@ func (r *Router) passToChildren(now time.Duration, from *Group, run session.Run)
 		s.await(run.Tag, &spread{due: 1, withdraws: run.Numbered.IsWithdrawal(), sentTo: []*Group{from}})
 	}
 	all := s.spread[run.Tag]
-	if len(all.sentTo) == 1 { // which is now group 0
-		all.change = r.asPlanChange(s, run.Tag, run.Numbered)
-	}
 	if m := r.view.Map; m == nil || m.Order() == nil {
 		all.reply = replyPartly
 		return
 	}
+	if len(all.sentTo) == 1 { // which is now group 0
+		if c := r.asPlanChange(s, run.Tag, run.Numbered); c != nil {
+			all.change = r.later(c.finish)
+			return
+		}
+		all.change = r.unorderedChange(s, run.Tag, run.Numbered)
+	}
 	for _, g := range r.inUse {
-		if all.change == nil && g.parentName == from.claim.Cluster && !slices.Contains(all.sentTo, g) {
+		if g.parentName == from.claim.Cluster && !slices.Contains(all.sentTo, g) {
 			all.sentTo, all.due = append(all.sentTo, g), all.due+1
 			r.pass(now, g, s, submit.Pack(nil).Append(run.Tag, run.Numbered), submit.Terms{User: run.Source.User()})
 		}
@@ -100,8 +105,8 @@ func (s *Source) gather(replies submit.Pack) submit.Pack {
 			return nil
 		}
 		delete(s.spread, tag)
-		if c := all.change; c != nil {
-			c.router.sequels = append(c.router.sequels, func(now time.Duration) { c.finish(now, all.reply) })
+		if all.change != nil {
+			all.change(all.reply)
 			return nil
 		}
 		return all.reply
@@ -114,6 +119,10 @@ func (all *spread) merged(next command.Reply) command.Reply {
 		return next
 	case all.withdraws && (before.IsWithdrawn() || next.Code().IsOutcome()): // one group may have the outcome, and otherwise all must withdraw
 		return next
+	case all.change != nil && next.Code() == command.CodeSessionExpired && before.Code() == 0: // a Go client then sends it to all again, which does no harm
+		return next
+	case all.change != nil && before.Code() == command.CodeSessionExpired && next.Code() == 0:
+		return before
 	case all.anyWillDo, all.withdraws, bytes.Equal(before, replyPlansDiffer):
 		return before
 	case isZero(before) && next.Code() == command.CodeErr: // as for the name of a hold that is open in one group
