@@ -29,7 +29,9 @@ func allow(allowance int64) command.Command {
 	return command.SetPlan(pro, &command.Plan{Allowance: allowance, Calendar: command.Calendar{Unit: command.Fixed, LengthMs: command.MaxPeriodMs}}).Append(nil)
 }
 
-func (w *world) say(line string) (tag int) {
+func (w *world) say(line string) (tag int) { return w.submit(w.translate(line)) }
+
+func (w *world) translate(line string) command.Command {
 	var words [][]byte
 	for word := range strings.FieldsSeq(line) {
 		words = append(words, []byte(word))
@@ -38,7 +40,7 @@ func (w *world) say(line string) (tag int) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	return w.submit(cmd)
+	return cmd
 }
 
 // await leaves time for the steps of a change.

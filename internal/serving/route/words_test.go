@@ -180,3 +180,16 @@ func TestAChildIsFoundWhileItsListedSiblingIsDown(t *testing.T) {
 	s.connect(0).run(untilDown)
 	s.connect(2).expect(s.incr(2), "1")
 }
+
+func TestANewRouterServesTheOneGroupThatAnswers(t *testing.T) {
+	w := newWorld(t, "").connect(2)
+	w.run(untilDown)
+	sent := w.incr(2)
+	w.run(5 * time.Millisecond)
+	knownbug.Expect(t, "An edge that starts without the store's name waits for most groups.", "TRYAGAIN", func() error {
+		if w.replies[sent] != "1" {
+			return errors.New(w.replies[sent])
+		}
+		return nil
+	})
+}
