@@ -2,7 +2,6 @@ package groups
 
 import (
 	"errors"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -38,10 +37,21 @@ func TestASplitFirstSaysThatScriptsWouldForgetNoIDs(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, oneCluster(1))
 	defer keepSending(connect(t, c.Edges[0]), "EVAL return(redis.call('TH.FORGET',KEYS[1])) 1 {b}order")()
-	out, err := exec.CommandContext(localtest.Context(t), localtest.Binary(t), splitOf(c.Replicas, "--check")...).CombinedOutput()
-	knownbug.Expect(t, "`split` does not warn of scripts that call `TH.FORGET`.", "have 0% of", func() error {
-		if err == nil {
-			return errors.New(string(out))
+	tool(t, false, "a script that calls TH.FORGET", splitOf(c.Replicas, "--check")...)
+}
+
+func TestAHoldOnALongKeyThatWasOpenAtASplitIsForgotten(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	edge, key := connect(t, c.Edges[0]), strings.Repeat("k", 300)
+	edge.expect("SET "+key+" 70", "OK", "TH.HOLD call 600000 DEBIT "+key+" 5", "[1")
+	follow(t, c, c.Replicas)
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	edge.expect("TH.CLOSE call DEBIT "+key+" 5", "[1")
+	knownbug.Expect(t, "A hold on a long key that was open at a split cannot be forgotten.", "UNKNOWN not every group", func() error {
+		if got := edge.ask("TH.FORGET call"); got != "1" {
+			return errors.New(got)
 		}
 		return nil
 	})

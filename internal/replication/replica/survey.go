@@ -67,6 +67,10 @@ func (s *Server) Survey(ctx context.Context, watch, linger time.Duration) (answe
 	if err != nil {
 		return answer, err
 	}
+	forgetsBefore, err := s.draftedForgets(ctx)
+	if err != nil {
+		return answer, err
+	}
 	earlier := s.surveyor.Load()
 	switch {
 	case !v.ownership.HasSlots():
@@ -100,8 +104,15 @@ func (s *Server) Survey(ctx context.Context, watch, linger time.Duration) (answe
 	seen := v.end()
 	seen.Add(&answer.Survey)
 	seen.NoteUnclosed(unclosed)
+	forgets, unread := s.draftedForgets(ctx)
+	seen.NoteForgets(forgets - min(forgets, forgetsBefore)) // it may have another machine by now
 	answer.Survey = *seen
-	return answer, err
+	return answer, errors.Join(err, unread)
+}
+
+func (s *Server) draftedForgets(ctx context.Context) (count uint64, err error) {
+	err = s.browse(ctx, func(m *quota.Machine, _ command.Time) { count = m.DraftedForgets() })
+	return count, err
 }
 
 func (s *Server) sleep(ctx context.Context, d time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -24,6 +25,8 @@ type Draft struct {
 	m *Machine
 	// inGroup means that an id may be kept in other groups too.
 	inGroup bool
+	// forgets is the counter of the machine that it is a draft of.
+	forgets *atomic.Uint64
 	// contents are the opaque values. The table has only their places here.
 	contents      [][]byte
 	pages         draftPages
@@ -128,7 +131,7 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	m.deadlines = deadlineTrees{nodePool: nodePool{table: m.table}}
 	m.setHashKeys(&from.hashKeys)
 	m.SetFormat(from.format)
-	d.inGroup = from.place.judges
+	d.inGroup, d.forgets = from.place.judges, &from.place.draftedForgets
 	m.clock, d.stamp, d.loadedAt = from.clock, min(stamp, command.LatestStamp), 0
 	clear(d.contents)
 	d.pages.begin(from.config)
@@ -309,8 +312,11 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	if needsUpgrade(c, m.format) {
 		return append(dst, command.NeedsUpgrade...)
 	}
-	if d.inGroup && c.Kind() == command.KindForget {
-		return append(dst, command.CrossSlot...)
+	if c.Kind() == command.KindForget {
+		d.forgets.Add(1)
+		if d.inGroup {
+			return append(dst, command.CrossSlot...)
+		}
 	}
 	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")

@@ -3,6 +3,7 @@ package quota
 import (
 	"bytes"
 	"cmp"
+	"sync/atomic"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -23,6 +24,8 @@ type place struct {
 	// sheddingLaps is how far the sweeper has to go until it has freed all that is not kept.
 	sheddingLaps float64
 	steps        int
+
+	draftedForgets atomic.Uint64
 }
 
 // hurries lets the sweeper of a busy machine shed for a few steps in a row. That visits about 400,000 records a second.
@@ -42,6 +45,9 @@ func (m *Machine) SetOwnership(o *slot.Ownership) {
 		}
 	}
 }
+
+// DraftedForgets counts the times that scripts have called TH.FORGET here, which a group refuses. It is no part of the state.
+func (m *Machine) DraftedForgets() uint64 { return m.place.draftedForgets.Load() }
 
 // Shedding reports whether keys that another group has taken over may still take memory here.
 func (m *Machine) Shedding() bool { return m.place.sheddingLaps > 0 }

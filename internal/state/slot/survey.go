@@ -57,6 +57,13 @@ func (t *Tally) note(cmd command.Command, user string) {
 	t.Examples = append(t.Examples, example)
 }
 
+// NoteForgets counts calls of TH.FORGET inside scripts, which no look at a command shows.
+func (v *Survey) NoteForgets(count uint64) {
+	if count > 0 {
+		v.Crossed.add(Tally{count, []string{"a script that calls TH.FORGET, which must be sent alone"}})
+	}
+}
+
 // NoteUnclosed takes the names of such holds.
 func (v *Survey) NoteUnclosed(names [][]byte) {
 	v.Unclosed.Count = uint64(len(names))
