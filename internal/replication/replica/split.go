@@ -71,7 +71,7 @@ func (a *Amendment) Advance(n *Node) error {
 
 func (a *Amendment) propose(n *Node) error {
 	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}}
-	step.KeepMembers = a.KeepMembers && n.paxos.Format() >= format.Nine // a voter of release 0.2 could not conclude
+	step.KeepMembers = a.KeepMembers && n.votersCanConclude()
 	if a.Verb.NamesMembers() {
 		members, obstacle := a.gather(n)
 		if obstacle != nil {
@@ -89,6 +89,16 @@ func (a *Amendment) propose(n *Node) error {
 	a.proposer, a.position = n, n.paxos.ProposeAmendment(next.Encode(), int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
 	n.trace.Print("proposed to " + string(a.Verb))
 	return errStepProposed
+}
+
+// votersCanConclude reports that none is of release 0.2, which lacks that step.
+func (n *Node) votersCanConclude() bool {
+	for id := range n.Protocol.Replicas {
+		if id != n.Protocol.ID && max(n.paxos.Format(), n.beacons.News(id).NewestFormat) < format.Nine {
+			return false
+		}
+	}
+	return true
 }
 
 // gather returns the child's voters, once they are ready.
