@@ -175,6 +175,7 @@ faults-large:
 outside: build-hooks
 	go run ./test/outside $(ARGS)
 	go run ./test/outside -secure $(ARGS)
+	go run ./test/outside -groups $(ARGS)
 
 # An hour of key churn, checkpoints and faults, in which nothing may grow. It
 # needs Linux and about three cores. Flags go in ARGS: make soak ARGS='-- --seconds 600'

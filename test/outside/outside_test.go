@@ -76,6 +76,17 @@ func TestAShortRound(t *testing.T) {
 	}
 }
 
+func TestARoundWithGroups(t *testing.T) {
+	r, l := shortRound(t, false, ""), ledger.New(t.Output())
+	r.withGroups = true
+	if err := r.play(t.TempDir(), l); err != nil {
+		t.Fatal(err)
+	}
+	if len(l.Broken()) > 0 || l.Counted("episodes") != 3 || slices.ContainsFunc([]int{7, 25, 125, 140, 141, 151}, func(promise int) bool { return l.Checks(promise) == 0 }) {
+		t.Error(report(l))
+	}
+}
+
 // No store survives old copies of all its disks, so this shows that a real loss reaches the verdict.
 func TestALossIsCaught(t *testing.T) {
 	r := shortRound(t, false, "")

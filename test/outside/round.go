@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 	"github.com/tallyhouse/tallyhouse/test/outside/episodes"
+	"github.com/tallyhouse/tallyhouse/test/outside/growth"
 	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
 	"github.com/tallyhouse/tallyhouse/test/outside/load"
 )
@@ -18,10 +19,16 @@ type round struct {
 	seed     uint64
 	// failFast ends it after the episode that breaks a promise. In a wrecked cluster, each further step waits for minutes.
 	failFast bool
+	// withGroups plays package growth in place of the episodes.
+	withGroups bool
 }
 
 // play writes its findings in the ledger. An error means that it could not begin.
 func (r round) play(dir string, l *ledger.Ledger) error {
+	if r.withGroups {
+		growth.Play(r.cluster, dir, l, r.seed)
+		return nil
+	}
 	c := cluster.Found(r.cluster, dir, l)
 	defer c.Close()
 	ld, err := load.Start(r.load, c, l)

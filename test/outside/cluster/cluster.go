@@ -60,6 +60,15 @@ type Cluster struct {
 
 // Found makes a new cluster in an empty folder, and starts it.
 func Found(config Config, dir string, l *ledger.Ledger) *Cluster {
+	c := newCluster(config, dir, l, Replicas)
+	// A newer founder would choose a format that the older release lacks.
+	c.OtherRelease = ""
+	c.Start(Everybody...)
+	c.OtherRelease = config.OtherRelease
+	return c
+}
+
+func newCluster(config Config, dir string, l *ledger.Ledger, founders []int) *Cluster {
 	c := &Cluster{Config: config, Dir: dir, ledger: l}
 	c.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	c.markers = must(os.MkdirTemp("/dev/shm", "outside"))
@@ -68,16 +77,12 @@ func Found(config Config, dir string, l *ledger.Ledger) *Cluster {
 		c.makeCredentials()
 	}
 	c.layLinks()
-	for _, id := range Replicas {
+	for _, id := range founders {
 		c.SetClock("0s", id)
-		if out, err := c.Format(id, Replicas, "init"); err != nil {
+		if out, err := c.Format(id, founders, "init"); err != nil {
 			panic(fmt.Sprintf("init: %v: %s", err, out))
 		}
 	}
-	// A newer founder would choose a format that the older release lacks.
-	c.OtherRelease = ""
-	c.Start(Everybody...)
-	c.OtherRelease = config.OtherRelease
 	return c
 }
 
