@@ -29,6 +29,7 @@
 //
 // With -followers, the cluster has followers, which meet faults of their own (followers.go).
 // With -members, they become its voters, and faults are aimed at each step of that (members.go).
+// With -splits, they become new groups (splits.go). -plans adds changes of plans and of voters, listings and flushes (splitadmins.go).
 //
 // With -splits, followers become groups of their own (splits.go), behind edges that route (stores.go).
 //

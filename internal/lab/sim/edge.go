@@ -32,6 +32,9 @@ type edge struct {
 	// These are set if it is only one of the ways of an edge that routes.
 	store *storeEdge
 	group *route.Group
+	// voters are the newest that it has been told of.
+	voters []string
+	epoch  uint64
 }
 
 // edgeLink is one connection to a process. It is nil in edge.links while down.
@@ -41,6 +44,11 @@ type edgeLink struct {
 	source    replica.Source
 	arrivesAt time.Duration
 	slots     *slot.Ownership
+	// name is from its last pong, and vouched are the slots that it had then, if it was ready.
+	name    uint64
+	vouched *slot.Ownership
+	// servedAs is the cluster whose voter the process has been on this connection.
+	servedAs uint64
 }
 
 func (w *world) edgeConfig(replicas int) session.Config {
@@ -61,12 +69,16 @@ func (w *world) newEdge() *edge {
 
 // reconnect runs again and again.
 func (e *edge) reconnect() {
+	e.connectAll()
+	e.w.after(50*ms, e.reconnect)
+}
+
+func (e *edge) connectAll() {
 	for index, id := range e.machines {
 		if p := e.w.addressee(id).process; e.links[index] == nil && p != nil && !p.paused {
 			e.connect(index, p)
 		}
 	}
-	e.w.after(50*ms, e.reconnect)
 }
 
 func (e *edge) connect(index int, p *process) {
@@ -77,6 +89,7 @@ func (e *edge) connect(index int, p *process) {
 	}
 	p.hangUps = append(p.hangUps, func() { e.drop(l) })
 	e.links[index] = l
+	l.noteRole()
 	e.hearHello(l)
 	e.wake(0)
 }
@@ -99,7 +112,7 @@ func (e *edge) travel(l *edgeLink, arrive func()) {
 		e.w.reached["lost a reply to an edge"]++
 		return
 	}
-	slots, takes := e.slotsOf(l.process), e.w.delay+e.w.upTo(e.w.jitter)
+	slots, ties, takes := e.slotsOf(l.process), e.tiesOf(l.process), e.w.delay+e.w.upTo(e.w.jitter)
 	if e.store != nil { // a process may change its cluster's name, so pongs must keep their order, as they do in TCP
 		takes = max(takes, l.arrivesAt-e.w.now)
 		l.arrivesAt = e.w.now + takes
@@ -107,6 +120,7 @@ func (e *edge) travel(l *edgeLink, arrive func()) {
 	e.w.after(takes, func() {
 		if e.links[l.index] == l {
 			e.hearSlots(l, slots)
+			e.hearVoters(ties)
 			arrive()
 			e.wake(0)
 		}
@@ -142,7 +156,7 @@ func (e *edge) ping(replicas []int) {
 	for _, id := range replicas {
 		l := e.links[id]
 		e.w.after(e.w.delay, func() {
-			l.process.do(func() {
+			e.serve(l, func() {
 				pong := e.pongOf(l.process)
 				e.travel(l, func() { e.hearPong(l, pong) })
 			})
@@ -171,7 +185,7 @@ func (e *edge) perform(effects *session.Effects) {
 			delay += w.upTo(600 * ms)
 		}
 		w.after(delay, func() {
-			l.process.do(func() {
+			e.serve(l, func() {
 				l.process.node.Submit(&l.source, commands, submit.Terms{For: s.For, Date: s.Date, Timeout: timeout})
 			})
 		})

@@ -104,10 +104,13 @@ func (w *world) formatForFounder(m *machine) {
 }
 
 // checkName requires all who have a name to have the same. A folder without its label knows only a part of it.
-func (w *world) checkName(id int, name lineage.Name) {
+func (w *world) checkName(id int, name lineage.Name, hasFolder bool) {
+	if name.Founding == 0 && !hasFolder { // a saved state without its label tells only the other half
+		name.Founding = w.name.Founding
+	}
 	if !w.name.Complete() {
 		w.name = name
-	} else if name.Complete() && name.Foreign(w.name) && w.children[name.Cluster] == nil {
+	} else if name.Complete() && name != w.name && (w.children[name.Cluster] == nil || name.Founding != w.name.Founding) {
 		w.failf("replica %d is in cluster %v, and the others in %v", id, name, w.name)
 	}
 }

@@ -96,6 +96,8 @@ type machine struct {
 	lacksNewest bool
 	// refusal is why its last process stopped, if that was for a format.
 	refusal *format.Error
+	// givenAway means that it is, or is about to be, of the child of a split.
+	givenAway bool
 }
 
 func (m *machine) formats() format.Range {
@@ -409,7 +411,7 @@ func (p *process) turn() {
 		return
 	}
 	next := p.node.Turn()
-	p.w.checkName(p.id, p.node.Name())
+	p.w.checkName(p.id, p.node.Name(), p.node.Protocol.Disk != 0)
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
 	if p.original != nil && p.node.Ready() {
 		p.original = nil

@@ -17,6 +17,7 @@ type admins struct {
 	ways []*storeEdge
 	// planChanges begin with the plan's absence. Each that sets it gives its own index as the allowance.
 	planChanges []*planChange
+	listers     *listers
 	ids         int
 	over        bool
 }
@@ -28,9 +29,14 @@ type planChange struct {
 
 func (s *splits) startAdmins() *admins {
 	a := &admins{splits: s, ways: slices.Clone(s.edges), planChanges: []*planChange{{deletes: true}}}
+	for _, e := range s.edges {
+		a.equip(e)
+	}
+	a.listers = &listers{admins: a}
 	var again func()
 	again = func() {
 		if !a.over && !s.clients.stopped {
+			pick(s.rand, a.listers.write, a.listers.begin, func() {}, func() {})()
 			pick(s.rand, a.changePlanTwice, a.lookAtPlan, a.lookAtPlan, a.forgetAnID, a.disturbAnEdge)()
 		}
 		s.after(s.upTo(60*ms), again)
@@ -40,9 +46,15 @@ func (s *splits) startAdmins() *admins {
 	return a
 }
 
+func (a *admins) equip(e *storeEdge) {
+	e.followsVoters, e.hearsOldReplicas = true, !a.calm && a.chance(0.5)
+	e.wake(0)
+}
+
 // stallThroughTheSplit has changes on their way through an edge that may hear nothing until the first split is over.
 func (a *admins) stallThroughTheSplit() {
 	e, others := a.newStoreEdge(0), a.ways
+	a.equip(e)
 	a.runFor(50 * ms)
 	way := e.ways[0]
 	way.heldUntil = a.now + a.upTo(time.Second)
@@ -74,7 +86,7 @@ func (a *admins) disturbAnEdge() {
 	const mostEdges = 5
 	switch {
 	case a.chance(0.1) && len(a.ways) < mostEdges:
-		a.ways = append(a.ways, a.newStoreEdge(0))
+		a.ways = append(a.ways, a.startEdge())
 	case a.chance(0.2) && !a.calm:
 		pick(a.rand, pick(a.rand, a.ways...).ways...).heldUntil = a.now + a.upTo(300*ms)
 	}
@@ -138,8 +150,9 @@ func (a *admins) forgetAnID() {
 // conclude repairs as an edge would, if some change was interrupted. Otherwise the groups must be alike already.
 func (a *admins) conclude() {
 	a.over = true
+	a.startBesideASilentSuccessor()
 	interrupted := slices.ContainsFunc(a.planChanges, func(c *planChange) bool { return c.acknowledgedAt > a.now })
-	e, levelling := a.newStoreEdge(0), false
+	e, levelling := a.startEdge(), false
 	a.await("the groups keep different plans", func() bool {
 		if interrupted && !levelling && e.router.PlanDifferences() != nil {
 			levelling = true

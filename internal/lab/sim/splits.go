@@ -21,7 +21,7 @@ import (
 // RunSplits is Run for splits.
 func RunSplits(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, false) }
 
-// RunPlans is RunSplits with admins at work.
+// RunPlans is RunSplits with admins at work, who also change the voters.
 func RunPlans(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, true) }
 
 func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
@@ -47,12 +47,21 @@ func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
 		keys, spare := slices.Concat(plainKeys, []string{richPrefix}), s.followers
 		rng.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 		for rounds := 1 + rng.IntN(2); rounds > 0 && len(spare) > 0 && s.err == nil; rounds-- {
+			if withAdmins && s.chance(0.4) {
+				spare = s.changeVoters(0, spare)
+			}
+			if s.err != nil {
+				return
+			}
 			given, size := 1+rng.IntN(min(len(keys), 2)), pick(rng, 1, 3, 3, 3)
 			if size > len(spare) {
 				size = 1
 			}
 			s.split(keys[:given], spare[:size])
 			keys, spare = keys[given:], spare[size:]
+		}
+		if last := len(s.groups) - 1; withAdmins && s.chance(0.4) {
+			pick(rng, func() { s.changeVoters(0, spare) }, func() { s.changeVoters(last, nil) })()
 		}
 		s.conclude()
 	})
@@ -66,7 +75,7 @@ type splits struct {
 	calm   bool
 	edges  []*storeEdge
 	admins *admins
-	// groups has the parent first.
+	// groups has the voters of each, and the parent first.
 	groups [][]*machine
 	// version is that of the last step that was taken.
 	version uint64
@@ -94,6 +103,14 @@ func (s *splits) startClients() {
 		s.after(s.upTo(80*ms), again)
 	}
 	again()
+}
+
+func (s *splits) startEdge() *storeEdge {
+	e := s.newStoreEdgeOf("", 0, s.listOfNewEdges())
+	if s.admins != nil {
+		s.admins.equip(e)
+	}
+	return e
 }
 
 // checkOwners allows only for the word of a parent's replica that has yet to pass the barrier. The judge shows that it serves nothing by it.
@@ -127,6 +144,9 @@ func (s *splits) split(keys []string, child []*machine) {
 	step := replica.SplitStep{Prefixes: store.Prefixes, Followers: addressesOf(child), Slots: slot.SetOf(func(at slot.Slot) bool {
 		return slices.ContainsFunc(keys, func(key string) bool { return store.OfKey([]byte(key)) == at })
 	})}
+	for _, m := range child {
+		m.givenAway = true
+	}
 	s.aimAtSplit(child)
 	verbs := []slot.Verb{slot.VerbCount, slot.VerbTry, slot.VerbPlan}
 	if len(s.groups) > 1 {
@@ -147,12 +167,12 @@ func (s *splits) split(keys []string, child []*machine) {
 	step.Verb = slot.VerbRelease
 	s.take(step, nil)
 	s.mendAll()
-	s.tidy(s.machines)
+	s.tidy(s.groups[0])
 }
 
 func (s *splits) aimAtSplit(child []*machine) {
 	accident := pick(s.rand, s.cutPower, s.blackOut, s.blackOut, s.tearWrite, s.pauseOne, s.partition, s.holdAnEdge,
-		func(*machine) { s.cutPowerOf(child) }, func(*machine) { s.cutPowerOf(child) }, func(*machine) { s.cutPowerOf(s.machines) })
+		func(*machine) { s.cutPowerOf(child) }, func(*machine) { s.cutPowerOf(child) }, func(*machine) { s.cutPowerOf(s.groups[0]) })
 	if s.calm {
 		accident = func(*machine) {}
 	}
@@ -184,11 +204,7 @@ func (s *splits) drive(failure string, group []*machine, begin func() func(*repl
 	var advance func(*replica.Node) bool
 	var done bool
 	var until time.Duration
-	began := s.now
-	defer func() { s.clients.stopped = false }()
-	s.await(failure, func() bool {
-		// With the tiniest logs, seven followers can outrun their donors. A split then rightly waits until the load lets up.
-		s.clients.stopped = s.now > began+recoveryLimit/2
+	s.awaitFollowers(failure, recoveryLimit/2, func() bool {
 		if m := pick(s.rand, group...); (p == nil || p.dead || s.now > until) && m.ready() && m.process.votes() {
 			p, advance, until = m.process, begin(), s.now+timeouts.SplitMuster
 		}
@@ -200,9 +216,20 @@ func (s *splits) drive(failure string, group []*machine, begin func() func(*repl
 	})
 }
 
+// awaitFollowers lets the clients rest after a while. With the tiniest logs, seven followers
+// can outrun their donors, and a split then rightly waits until the load lets up.
+func (s *splits) awaitFollowers(failure string, restAfter time.Duration, condition func() bool) {
+	began := s.now
+	defer func() { s.clients.stopped = false }()
+	s.await(failure, func() bool {
+		s.clients.stopped = s.now > began+restAfter
+		return condition()
+	})
+}
+
 func (s *splits) take(step replica.SplitStep, needless func() bool) {
 	step.From, step.Version = s.version, uint64(s.trueTime())
-	s.drive("the step "+string(step.Verb)+" is not taken", s.machines, func() func(*replica.Node) bool {
+	s.drive("the step "+string(step.Verb)+" is not taken", s.groups[0], func() func(*replica.Node) bool {
 		a := &replica.Amendment{SplitStep: step}
 		return func(n *replica.Node) bool {
 			switch err := a.Advance(n); {
@@ -244,7 +271,9 @@ func (s *splits) awaitChild(step replica.SplitStep, child []*machine) {
 				for _, m := range others {
 					if m.process != nil && m.process.votes() {
 						s.reach("emptied the folder of a child that had no majority")
-						m.wipe()
+						if m.wipe(); m.id < s.replicas { // its flags are a first voter's
+							m.follows = addressesOf(s.groups[0])
+						}
 						m.start()
 					}
 				}
@@ -290,7 +319,7 @@ func (s *splits) conclude() {
 			s.failf("without any accident, %v got %v", r.args, r.reply)
 		}
 	}
-	fresh := s.newStoreEdge(0).dial()
+	fresh := s.startEdge().dial()
 	for _, key := range slices.Concat(plainKeys, richKeys) {
 		var r *request
 		s.await("nobody serves "+key, func() bool {
@@ -300,10 +329,12 @@ func (s *splits) conclude() {
 			return r.ran()
 		})
 	}
+	most := len(plainKeys) + len(richKeys) + 1
 	if s.admins != nil {
 		s.admins.conclude()
+		most += s.admins.listers.mostKeysSince(s.now)
 	}
-	s.await("keys are kept twice", func() bool { return s.keysKept() <= len(plainKeys)+len(richKeys)+1 })
+	s.await("keys are kept twice", func() bool { return s.keysKept() <= most })
 	for _, m := range s.followers {
 		m.kill()
 	}

@@ -2,7 +2,14 @@
 
 package sim
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
 
 func TestSplitSeeds(t *testing.T) {
 	t.Parallel()
@@ -31,7 +38,9 @@ func TestPlansAndIDsInSplits(t *testing.T) {
 	for _, err := range result.Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -plans -trace -seed N", err)
 	}
-	for _, path := range []string{"changed a plan in several groups", "used a forgotten id again"} {
+	for _, path := range []string{
+		"changed a plan in several groups", "used a forgotten id again", "flushed several groups", "changed a group's voters", "started an edge beside a silent successor",
+	} {
 		if result.Reached[path] == 0 {
 			t.Errorf("no run %s, so this proves nothing about that", path)
 		}
@@ -55,6 +64,27 @@ func TestAFollowerThatHasFetchedItsStateBecomesAWitness(t *testing.T) {
 func TestManySmallDeltasKeepTheCatalogInItsRoom(t *testing.T) {
 	t.Parallel()
 	for _, err := range Campaign(RunSplits, 211, 1, 1).Failures {
+		t.Error(err)
+	}
+}
+
+func TestVotersThatCanConcludeASplitRememberItsEndInFormat8(t *testing.T) {
+	shape := plainShape(3)
+	shape.foundedIn, shape.moreCatalogBytes = format.Eight, 6<<10
+	s := &splits{changes: newChanges(shape, rand.New(rand.NewPCG(1, 0)), nil), calm: true}
+	result := s.run(1, func() {
+		s.rehearsals, s.children, s.groups, s.clients = rehearsals{}, map[uint64]*oracle{}, [][]*machine{s.machines}, new(clients)
+		s.settle()
+		step := replica.SplitStep{Slots: slot.Set{slot.Part(1, 2)}, Followers: addressesOf(s.followers[:1]), KeepMembers: true}
+		for _, step.Verb = range []slot.Verb{slot.VerbCount, slot.VerbTry, slot.VerbPlan, slot.VerbCede, slot.VerbRelease} {
+			s.take(step, nil)
+		}
+		s.runFor(100 * ms)
+		if n := s.machines[0].process.node; n.Format() != format.Eight || !n.Ownership().Unconcluded() {
+			t.Errorf("in format %d the slots are %+v", n.Format(), n.Ownership())
+		}
+	})
+	for _, err := range result.Failures {
 		t.Error(err)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,11 +23,20 @@ type storeEdge struct {
 	ways      []*edge
 	loss      float64
 	nextFlush alarm
+
+	followsVoters, hearsOldReplicas bool
 }
 
-func (w *world) newStoreEdge(loss float64) *storeEdge {
+func (w *world) newStoreEdge(loss float64) *storeEdge { return w.newStoreEdgeOf("", loss, w.machines) }
+
+// newStoreEdgeOf takes nil for a group that never answers.
+func (w *world) newStoreEdgeOf(store string, loss float64, list ...[]*machine) *storeEdge {
 	s := &storeEdge{w: w, loss: loss}
-	s.router = route.New([]*route.Group{s.reach(addressesOf(w.machines))}, "")
+	var groups []*route.Group
+	for _, machines := range list {
+		groups = append(groups, s.reach(addressesOf(machines)))
+	}
+	s.router = route.New(groups, store)
 	s.router.Reach = s.reach
 	w.oracle.submitted[identity(command.Command(command.DoNothing))] = true // its probe
 	return s
@@ -40,8 +50,8 @@ func addressesOf(machines []*machine) (addresses []string) {
 }
 
 func (s *storeEdge) reach(addresses []string) *route.Group {
-	g := route.NewGroup(route.Name(addresses), s.w.edgeConfig(len(addresses)))
-	e := &edge{w: s.w, cluster: g.Client(), links: make([]*edgeLink, len(addresses)), loss: s.loss, store: s, group: g}
+	g := route.NewGroup(fmt.Sprint("the group at ", addresses), s.w.edgeConfig(max(len(addresses), 1)))
+	e := &edge{w: s.w, cluster: g.Client(), links: make([]*edgeLink, len(addresses)), loss: s.loss, store: s, group: g, voters: addresses}
 	for _, address := range addresses {
 		e.machines = append(e.machines, machineAt(address))
 	}
@@ -53,9 +63,7 @@ func (s *storeEdge) reach(addresses []string) *route.Group {
 func (s *storeEdge) wake(delay time.Duration) {
 	s.nextFlush.set(s.w, delay, func() {
 		next, _ := s.router.Flush(s.w.now, func(group int, out *session.Effects) { s.ways[group].perform(out) })
-		if fault := s.router.View().Fault; fault != nil {
-			s.w.failf("an edge finds that %w", fault)
-		}
+		s.checkMap()
 		s.wake(max(next-s.w.now, 20*us))
 	})
 }
@@ -107,7 +115,8 @@ func (e *edge) hearHello(l *edgeLink) {
 	if l.slots = e.slotsOf(l.process); e.store == nil {
 		e.cluster.LinkUp(e.w.now, l.index, e.pongOf(l.process))
 	} else {
-		e.group.LinkUp(e.w.now, l.index, e.pongOf(l.process), l.slots)
+		e.group.LinkUp(e.w.now, l.index, e.noteWord(l, e.pongOf(l.process)), l.slots)
+		e.hearVoters(e.tiesOf(l.process))
 	}
 }
 
@@ -115,7 +124,7 @@ func (e *edge) hearPong(l *edgeLink, pong session.Pong) {
 	if e.store == nil {
 		e.cluster.Pong(e.w.now, l.index, pong)
 	} else {
-		e.group.Pong(e.w.now, l.index, pong, l.slots)
+		e.group.Pong(e.w.now, l.index, e.noteWord(l, pong), l.slots)
 	}
 }
 

@@ -35,14 +35,14 @@ func (s *Server) Fence(ctx context.Context) error {
 func (s *Server) passFence() error {
 	ctx, cancel := context.WithTimeout(context.Background(), s.settings.GiveUp)
 	defer cancel()
-	var f fence
+	var f ListingFence
 	var obstacle error
 	err := s.await(ctx, func(n *Node) bool {
 		if obstacle = s.whyNoFence(); obstacle != nil {
 			return true
 		}
 		defer s.mailbox.loop.Wake() // to send the barrier
-		return f.advance(n)
+		return f.Advance(n)
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		return errUnfenced

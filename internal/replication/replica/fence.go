@@ -89,6 +89,12 @@ func (r *BackupRequest) Agreed(n *Node) (bool, error) {
 	return agreed, err
 }
 
+// ListingFence is the one that Server.Fence waits for.
+type ListingFence struct{ fence }
+
+// Advance reports whether it has been passed.
+func (f *ListingFence) Advance(n *Node) bool { return f.advance(n) }
+
 // fence is a barrier of a replica's own. Once that is in its base, so is every
 // command that any replica had acknowledged before.
 type fence struct {
