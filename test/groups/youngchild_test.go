@@ -1,8 +1,10 @@
 package groups
 
 import (
+	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -63,12 +65,17 @@ func TestAChildIsNotFoundedAgainWhileOneOfItsDisksHasWhatItAnswered(t *testing.T
 		must(t, errors.Join(p.Wipe(), p.Reboot(), os.CopyFS(p.Dir, os.DirFS(filepath.Join(copies, p.Name)))))
 	}
 	child[2].Freeze()
-	for _, p := range child[:2] {
-		must(t, errors.Join(p.Start(), p.WaitReady(localtest.Context(t))))
+	must(t, errors.Join(child[0].Start(), child[1].Start()))
+	following, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if errors.Join(child[0].WaitReady(following), child[1].WaitReady(following)) != nil {
+		t.Log("the old copies do not follow, so they may have found the barrier after all")
 	}
 	child[2].Thaw()
-	out := tool(t, false, "the old one keeps them", splitOf(c.Replicas, "--wait", "3s")...)
-	if got := connect(t, c.Edges[0]).ask("GET {a}"); strings.Contains(out, "now belong") || got != "70" && !strings.HasPrefix(got, "TRYAGAIN") {
+	// It fails, unless those have found the barrier and then caught up with the third.
+	out, _ := exec.CommandContext(localtest.Context(t), localtest.Binary(t), splitOf(c.Replicas, "--wait", "3s")...).CombinedOutput()
+	got := connect(t, c.Edges[0]).ask("GET {a}")
+	if !strings.Contains(string(out), "first checkpoint") || strings.Contains(string(out), "now belong") || got != "70" && !strings.HasPrefix(got, "TRYAGAIN") {
 		t.Errorf("the key reads %s after:\n%s", got, out)
 	}
 }
