@@ -821,6 +821,12 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3706: [What one side of a split kept of the other's](3706-what-a-parent-kept-of-its-childs.md)
 - 3707: [A repair of plans stopped at the first group that was down](3707-a-repair-stopped-at-the-first-group.md)
 - 3708: [A restored parent took its child for lost](3708-a-restored-parent-took-its-child-for-lost.md)
+- 3709: [A scan ended at an edge that had missed a split](3709-a-scan-ended-at-an-edge-that-had-missed-a-split.md)
+- 3710: [The standing checks of groups](3710-standing-checks-of-groups.md)
+- 3711: [Changes of plans in format 8](3711-changes-of-plans-in-format-8.md)
+- 3712: [`split` did not see scripts that call `TH.FORGET`](3712-split-did-not-see-scripts-that-forget.md)
+- 3713: [What stays open with groups](3713-what-stays-open-with-groups.md)
+- 3714: [In format 8, a split that was killed late could not be finished](3714-a-late-kill-of-split-in-format-8.md)
 - 3800: [init beside voters that are down](3800-init-beside-voters-that-are-down.md)
 - 3801: [A follower that cannot compare stops](3801-a-follower-that-cannot-compare-stops.md)
 - 3802: [A second invitation spoiled a candidate's marker](3802-a-second-invitation-spoiled-a-marker.md)
