@@ -349,3 +349,29 @@ func TestOneCloseThatChargesTwiceIsCaught(t *testing.T) {
 		t.Fatalf("%d wrong answers, audit %+v, check %v", report.Wrong, report.Audit, verdict.Err())
 	}
 }
+
+// Each call draws on a user's allowance, then on its team's, and then on its organisation's credit, and a
+// whole backlog of them is lost. check can decide neither, so the audit alone judges this.
+func TestDeepPipelinesOfSharedSpendsStayExactWhenAnAddressDies(t *testing.T) {
+	store := submittest.New(submittest.Options{})
+	var doomed atomic.Pointer[frontEnd]
+	var seen atomic.Int64
+	slam := sync.OnceFunc(func() {
+		time.Sleep(50 * time.Millisecond)
+		doomed.Load().slam()
+	})
+	doomed.Store(openFrontEnd(t, meddler{store, func(commands submit.Pack) {
+		if _, first, _, _ := commands.Next(); command.Command(first).HasJoint() && seen.Add(int64(commands.Count())) >= 100 {
+			slam()
+		}
+	}}))
+	c := small("plans", doomed.Load(), openFrontEnd(t, store))
+	copy(c.Spec.Streams[0].Checks, []workload.Check{
+		{Op: "spend", Allowance: 10_000, PeriodMs: 86_400_000}, {Op: "then", SharedBy: 10, Allowance: 100_000}, {Op: "then", SharedBy: 100},
+	})
+	c.Spec.Streams[0].HoldMs, c.Spec.Phases[0].Seconds, c.Retries = 30, 1.5, 1
+	report := must(workload.Run(t.Context(), c)).Report()
+	if err := report.Err(); err != nil || seen.Load() < 100 || report.Audit.Keys == 0 || report.Audit.Leeway != 0 {
+		t.Errorf("%v after %d commands at that address; the audit is %+v", err, seen.Load(), report.Audit)
+	}
+}

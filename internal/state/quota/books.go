@@ -251,12 +251,17 @@ func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most nee
 	}
 	record, ofBooks := ks.booksKeyOf(op), needNew
 	f.paidBytes = max(f.paidBytes-int32(booksFootprint(op).MemoryBytes), 0)
+	paidForKey := f.paidBytes
 	if b := ks.table.Get(record); decodeRemembered(b).deadline > ks.clock {
 		ofBooks = needSmallGrowth
 		f.paidBytes += int32(recordFootprint(spaceOnce, len(record.Name), len(b)).MemoryBytes)
 		if most == needForHold { // a raise adds nothing to them, and a close one period, for which its draw has paid
 			f.prepaidBytes += int32(booksFootprint(op).minus(recordFootprint(spaceOnce, len(record.Name), len(b))).MemoryBytes)
 		}
+	}
+	if op.N == 0 && !op.Flags.Any(command.FlagHeld) { // a look writes no books
+		f.prepaidBytes = int32(booksFootprint(op).MemoryBytes) - (f.paidBytes - paidForKey)
+		return f
 	}
 	f.need = max(f.need, ks.orCrowded(min(most, ofBooks), record, op.Key, rememberedBytes+maxBooksBytes))
 	return f

@@ -137,6 +137,7 @@ func (ks *keyspace) recordsFootprint() Footprint {
 	f = f.plus(budgetDrawFootprint.times(ks.budgetDraws)).plus(sinceFootprint.times(ks.datedBuckets))
 	f.MemoryBytes += contents + keys.Records*keyMemoryBytes + holds.Records*holdMemoryBytes + ids.Records*onceMemoryBytes +
 		max(sparseIndex, 0) + ks.unpaidNodeBytes() + ks.openHolds.bytes()
+	f.MemoryBytes += ks.openHolds.sparseBytes() + ks.jointHolds.sparseBytes()
 	f.SnapshotBytes += contents + keys.Records*keyEntryBytes + holds.Records*holdEntryBytes + ids.Records*onceEntryBytes
 	return f
 }

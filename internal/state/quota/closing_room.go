@@ -20,7 +20,7 @@ func prepayBudgets(f Finding, body command.Parts) {
 			continue
 		}
 		if op.Kind == command.KindDebit && op.N < mostPrepaidCost && spellsKey(op.Key, int(body[0].Count)) {
-			f[0].prepaidBytes = int32(opGrowth(op).MemoryBytes) - f[0].paidBytes
+			f[0].prepaidBytes = min(f[0].prepaidBytes+int32(keyMemoryBytes+len(op.Key)), int32(opGrowth(op).MemoryBytes)-f[0].paidBytes)
 		}
 		f = f[1:]
 	}

@@ -25,6 +25,8 @@ type endings struct {
 	// bounds has, for each block, an ending that none of its own comes after, and none of the next block's before.
 	bounds []ending
 	count  int64
+	// capacity is that of all the blocks together.
+	capacity int64
 	// While the list is gathering, add only appends to gathered. Nothing else may be done with it until sortGathered.
 	gathering bool
 	gathered  []ending
@@ -37,6 +39,22 @@ const (
 )
 
 func (l *endings) bytes() int64 { return l.count * endingBytes }
+
+// sparseBytes is what blocks that removals have thinned take beyond that. The first few are left to the runtime's reserve.
+func (l *endings) sparseBytes() int64 {
+	const blockBytes, uncounted = 24 + 16, 64 << 10
+	return max(l.capacity*16+int64(len(l.blocks))*blockBytes-l.bytes()-uncounted, 0)
+}
+
+// setBlock is for a list that may be in other memory.
+func (l *endings) setBlock(block int, list []ending) {
+	l.blocks[block], l.capacity = list, l.capacity+int64(cap(list)-cap(l.blocks[block]))
+}
+
+func (l *endings) insertBlock(block int, list []ending, bound ending) {
+	l.blocks, l.bounds = slices.Insert(l.blocks, block, nil), slices.Insert(l.bounds, block, bound)
+	l.setBlock(block, list)
+}
 
 // find returns where the first ending that is not before x is, or would be added to its block.
 func (l *endings) find(x ending) (block, at int) {
@@ -71,7 +89,7 @@ func (l *endings) sortGathered() {
 		l.add(rest[0])
 	}
 	for block := range slices.Chunk(rest, blockEndings/2) {
-		l.blocks, l.bounds = append(l.blocks, slices.Clone(block)), append(l.bounds, block[len(block)-1])
+		l.insertBlock(len(l.blocks), slices.Clone(block), block[len(block)-1])
 	}
 }
 
@@ -82,17 +100,17 @@ func (l *endings) add(x ending) {
 	}
 	block, at := l.find(x)
 	if len(l.blocks) == 0 {
-		l.blocks, l.bounds = append(l.blocks, nil), append(l.bounds, x)
+		l.insertBlock(0, nil, x)
 	} else if block == len(l.blocks) {
 		block--
 		at, l.bounds[block] = len(l.blocks[block]), x
 	}
 	l.count++
 	list := slices.Insert(l.blocks[block], at, x)
-	if l.blocks[block] = list; len(list) == blockEndings {
+	if l.setBlock(block, list); len(list) == blockEndings {
 		early := slices.Clone(list[:blockEndings/2])
 		l.blocks[block] = list[:copy(list, list[len(early):])]
-		l.blocks, l.bounds = slices.Insert(l.blocks, block, early), slices.Insert(l.bounds, block, early[len(early)-1])
+		l.insertBlock(block, early, early[len(early)-1])
 	}
 }
 
@@ -111,9 +129,10 @@ func (l *endings) remove(x ending) {
 // tidy frees what a block no longer needs.
 func (l *endings) tidy(block int) {
 	if list := l.blocks[block]; len(list) == 0 {
+		l.setBlock(block, nil)
 		l.blocks, l.bounds = without(l.blocks, block), without(l.bounds, block)
 	} else if 8*len(list) <= cap(list) {
-		l.blocks[block] = slices.Clone(list)
+		l.setBlock(block, slices.Clone(list))
 	}
 }
 
@@ -160,7 +179,7 @@ func (l *endings) dropThrough(time command.Time) {
 	block, at := l.find(ending{time: time + 1})
 	l.count -= int64(at)
 	for _, list := range l.blocks[:block] {
-		l.count -= int64(len(list))
+		l.count, l.capacity = l.count-int64(len(list)), l.capacity-int64(cap(list))
 	}
 	clear(l.blocks[:block])
 	if l.blocks, l.bounds = l.blocks[block:], l.bounds[block:]; at > 0 {

@@ -58,10 +58,16 @@ func (src *source) hasFunds(owned Int128) bool {
 	return src.allowanceLeft() > 0 || owned.Plus(src.overdraft).positive()
 }
 
-// noteFunds takes over from the cells of keys with a plan, whose counters alone do not say whether they have run out.
+// hasMoreThanItsCounter reports a source whose counter alone does not say whether it has run out.
+func (s *spending) hasMoreThanItsCounter(i int) bool {
+	op := &s.all.ops[i]
+	return op.UsesBooks() || op.IsSource() && s.sources[i].overdraft > 0 && !s.e.hasEventsOfFormat8()
+}
+
+// noteFunds takes over from the cells of those.
 func (s *spending) noteFunds() {
 	for i := range s.all.ops {
-		if src := &s.sources[i]; s.all.ops[i].UsesBooks() {
+		if src := &s.sources[i]; s.hasMoreThanItsCounter(i) {
 			src.hadFunds, s.cell(i).hadFunds = src.hasFunds(src.owned), false
 		}
 	}
@@ -74,17 +80,12 @@ var usualAlerts = []byte{80}
 func (s *spending) noteUse() {
 	for i := range s.all.ops {
 		src, c := &s.sources[i], s.cell(i)
-		if !s.all.ops[i].UsesBooks() || !s.e.hasFeed() {
+		if !s.hasMoreThanItsCounter(i) || !s.e.hasFeed() {
 			continue
 		}
-		alerts := src.account.alerts
-		if len(alerts) == 0 {
-			alerts = usualAlerts
+		if s.all.ops[i].UsesBooks() {
+			s.noteThresholds(src.account, c)
 		}
-		for _, percent := range alerts {
-			s.noteThreshold(src.account, c, percent)
-		}
-		s.noteThreshold(src.account, c, 100)
 		owned := src.owned
 		if s.draws == nil { // other checks may have the same key
 			owned = s.e.balanceWithHolds(&c.value)
@@ -93,6 +94,17 @@ func (s *spending) noteUse() {
 			s.e.noteExhaustion(c.key.Name, c.now, owned)
 		}
 	}
+}
+
+func (s *spending) noteThresholds(a *account, c *cell) {
+	alerts := a.alerts
+	if len(alerts) == 0 {
+		alerts = usualAlerts
+	}
+	for _, percent := range alerts {
+		s.noteThreshold(a, c, percent)
+	}
+	s.noteThreshold(a, c, 100)
 }
 
 func (s *spending) noteThreshold(a *account, c *cell, percent byte) {

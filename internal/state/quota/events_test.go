@@ -61,6 +61,8 @@ func TestWhatIsAnEvent(t *testing.T) {
 		"set k 5; reserve k h 5 9; debit k 1; add k -5":                                                                                  "0 refused k 1 0; 0 exhausted k 0 0",
 		"set k 1; debit k 1; set k 3; debit k 4":                                                                                         "0 exhausted k 0 0; 0 refused k 4 3",
 		"plan set p 10 0 1000; debit k 1; spend 10 k=p":                                                                                  "0 refused k 1 0; 0 threshold k 80 0; 0 threshold k 100 0; 0 exhausted k 0 0",
+		"plan set p 0 5 1000; set j 2; spend 2 k=p j; @1; spend 5 k=p j":                                                                 "1 exhausted j 0 -5",
+		"plan set p 0 5 1000; set j 2; hold h 9 spend 7 k=p j; @1; close h 30000 spend 7 k=p j":                                          "1 exhausted j 0 -5",
 		"set j 70; set k 1; spend 99 k j":                                                                                                "0 refused k 99 1",
 		"set k 9; @1; debit k 50; @2; add k -9":                                                                                          "1 refused k 50 9; 1 exhausted k 0 0",
 		"set k 9; add k -9; @1; debit k 5; @1500":                                                                                        "1 exhausted k 0 0; 1 refused k 5 0",

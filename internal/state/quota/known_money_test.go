@@ -29,3 +29,34 @@ func TestEveryRaiseAmongManyChecksGoesBackToItsOwnStep(t *testing.T) {
 		return refundSixteenRaises(1000, command.MaxChecks)
 	})
 }
+
+// The key has used 90 in a period that ended before that of its last plan began.
+func TestBooksRememberEachMoveToShorterPeriods(t *testing.T) {
+	m, start := NewMachine(worldConfig), epoch-epoch%(3600*command.Second)+3600*command.Second
+	for i, step := range []struct{ atS, periodS, n int64 }{{0, 3600, 1}, {3600, 600, 90}, {4200, 100, 1}, {4300, 10, 1}} {
+		apply(m, parse(fmt.Sprint("plan set p", i, " 100 0 ", 1000*step.periodS)), start)
+		apply(m, parse(fmt.Sprint("spend ", step.n, " k=p", i)), start.PlusMs(1000*step.atS))
+	}
+	apply(m, parse("plan set last 100 0 200000"), start)
+	knownbug.Expect(t, "A key that has moved to shorter periods three times can get too little allowance.", `gets \[1 10 `, func() error {
+		return errUnlessReplyBegins(m, "spend 0 k=last", start.PlusMs(4310_000), "[1 99 ")
+	})
+}
+
+func TestSpendsOnExistingBooksGoOnInAShareThatWasLowered(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	for _, line := range []string{"plan set p 99 0 month1", "set a:k 5", "spend 1 a:k=p"} {
+		l.do(parse(line))
+	}
+	l.grab("long keys", "a:", new(int))
+	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
+	if look := l.do(parse("spend 0 a:k=p")); look.Code() != 0 {
+		t.Errorf("a look gets %v", look)
+	}
+	knownbug.Expect(t, "A share that is lowered below its use refuses spends under a plan.", `gets OOM`, func() error {
+		if reply := l.do(parse("spend 1 a:k=p")); reply.Code() != 0 {
+			return fmt.Errorf("a spend gets %v", reply)
+		}
+		return nil
+	})
+}

@@ -80,3 +80,13 @@ func TestNoLimitTakesTheNameOfAHeldAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAnExpiredBalancePaidIsNotChargedToTheNextPeriod(t *testing.T) {
+	m := NewMachine(worldConfig)
+	for _, line := range []string{"plan set p 100 0 1000", "spend 100 k=p", "set k 50 500", "hold h 9000 spend 30 k=p"} {
+		apply(m, parse(line), epoch)
+	}
+	if err := errUnlessReplyBegins(m, "close h 30000 spend 35 k=p", at(1001), "[1 [1 95 35 "); err != nil {
+		t.Error(err)
+	}
+}

@@ -47,6 +47,7 @@ func (ld *Load) trials() []trial {
 		{"new-key-in-a-full-room", 20 * time.Millisecond, newKeyInAFullRoom},
 		{"huge-sum", 500 * time.Millisecond, hugeSum},
 		{"metered-call", 10 * time.Millisecond, meteredCall},
+		{"refund-to-a-busy-bucket", 300 * time.Millisecond, refundToABusyBucket},
 		{"lapsed-call", 50 * time.Millisecond, lapsedCall},
 		// Each listing makes a barrier, and frequent ones would hide a command's stale time.
 		{"fresh-listing", 2 * time.Second, freshListing},

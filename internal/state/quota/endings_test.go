@@ -1,0 +1,54 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+	"unsafe"
+)
+
+// Most holds are settled, and the rest linger.
+func TestTheMemoryOfSparseEndingsIsCounted(t *testing.T) {
+	m := NewMachine(feedConfig)
+	apply(m, parse("set k 1000000"), epoch)
+	const holds = 64_000
+	for i := range holds {
+		apply(m, parse(fmt.Sprint("reserve k ", i, " 1 ", 1_000_000-i)), epoch)
+	}
+	for i := range holds {
+		if i%32 >= 9 {
+			apply(m, parse(fmt.Sprint("settle k ", i, " 1")), epoch)
+		}
+	}
+	var taken int64
+	for _, block := range m.openHolds.blocks {
+		taken += int64(cap(block))*int64(unsafe.Sizeof(ending{})) + int64(unsafe.Sizeof(block)+unsafe.Sizeof(ending{}))
+	}
+	with := m.Footprint().MemoryBytes
+	m.openHolds = endings{}
+	if counted := with - m.Footprint().MemoryBytes; counted+64<<10 < taken {
+		t.Errorf("the endings take %d bytes, and count for %d", taken, counted)
+	}
+}
+
+// They are too few for the outlook to be doubted, however large they are.
+func TestAFewLargeHoldsOfADeletedKeyAreSweptInTheEnd(t *testing.T) {
+	m, key := NewMachine(Config{Chunks: 16}), fmt.Sprintf("%0512d", 0)
+	for i := range 50 * littleOfALap {
+		apply(m, parse(fmt.Sprint("set ", i, " 1")), epoch)
+	}
+	before := m.Footprint()
+	apply(m, parse("set "+key+" 99"), epoch)
+	for i := range 40 {
+		apply(m, parse(fmt.Sprintf("reserve %s %0512d 1 999999", key, i)), epoch)
+	}
+	goRound(m)
+	apply(m, parse("del "+key), epoch)
+	m.Barrier(at(1))
+	steps := 0
+	for ; m.table.Usage(spaceHolds).Records > 0 && steps < 1000; steps++ {
+		m.Sweep()
+	}
+	if m.Footprint().SnapshotBytes != before.SnapshotBytes {
+		t.Errorf("after %d steps the store takes %v, and not %v", steps, m.Footprint(), before)
+	}
+}
