@@ -812,6 +812,11 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3608: [Events of one moment keep their order](3608-events-of-one-moment-keep-their-order.md)
 - 3609: [A held allowance keeps its key's kind and name](3609-a-held-allowance-keeps-its-name.md)
 - 3610: [The checks change balances under open calls](3610-the-checks-change-balances-under-open-calls.md)
+- 3611: [Sparse endings were not counted](3611-sparse-endings-were-not-counted.md)
+- 3612: [Three moves to shorter periods](3612-three-moves-to-shorter-periods.md)
+- 3613: [A lowered share refuses spends](3613-a-lowered-share-refuses-spends.md)
+- 3614: [Exhausted ignored an overdraft](3614-exhausted-ignored-an-overdraft.md)
+- 3615: [Four bugs of scripts and holds that stay open](3615-four-bugs-of-scripts-and-holds-that-stay-open.md)
 - 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
 - 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
 - 3702: [A parent refilled its damaged child](3702-a-parent-refilled-its-damaged-child.md)
