@@ -30,28 +30,26 @@ func flushKeys(r *request, name string, args [][]byte, doomed func(database int)
 	if err := r.user.AllowEverywhere(name); err != nil {
 		return err
 	}
-	return r.atBrowser(false, func() error { return deleteDoomed(r, name, doomed) }) // a fresh scan has a fence of its own
-}
-
-func deleteDoomed(r *request, name string, doomed func(database int) bool) error {
 	r.auditAction(name, fmt.Sprint("from database ", r.database))
-	for cursor, begun := command.FreshScan, false; cursor != 0; begun = true {
-		var keys [][]byte
-		err := r.browse(func(ctx context.Context) (err error) {
-			cursor, keys, err = r.server.config.Browser.Scan(ctx, cursor, flushCount)
-			return err
-		})
-		if err != nil && !begun {
-			return err
-		}
-		if err == nil {
-			err = deleteAll(r, slices.DeleteFunc(keys, func(key []byte) bool {
+	for cursor, begun := command.FreshScan, false; cursor != 0; { // a fresh scan has a fence of its own
+		err := r.atBrowser(false, func() error { // a turn for each page, or all other listings would wait for the end
+			var keys [][]byte
+			if err := r.browse(func(ctx context.Context) (err error) {
+				cursor, keys, err = r.server.config.Browser.Scan(ctx, cursor, flushCount)
+				return err
+			}); err != nil {
+				return err
+			}
+			begun = true
+			return deleteAll(r, slices.DeleteFunc(keys, func(key []byte) bool {
 				database, _ := command.SplitKey(key)
 				return !doomed(database)
 			}))
-		}
-		if err != nil {
+		})
+		if err != nil && begun {
 			return fmt.Errorf("UNKNOWN some keys may be deleted and others not; send it again (%w)", err)
+		} else if err != nil {
+			return err
 		}
 	}
 	return r.ok()

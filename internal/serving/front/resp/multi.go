@@ -69,7 +69,13 @@ func answerExec(r *request, _ [][]byte) error {
 	}
 	cmd := append(command.AppendGroup(r.translator.Out[:0], command.KindMulti, t.count), t.parts...)
 	r.translator.Out = cmd
-	if err := cmd.Validate(); err != nil {
+	err := cmd.Validate()
+	if err == nil {
+		if confined := r.user.ConfinePlans(cmd); confined != nil {
+			cmd, err = confined, confined.Validate()
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("EXECABORT Transaction discarded because of: %w", err)
 	}
 	// The user's rights may have shrunk since the parts were queued.

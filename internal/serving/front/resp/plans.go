@@ -2,10 +2,12 @@ package resp
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/books"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
@@ -138,7 +140,10 @@ func answerBooks(r *request, args [][]byte) error {
 	})
 }
 
-// answerTop is TH.TOP. It reads every page, so it keeps out of the turns of other listings.
+// rankingsAtOnce each hold a page and a list of rows.
+const rankingsAtOnce = 4
+
+// answerTop is TH.TOP. It reads every page, so it keeps out of the turns of other listings, and a user has only one of its own.
 func answerTop(r *request, args [][]byte) error {
 	t := syntax.Reader{Args: args}
 	prefix, n := bytes.Clone(t.Bytes()), t.NamedInt("n")
@@ -146,7 +151,18 @@ func answerTop(r *request, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return r.aside(r.server.config.Fence, r.server.ranking, func() error {
+	name := r.user.Name()
+	own, _ := r.server.rankingOf.LoadOrStore(name, share.NewTurns(1))
+	return r.aside(r.server.config.Fence, own.(*share.Turns), func() error {
+		if err := r.browse(func(ctx context.Context) error {
+			if !r.server.ranking.Take(name, ctx.Done()) {
+				return ctx.Err()
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		defer r.server.ranking.Release()
 		if q.AtMs == books.EveryPeriod {
 			q.AtMs = r.server.config.Browser.Now().UnixMilli()
 		}

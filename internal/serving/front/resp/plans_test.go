@@ -84,3 +84,16 @@ func TestASpenderHasOneAllowanceWhateverItSelects(t *testing.T) {
 		w.expect("OK", want, want)
 	}
 }
+
+func TestAQueuedScriptLosesAPlanThatIsRevokedBeforeExec(t *testing.T) {
+	g := startGuarded(t, Config{})
+	g.login("default").play(`TH.PLAN SET p ALLOWANCE 9 → OK`)
+	w := g.login("gateway")
+	w.send("MULTI", "EVAL "+relay+" 1 usage:k TH.SPEND usage:k 1 PLAN p")
+	w.expect("OK", "QUEUED")
+	g.write("users.yaml", "users: [{name: gateway, role: spend, prefixes: [], owns: ['usage:'], secret_file: s}]")
+	if err := g.server.config.Users.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	w.play("EXEC → [-NOPERM…under the plan 'p'…")
+}

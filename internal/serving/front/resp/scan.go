@@ -121,6 +121,9 @@ func (r *request) atBrowser(fenced bool, work func() error) error {
 
 // browse asks the Browser.
 func (r *request) browse(ask func(context.Context) error) (err error) {
+	if r.server.submitsNoMore.Load() {
+		return cannotRead(errors.New("the process is stopping"))
+	}
 	ctx, cancel := context.WithTimeout(r.server.closed, timeouts.RESPBrowse)
 	defer cancel()
 	r.unlocked(func() { err = ask(ctx) })

@@ -45,6 +45,8 @@ type Server struct {
 	// Those who load or look for a script wait for other processes, and take loading.
 	// TH.PLAN waits for the cluster, and takes planning. TH.TOP takes ranking.
 	answering, surveying, loading, planning, ranking *share.Turns
+	// rankingOf has a turn for each user, by name, which comes before one of ranking.
+	rankingOf sync.Map
 	// misses belongs to whoever has the turn of loading.
 	misses misses
 
@@ -81,7 +83,7 @@ func NewServer(config Config) *Server {
 	}
 	s.reserve = share.NewPool(int(ReserveBytes(s.limits.MaxBufferBytes)))
 	s.answering, s.surveying, s.loading = share.NewTurns(1), share.NewTurns(1), share.NewTurns(1)
-	s.planning, s.ranking = share.NewTurns(16), share.NewTurns(1)
+	s.planning, s.ranking = share.NewTurns(16), share.NewTurns(rankingsAtOnce)
 	s.scripts, s.parsing = cmp.Or(config.Scripts, new(library.Library)), newParsingBudget()
 	s.entrance = limit.NewEntrance(config.Loop, config.Log)
 	s.closed, s.cancel = context.WithCancel(context.Background())
