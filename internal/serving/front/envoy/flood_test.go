@@ -121,6 +121,16 @@ func dialFlooded(t *testing.T, server, client *tls.Config) *grpc.ClientConn {
 	return conn
 }
 
+func TestAFloodAdmitsManyDescriptorsThatCannotRefuse(t *testing.T) {
+	got := callAs(dialFlooded(t, nil, nil), "", "shop", slices.Repeat([]string{"staff=bob"}, maxDescriptors+1)...)
+	knownbug.Expect(t, "In a flood, a request of Envoy's with over 256 descriptors is refused whatever its rules.", `^OVER_LIMIT`, func() error {
+		if !strings.HasPrefix(got, "OK") {
+			return fmt.Errorf("%.100s", got)
+		}
+		return nil
+	})
+}
+
 func TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse(t *testing.T) {
 	conn := dialFlooded(t, nil, nil)
 	for descriptors, want := range map[string]string{
