@@ -57,6 +57,10 @@ tools:
 sim:
 	go run ./internal/lab/sim/simulate -seeds 10000 $(ARGS)
 
+# 2,500 more that begin in an earlier format.
+sim-old:
+	go run ./internal/lab/sim/simulate -old -seeds 2500 $(ARGS)
+
 # 5,000 in which every start is strict, as by default.
 sim-strict:
 	go run ./internal/lab/sim/simulate -strict -seeds 5000 $(ARGS)

@@ -94,6 +94,18 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// With these, each earlier format has a quarter as many seeds as TestSeeds has.
+func TestSeedsInEarlierFormats(t *testing.T) {
+	longtest.Mark(t)
+	seeds := 75
+	if os.Getenv("CI") == "true" {
+		seeds = 750
+	}
+	for _, err := range Campaign(RunOld, *firstSeed, cmp.Or(*seedCount, seeds), 1).Failures {
+		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -old -trace -seed N", err)
+	}
+}
+
 func TestStrictSeeds(t *testing.T) {
 	longtest.Mark(t)
 	result := Campaign(RunStrict, *firstSeed, cmp.Or(*seedCount, 100), 1)

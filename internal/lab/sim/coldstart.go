@@ -207,8 +207,12 @@ func (p *process) needsAnOperator() bool {
 	if p.w.unattended || p.damaged || !p.node.NoDiskToSpare() || p.node.NotReady() != health.Unverified {
 		return false
 	}
-	harmed := slices.DeleteFunc(slices.Clone(p.w.voters()), func(m *machine) bool { return !m.damaged })
-	return len(harmed) >= len(p.w.voters())/2
+	voters := p.w.voters()
+	if p.w.children != nil {
+		voters = p.w.machinesOf(p.ties.Voters)
+	}
+	harmed := slices.DeleteFunc(slices.Clone(voters), func(m *machine) bool { return !m.damaged })
+	return len(harmed) >= len(voters)/2
 }
 
 // vouchFor is the operator, who knows these disks to be sound, and speaks only for those that cannot know it.

@@ -35,6 +35,8 @@ type rehearsals struct {
 	at, gap time.Duration
 	// hollowed has just given up its state. Every majority that includes it is tried.
 	hollowed *machine
+	// instead, if set, is the rehearsal of a world that has several groups.
+	instead func()
 }
 
 func newRehearsals(rng *rand.Rand) rehearsals {
@@ -67,7 +69,7 @@ func (w *world) rehearseIfDue() {
 	if r.rand == nil {
 		return
 	}
-	if m := r.hollowed; m != nil {
+	if m := r.hollowed; m != nil && r.instead == nil {
 		r.hollowed = nil
 		for _, survivors := range w.soundMajorities() {
 			if slices.Contains(survivors, m) {
@@ -79,7 +81,9 @@ func (w *world) rehearseIfDue() {
 	if w.now >= r.at {
 		r.gap = min(r.gap*rehearsalGapGrowth, longestRehearsalGap)
 		r.at = w.now + time.Duration(r.rand.Int64N(int64(r.gap)))
-		if w.circles != nil {
+		if r.instead != nil {
+			r.instead()
+		} else if w.circles != nil {
 			w.rehearseInPool()
 		} else if choices := w.soundMajorities(); len(choices) > 0 {
 			w.rehearse(pick(r.rand, choices...))

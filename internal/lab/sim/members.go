@@ -230,6 +230,7 @@ func (c *changes) changeAmidAccident() {
 	}
 	c.settle()
 	c.checkDuties()
+	c.checkLoneVoter()
 	// A lone voter's disk is a majority, and may have been one between two changes.
 	isMinority := min(len(before), len(c.voters())) > 1 && c.roster.Epoch <= from+1
 	if m := pick(c.rand, slices.Concat(before, c.voters())...); isMinority && c.chance(0.4) {

@@ -27,6 +27,30 @@ func (c *changes) checkDuties() {
 	}
 }
 
+// checkLoneVoter goes by what it does, since a part may have kept an earlier duty.
+func (c *changes) checkLoneVoter() {
+	if voters := c.voters(); len(voters) == 1 && c.err == nil && !c.syncsTwice(voters[0], 3) {
+		c.failf("a lone voter has answered after one sync")
+	}
+}
+
+// syncsTwice reports that each of so many writes has gone through the tail file, which only a write of two syncs does.
+func (c *changes) syncsTwice(m *machine, writes int) bool {
+	read := func() string {
+		f := must(m.disk.Clone().Open("log-tail"))
+		data := make([]byte, must(f.Size()))
+		must(f.ReadAt(data, 0))
+		return string(data)
+	}
+	for range writes {
+		before := read()
+		if c.requireAnswers([]*machine{m}); read() == before {
+			return false
+		}
+	}
+	return true
+}
+
 // copyOfPool returns an aftermath in which some machines have copies of their disks, and all have their flags.
 func (w *world) copyOfPool(copied []*machine) *world {
 	after := w.aftermath()

@@ -66,27 +66,10 @@ func TestTheFirstVoterOfAGrownClusterDoubtsItsDiskAfterAReboot(t *testing.T) {
 func TestAVoterThatIsLeftAloneSyncsAsOftenAsOneThatStartsAlone(t *testing.T) {
 	t.Parallel()
 	withFounders(t, 3, func(c *changes) {
-		m := c.all[0]
-		// Only a write of two syncs goes to the tail file.
-		usesTheTailFile := func() bool {
-			read := func() string {
-				f := must(m.disk.Open("log-tail"))
-				data := make([]byte, must(f.Size()))
-				must(f.ReadAt(data, 0))
-				return string(data)
-			}
-			for range 20 {
-				before := read()
-				if c.requireAnswers(c.all[:1]); read() == before {
-					return false
-				}
-			}
-			return true
-		}
-		if usesTheTailFile() {
+		if c.syncsTwice(c.all[0], 20) {
 			t.Fatal("one of three voters syncs twice, so this proves nothing")
 		}
-		if c.mustSet(0); !usesTheTailFile() {
+		if c.mustSet(0); !c.syncsTwice(c.all[0], 20) {
 			t.Error("a lone voter has answered after one sync")
 		}
 	})

@@ -37,8 +37,12 @@ func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
 		shape.keysBytes, shape.stateBytes = 1<<20, 2<<20
 	}
 	s := &splits{changes: newChanges(shape, rng, trace), calm: calm}
+	split := s.splitAmidBadDisks
+	if withAdmins {
+		split = s.split
+	}
 	return s.run(seed, func() {
-		s.rehearsals, s.children, s.groups = rehearsals{}, map[uint64]*oracle{}, [][]*machine{s.machines}
+		s.rehearsals.instead, s.children, s.groups = func() {}, map[uint64]*oracle{}, [][]*machine{s.machines}
 		s.settle()
 		s.startClients()
 		if withAdmins {
@@ -57,7 +61,7 @@ func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
 			if size > len(spare) {
 				size = 1
 			}
-			s.split(keys[:given], spare[:size])
+			split(keys[:given], spare[:size])
 			keys, spare = keys[given:], spare[size:]
 		}
 		if last := len(s.groups) - 1; withAdmins && s.chance(0.4) {
@@ -181,6 +185,7 @@ func (s *splits) aimAtSplit(child []*machine) {
 	s.trap = func(m *machine, path string) {
 		if aimed(m, path); slices.Contains(splitSteps, path) {
 			s.after(0, s.clients.burst)
+			s.rehearsals.hurry(0.03)
 		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 
 func TestSplitSeeds(t *testing.T) {
 	t.Parallel()
-	seeds, paths := 160, []string{"took the step release", "took the step undo", "gave a child an empty disk"}
+	seeds, paths := 160, []string{"took the step release", "took the step undo", "gave a child an empty disk",
+		"put back a disk from before a split", "rehearsed the loss of a minority of each group"}
 	if testing.Short() {
 		seeds, paths = 12, paths[:1]
 	}

@@ -5,7 +5,6 @@ package sim
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -60,13 +59,22 @@ func TestAnyBareMajorityServesHoweverLongItsReplicasWereAway(t *testing.T) {
 			s.do("ask via 0 INCRBY k 1", "kill 01")
 			s.heal(s.some("234"))
 			s.do("until ready 4", "ask via 4 GET k")
-			// One that was only cut off is ready before it finds that it must fetch the state, and may then lose that read.
-			if strings.HasPrefix(away, "cut") && strings.HasSuffix(s.out.String(), "GET k via 4: UNKNOWN\n") {
-				s.do("until ready 4", "ask via 4 GET k")
-			}
 		})
 		requireLastLine(t, s, `GET k via 4: "2"`)
 	}
+}
+
+func TestAReplicaThatWasCutOffIsNotReadyBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "wait 50ms", "cut * <> 4")
+		s.forgetTerms(s.some("0123"))
+		s.do("stall snapshots 4 300ms", "mend * <> 4", "until ready 4")
+		if s.reached["installed a snapshot"] == 0 {
+			s.failf("it is ready, and has yet to fetch the state")
+		}
+	})
 }
 
 var returnsOfOldDisks = []struct{ old, stop string }{{"34", "crash 34"}, {"34", "kill 34"}, {"4", "crash *"}}

@@ -102,9 +102,9 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 		return
 	}
 	tolerance := command.Time(timeouts.LateStamp + clockSpread + max(from.distance, o.w.distance()))
-	if now := o.w.majorityTime(); now != 0 && (o.w.leeway.slow || o.w.leeway.leapt != 0) {
+	if now := o.w.majorityTime(); now != 0 && (o.w.leeway.unkept > 0 || o.w.leeway.leapt != 0) {
 		// If most clocks go back in a reboot, the cluster goes on from its agreed clock, and no command can be later than that.
-		// With clocks that have never been slow or leapt, time that goes back is no excuse.
+		// Unless clocks have leapt, or a majority has needed a slow one, time that goes back is no excuse.
 		from.reached, missedAt = min(from.reached, now), min(missedAt, now)
 	}
 	switch {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -44,6 +45,14 @@ func (w *world) runSeed(seed uint64, acts func()) Result {
 		w.planUpgrade(earlierFormat(seed), rng)
 	}
 	return w.run(seed, acts)
+}
+
+// RunOld is Run for a cluster that always begins in an earlier format. Those share the few such seeds of the other campaigns.
+func RunOld(seed uint64, trace io.Writer) Result {
+	rng := rand.New(rand.NewPCG(seed, 10))
+	w := newWorld(randomShape(rng), rng, trace)
+	w.planUpgrade(earlierFormat(seed), rand.New(rand.NewPCG(seed, 8)))
+	return w.run(seed, w.weatherStorm)
 }
 
 // newTrial returns another cluster for the same seed. It begins in the format in which this one began.

@@ -35,16 +35,34 @@ type leeway struct {
 	leapt time.Duration
 	// slow means that a calendar has been behind by more than a stamp may be.
 	slow bool
+	// unkept is for how long since then, up to lookedAt, the replicas that had the time and no slow clock have been no majority.
+	unkept, lookedAt time.Duration
 }
 
 func (l *leeway) note(m *machine) {
 	l.subtle = max(l.subtle, m.gain())
 	l.slow = l.slow || m.skew+m.gain() < -timeouts.LateStamp
+	l.noteUnkept(m.w)
 	if lead := m.skew + m.gain(); lead <= 2*clockTolerance {
 		l.subtle = max(l.subtle, lead)
 	} else if l.jumpedAt == 0 {
 		l.jumpedAt = m.w.now
 	}
+}
+
+func (l *leeway) noteUnkept(w *world) {
+	if w.now-l.lookedAt < ms {
+		return
+	}
+	if l.slow {
+		keepers := slices.DeleteFunc(slices.Clone(w.voters()), func(m *machine) bool {
+			return m.skew+m.gain() < -timeouts.LateStamp || m.process == nil || m.process.node == nil || !m.process.node.KeepsTime()
+		})
+		if len(keepers) <= len(w.voters())/2 {
+			l.unkept += w.now - l.lookedAt
+		}
+	}
+	l.lookedAt = w.now
 }
 
 // allowedLead is how far a stamp may be ahead of what a majority of the clocks have shown.
@@ -136,12 +154,8 @@ func (w *world) outliveWrongClocks() {
 	w.reach("ran a bare majority with wrong clocks in it")
 }
 
-// allowForSlowClocks tells the judge that a bare majority with a slow clock in it loses the time for which it was down.
-func (w *world) allowForSlowClocks() {
-	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.skew < 0 }) {
-		w.clockError = w.now
-	}
-}
+// allowForSlowClocks tells the judge how much time the cluster may have lost: that in which any majority needed a slow clock.
+func (w *world) allowForSlowClocks() { w.clockError = w.leeway.unkept }
 
 // leaveBareMajority stops or cuts off the others for a long while, and may restart some that are left.
 func (w *world) leaveBareMajority() {

@@ -49,7 +49,8 @@ func eventuallySays(t *testing.T, p *local.Process, phrases ...string) {
 func TestAReplicaWithoutACoordinatorSaysSo(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	p := withoutCoordinator(t, func(*local.Process) {})[0]
+	others, _ := withoutCoordinator(t, func(*local.Process) {})
+	p := others[0]
 	eventuallySays(t, p, "503 Service Unavailable: not ready: no_coordinator", "\nready:0", "not_ready_reason:no_coordinator",
 		`tallyhouse_not_ready{reason="no_coordinator"} 1`, `tallyhouse_not_ready{reason="log_full"} 0`,
 		": not ready: no_coordinator: no replica coordinates\n", "4 stalled")

@@ -21,11 +21,11 @@ func statusOf(t *testing.T, p *local.Process) replica.Status {
 // withoutCoordinator returns four replicas whose coordinator is frozen, and that
 // will not elect another for an hour. They get that timeout by a restart,
 // because founding a cluster itself takes a few timeouts.
-func withoutCoordinator(t *testing.T, prepare func(*local.Process)) []*local.Process {
+func withoutCoordinator(t *testing.T, prepare func(*local.Process)) (others []*local.Process, frozen *local.Process) {
 	c := localtest.Start(t, local.Config{Replicas: 5, ServeFlags: []string{"--election-timeout", "1s"}})
 	coordinator, err := c.Coordinator(localtest.Context(t))
 	must(t, err)
-	others := slices.DeleteFunc(slices.Clone(c.Replicas), func(p *local.Process) bool { return p == coordinator })
+	others = slices.DeleteFunc(slices.Clone(c.Replicas), func(p *local.Process) bool { return p == coordinator })
 	for _, p := range others {
 		p.Kill()
 		p.Flags = slices.Concat(p.Flags, []string{"--election-timeout", "1h"})
@@ -42,7 +42,7 @@ func withoutCoordinator(t *testing.T, prepare func(*local.Process)) []*local.Pro
 		})
 	}
 	coordinator.Freeze() // a killed one closes its connections, and is replaced at once
-	return others
+	return others, coordinator
 }
 
 func TestCommutingCommandsNeedNoCoordinator(t *testing.T) {
@@ -50,7 +50,7 @@ func TestCommutingCommandsNeedNoCoordinator(t *testing.T) {
 	t.Parallel()
 	const adds, debits = 50, 5
 	budget := func(p *local.Process, i int) string { return p.Name + ":" + string(rune('a'+i)) }
-	others := withoutCoordinator(t, func(p *local.Process) {
+	others, coordinator := withoutCoordinator(t, func(p *local.Process) {
 		for i := range debits {
 			set(t, connect(t, p), budget(p, i), 10)
 		}
@@ -89,5 +89,11 @@ func TestCommutingCommandsNeedNoCoordinator(t *testing.T) {
 		if is := statusOf(t, p); is.Base != was.Base || is.Coordinator {
 			t.Errorf("%s: a classic ballot ran: base %d became %d, coordinator: %v", p.Name, was.Base, is.Base, is.Coordinator)
 		}
+	}
+	coordinator.Thaw()
+	for p, was := range before {
+		eventually(t, p.Name+" has applied them all", func() bool {
+			return statusOf(t, p).CommandsApplied == was.CommandsApplied+4*(adds+debits)
+		})
 	}
 }

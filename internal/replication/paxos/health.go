@@ -36,6 +36,9 @@ func (h *health) watchLog(now time.Duration, room, syncing bool) {
 // its peers. So it notes their base, and counts as caught up for as long as it keeps reaching
 // that within the allowed time.
 func (h *health) watchLag(now time.Duration, base, target uint64, allowed time.Duration) {
+	if h.caughtUp && base >= target && h.self.Member() && !h.HasMajority() {
+		return // a minority cannot show that it keeps up
+	}
 	late := now-h.chasingSince > allowed
 	if base >= min(h.chasing, target) {
 		// A replica that was behind must have had some way to go, or being in time proves nothing.

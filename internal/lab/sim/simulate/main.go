@@ -39,6 +39,7 @@ func main() {
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
 	// after a change to what is hashed. The entry journal/491 has what it found.
+	old := flag.Bool("old", false, "run plain seeds that all begin in an earlier format")
 	collide := flag.Bool("collide", false, "leave hashes only four bits; seeds that fill a store cannot run so")
 	flag.Parse()
 	if *collide {
@@ -55,6 +56,8 @@ func main() {
 		debug.SetGCPercent(100) // and these hold full stores
 	} else if *strict {
 		run = sim.RunStrict
+	} else if *old {
+		run = sim.RunOld
 	} else if *followers {
 		run = sim.RunFollowers
 	} else if *members {
