@@ -277,6 +277,8 @@ const (
 	StatusGather = 800 * time.Millisecond
 	// Status is for the whole of the status command. It allows for a connection, and a StatusGather by the process that is asked.
 	Status = 5 * time.Second
+	// SteadyCaller is how long a new client may take to connect to all the members that it is told of.
+	SteadyCaller = time.Second
 	// StatusRetry is the wait between two looks of status --wait. A person sees no delay, and a replica no load.
 	StatusRetry = 200 * time.Millisecond
 	// ImportPage is how long import waits for a page of keys, which can be 48 MB, or repeats one that the cluster refuses.

@@ -76,7 +76,9 @@ func (s *splits) rehearseInGroups(groups [][]*machine) {
 
 func (s *splits) hasServed(child []*machine) bool {
 	return slices.ContainsFunc(s.groups, func(group []*machine) bool { return group[0] == child[0] }) ||
-		slices.ContainsFunc(child, func(m *machine) bool { return m.slots() != nil && m.process.learner.eraStart > m.process.learner.bornAt })
+		slices.ContainsFunc(child, func(m *machine) bool {
+			return m.slots() != nil && m.process.learner.eraStart > m.process.learner.bornAt
+		})
 }
 
 // hasMissedFounding reports a disk that is as good as lost to a child which has begun without it.

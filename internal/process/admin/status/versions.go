@@ -63,10 +63,10 @@ func versionsOf(members []Member, followers []replica.FollowerStatus) (v Version
 	return v
 }
 
-// Serves reports whether a caller of another replica is connected to this one too. It overlooks a tenth of a kind of client, since those come and go.
+// Serves reports whether a caller of another replica is connected to this one too. It may overlook a few that are not steady, since those come and go.
 func (r *Report) Serves(want native.Caller) bool {
 	return slices.ContainsFunc(r.Callers, func(c native.Caller) bool {
-		return c.Compare(want) == 0 && c.Connections >= want.Connections-want.Connections/10
+		return c.Compare(want) == 0 && c.Connections >= max(want.Steady, want.Connections-want.Connections/10)
 	})
 }
 

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 )
 
@@ -18,6 +20,8 @@ type Caller struct {
 	frame.Program
 	// Connections counts each edge or client once, though it may reach one machine as a member of two groups.
 	Connections int `json:"connections"`
+	// Steady counts those of them that can be told apart, and have been connected for long enough to have dialled any other member.
+	Steady int `json:"steady,omitempty"`
 }
 
 // Compare orders callers by version, then by name, and then by user.
@@ -31,8 +35,22 @@ type Roster struct {
 	byUser map[string]map[frame.Program]instances
 }
 
-// instances counts the connections of each.
-type instances map[uint64]int
+type instances map[uint64]*visit
+
+// visit lasts while an instance has connections. Its since is zero if the instance has named no number.
+type visit struct {
+	connections int
+	since       time.Time
+}
+
+func (all instances) steady() (count int) {
+	for _, v := range all {
+		if !v.since.IsZero() && time.Since(v.since) >= timeouts.SteadyCaller {
+			count++
+		}
+	}
+	return count
+}
 
 func (r *Roster) add(user string, p frame.Program) (remove func()) {
 	r.mu.Lock()
@@ -44,18 +62,23 @@ func (r *Roster) add(user string, p frame.Program) (remove func()) {
 		r.byUser[user] = map[frame.Program]instances{}
 	}
 	programs, instance := r.byUser[user], cmp.Or(p.Instance, rand.Uint64())
-	p.Instance = 0
+	first := new(visit)
+	if p.Instance != 0 {
+		first.since, p.Instance = time.Now(), 0
+	}
 	if programs[p] == nil && len(programs) >= maxUserPrograms {
 		p = frame.Program{Version: frame.UnknownVersion}
 	}
 	if programs[p] == nil {
 		programs[p] = instances{}
 	}
-	programs[p][instance]++
+	v := cmp.Or(programs[p][instance], first)
+	programs[p][instance] = v
+	v.connections++
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if programs[p][instance]--; programs[p][instance] == 0 {
+		if v.connections--; v.connections == 0 {
 			delete(programs[p], instance)
 		}
 		if len(programs[p]) == 0 {
@@ -72,7 +95,7 @@ func (r *Roster) Callers() (callers []Caller) {
 	r.mu.Lock()
 	for user, programs := range r.byUser {
 		for p, all := range programs {
-			callers = append(callers, Caller{user, p, len(all)})
+			callers = append(callers, Caller{user, p, len(all), all.steady()})
 		}
 	}
 	r.mu.Unlock()

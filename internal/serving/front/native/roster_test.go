@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
@@ -31,7 +34,7 @@ func TestTheRosterListsWhoIsConnected(t *testing.T) {
 		leave = append(leave, func() { conn.Close(); <-served })
 	}
 	name := everyone.Name()
-	want := []Caller{{name, frame.Program{Version: "?[2J", Edge: strings.Repeat("?", frame.MaxNameBytes/2)}, 1}, {name, frame.Program{Version: "unknown"}, 1}, {name, edge, 2}}
+	want := []Caller{{name, frame.Program{Version: "?[2J", Edge: strings.Repeat("?", frame.MaxNameBytes/2)}, 1, 0}, {name, frame.Program{Version: "unknown"}, 1, 0}, {name, edge, 2, 0}}
 	if got := s.Roster.Callers(); !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
@@ -50,7 +53,21 @@ func TestOneUserCannotFillTheRoster(t *testing.T) {
 	}
 	r.add("edge", frame.Program{Version: "v1", Edge: "edge0:7379"})
 	callers := r.Callers()
-	if len(callers) != maxUserPrograms+2 || !slices.Contains(callers, Caller{"edge", frame.Program{Version: "v1", Edge: "edge0:7379"}, 1}) {
+	if len(callers) != maxUserPrograms+2 || !slices.Contains(callers, Caller{"edge", frame.Program{Version: "v1", Edge: "edge0:7379"}, 1, 0}) {
 		t.Errorf("it lists %d callers, which end with %v", len(callers), callers[len(callers)-2:])
 	}
+}
+
+func TestOnlyClientsThatCanBeToldApartBecomeSteady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Roster
+		for _, instance := range []uint64{0, 1, 1, 2} {
+			r.add("gateway", frame.Program{Instance: instance})
+		}
+		time.Sleep(timeouts.SteadyCaller)
+		r.add("gateway", frame.Program{Instance: 3})
+		if got := r.Callers()[0]; got.Connections != 4 || got.Steady != 2 {
+			t.Errorf("it lists %+v", got)
+		}
+	})
 }
