@@ -83,16 +83,19 @@ func (c *changes) isOutOfPlace(m *machine) bool {
 }
 
 func (c *changes) await(failure string, condition func() bool) {
-	if c.runUntil(recoveryLimit, condition) {
-		return
+	if !c.runUntil(recoveryLimit, condition) {
+		c.failf("%s%s", failure, describeSeats(c.all))
 	}
-	for _, m := range c.all {
+}
+
+func describeSeats(machines []*machine) (text string) {
+	for _, m := range machines {
 		if m.process != nil {
 			s := m.process.node.Status()
-			failure += fmt.Sprintf("\n  %d: %s %d of epoch %d, %q, base %d, %+v", m.id, s.Role, s.ID, s.Epoch, s.NotReady, s.Base, s.CatchUp)
+			text += fmt.Sprintf("\n  %d: %s %d of epoch %d, %q, base %d, %+v", m.id, s.Role, s.ID, s.Epoch, s.NotReady, s.Base, s.CatchUp)
 		}
 	}
-	c.failf("%s", failure)
+	return text
 }
 
 func (c *changes) conclude() {

@@ -81,10 +81,10 @@ func (s *splits) hasServed(child []*machine) bool {
 		})
 }
 
-// hasMissedFounding reports a disk that is as good as lost to a child which has begun without it.
+// hasMissedFounding reports a disk that is as good as lost to a child which has begun without it, or has gone on since it was copied.
 func (s *splits) hasMissedFounding(m *machine, group []*machine) bool {
 	founded := slices.ContainsFunc(s.groups, func(other []*machine) bool { return other[0] == group[0] })
-	return !founded && s.hasServed(group) && m.slots() == nil
+	return (!founded || m.spoiled) && s.hasServed(group) && m.slots() == nil
 }
 
 // copyOfStore is copyOfPool, with an oracle for each child.
@@ -118,6 +118,6 @@ func (w *world) readFromOwner(key string, machines []*machine, mayBeFrozen bool)
 		return false
 	})
 	if !done {
-		w.failf("nobody serves %s", key)
+		w.failf("nobody serves %s:%s", key, describeSeats(machines))
 	}
 }
