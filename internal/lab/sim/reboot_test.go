@@ -110,20 +110,11 @@ func TestALostDiskIsNotBelievedOnAWordFromBeforeTheStart(t *testing.T) {
 	}
 }
 
-// Only requests and grants make a detour. The coordinator needs every vote, and gets none that way.
 func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 	t.Parallel()
 	s := newStory(strictShape())
 	s.play(t, func() {
-		s.do("ask via 0 INCRBY k 1", "crash *", "cut 01 <> 3", "cut 2 <> 4", "start *")
-		serves := s.waitFor(s.machines[2].ready)
-		knownbug.Expect(t, "After all replicas have rebooted, one of them must reach all the others.", "all five run on sound disks, three of them are connected, and they answer nothing", func() error {
-			if !serves {
-				return errors.New("all five run on sound disks, three of them are connected, and they answer nothing")
-			}
-			return nil
-		})
-		s.do("mend 2 <> 4", "until ready 2", "ask via 2 GET k")
+		s.do("ask via 0 INCRBY k 1", "crash *", "cut 01 <> 3", "cut 2 <> 4", "start *", "wait 3s", "until ready 2", "ask via 2 GET k")
 	})
 	requireLastLine(t, s, `GET k via 2: "1"`)
 }

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -264,12 +263,9 @@ func TestANewDiskJoinsThoughOneLinkIsBroken(t *testing.T) {
 		joined = t.runUntil(10*time.Second, func() bool { return m.process != nil && m.process.node.Status().Role == replica.RoleVoter })
 		t.wantNoLoss()
 	})
-	knownbug.Expect(t, "A new disk joins only once it has working links with a majority of the others.", "it joined only when the link was mended", func() error {
-		if !joined {
-			return errors.New("it joined only when the link was mended")
-		}
-		return nil
-	})
+	if !joined {
+		t.Error("it joined only when the link was mended")
+	}
 }
 
 func withRightClocks(t *testing.T, replicas int, acts func(*lagTrial)) {

@@ -17,6 +17,8 @@ type donors struct {
 
 func (d donors) isFellow(link int) bool { return d.seat.votes() && link < d.Protocol.Replicas }
 
+func (d donors) lacksLinkTo(fellow int) bool { return d.isRelayed(fellow) && !d.env.Linked(fellow) }
+
 // situation leaves Base and Busy to the fetcher.
 func (d donors) situation(donor int) catchup.Situation {
 	if !d.seat.votes() || d.sourceIsAhead() {
@@ -33,7 +35,7 @@ func (d donors) situation(donor int) catchup.Situation {
 func (d donors) isAhead(peer int) bool {
 	if d.isFellow(peer) {
 		p := d.paxos.Peer(peer)
-		return p.Connected && p.Base > d.paxos.Base()
+		return p.Connected && p.Base > d.paxos.Base() && !d.lacksLinkTo(peer)
 	}
 	return d.scout.watch.Voter(d.now, peer).Base > d.paxos.Base() && d.fitness(peer) == d.bestAhead()
 }
@@ -43,7 +45,7 @@ func (d donors) offer(peer int) catchup.Offer {
 	switch {
 	case !d.isFellow(peer):
 		return d.scout.watch.Voter(d.now, peer).Offer
-	case d.beacons.Silence(d.now, peer) > d.Protocol.Timeouts.Stuck():
+	case d.beacons.Silence(d.now, peer) > d.Protocol.Timeouts.Stuck(), d.lacksLinkTo(peer):
 		return catchup.Offer{}
 	}
 	return d.beacons.News(peer).Offer

@@ -36,6 +36,8 @@ const (
 	kindCandidacy
 	// kindFences is the same in every format, and only for a voter whose release has format 9. One with none asks for them.
 	kindFences
+	// kindRelayed is new in format 9.
+	kindRelayed
 )
 
 // hasEpoch is added to the kind if the sender's epoch follows the format. The first is left out.
@@ -94,7 +96,7 @@ func (s *sender) sendProtocol(to int, p *paxos.Node, silent bool) {
 	var ok bool
 	s.frame, ok = p.Outbox(s.begin(kindProtocol), to)
 	if ok && !silent {
-		s.env.Send(to, s.frame, false)
+		s.sendToFellow(to, s.frame)
 	}
 }
 
@@ -102,18 +104,18 @@ func (s *sender) sendBeacon(to int, b beacon.Beacon) {
 	f := s.Handover.format.Get() // once, since it may rise meanwhile
 	w := appendHeader(s.frame[:0], kindBeacon, s.beacons.Names.Own(), f, s.seat.voters.Epoch)
 	b.Write(&w, f)
-	s.env.Send(to, w, false)
+	s.sendToFellow(to, w)
 }
 
 func (s *sender) sendVacancy(to int) {
 	s.frame = s.begin(kindVacancy)
-	s.env.Send(to, s.frame, false)
+	s.sendToFellow(to, s.frame)
 }
 
 func (s *sender) sendKeptTime(to int, k beacon.KeptTime) {
 	w := s.begin(kindKeptTime)
 	k.Write(&w)
-	s.env.Send(to, w, false)
+	s.sendToFellow(to, w)
 }
 
 func (s *sender) sendRequest(to int, m *catchup.Request) {
@@ -191,6 +193,8 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 		f.body = follow.ReadFences(r)
 	case kindDetour:
 		f.body, err = readDetour(r, data, decoder)
+	case kindRelayed:
+		f.body, err = readRelayed(r, data, decoder, supported)
 	default:
 		r.Require(false)
 	}

@@ -29,6 +29,7 @@ type life struct {
 	now      time.Duration
 	standing standing
 	seat     seat
+	relays   relays
 	// Until excusedUntil, a voter that has been seeded lets commands wait for its first sync and its peers' clocks.
 	excusedUntil time.Duration
 	// draining means that the process is about to stop, and takes no new commands.

@@ -229,6 +229,7 @@ func (n voter) chores() {
 	n.intake.watchTime()
 	n.sendBeacons()
 	n.askUnreached()
+	n.askForRelays()
 	distance := n.beacons.Distance(n.now)
 	n.paxos.SetDistance(distance)
 	n.scrubber.callRoll()
@@ -307,6 +308,11 @@ func (n voter) receive(from int, f *Frame) {
 		return
 	}
 	if readable := n.hearFormat(from, f); !readable {
+		return
+	}
+	n.noteReached(from, f)
+	if m, ok := f.body.(*relayed); ok {
+		n.hearRelayed(from, f, m)
 		return
 	}
 	if b, ok := f.body.(*beacon.Beacon); ok {

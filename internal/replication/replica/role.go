@@ -34,6 +34,7 @@ func (n voter) checkPlace() { n.stopAmongForeigners() }
 
 func (n voter) await() {
 	n.tellOfVacancy()
+	n.askForRelays()
 	n.awaitCluster(n.beacons.Names.VotingCluster(n.now))
 }
 

@@ -77,5 +77,6 @@ func (n *Node) take(s seat) (saved clock.Lag) {
 	n.Handover.learn(s.voters)
 	n.scout.watch.Enter(s.voters.Epoch)
 	n.scout.heardAt, n.untied = n.now, true
+	n.relays = relays{}
 	return n.beacons.Among(n.Protocol.ID, n.Protocol.Replicas)
 }
