@@ -273,8 +273,10 @@ const (
 	// RuntimeTraceLag is how far the reader of Go's execution trace may fall behind. The runtime
 	// cannot slow that down, and keeps all that has not been read.
 	RuntimeTraceLag = 3 * time.Second
-	// StatusGather keeps one frozen replica from holding up the view of the rest.
+	// StatusGather keeps one frozen replica from holding up the view of the rest. It counts from the first answer.
 	StatusGather = 800 * time.Millisecond
+	// StatusFirstAnswer allows for a lookup, a handshake and a request from the other side of the world.
+	StatusFirstAnswer = 2500 * time.Millisecond
 	// Status is for the whole of the status command. It allows for a connection, and a StatusGather by the process that is asked.
 	Status = 5 * time.Second
 	// SteadyCaller is how long a new client may take to connect to all the members that it is told of.

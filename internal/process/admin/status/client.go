@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -105,19 +106,33 @@ func (a Answer) IsOutOfReach() bool {
 
 // Gather asks every replica at once for its report, with some seconds of samples.
 func (c Client) Gather(ctx context.Context, addrs []string, seconds int) []Answer {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.StatusGather)
-	defer cancel()
-	answers := make([]Answer, len(addrs))
+	answers, _ := c.gather(ctx, addrs, seconds, timeouts.StatusFirstAnswer)
+	return answers
+}
+
+// gather waits so long for a first report, and then briefly for the rest. It returns that whole time, for asking others that are as far away.
+func (c Client) gather(ctx context.Context, addrs []string, seconds int, firstWithin time.Duration) (answers []Answer, patience time.Duration) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	began, limit := time.Now(), time.AfterFunc(firstWithin, func() { cancel(context.DeadlineExceeded) })
+	defer limit.Stop()
+	answered := sync.OnceFunc(func() {
+		patience = time.Since(began) + timeouts.StatusGather
+		limit.Reset(timeouts.StatusGather)
+	})
+	answers = make([]Answer, len(addrs))
 	var asking sync.WaitGroup
 	for i, addr := range addrs {
 		asking.Go(func() {
 			a := Answer{HTTP: addr, Report: new(Report)}
 			if a.Err = c.getJSON(ctx, addr, fmt.Sprint("/status/self?seconds=", seconds), a.Report); a.Err != nil {
 				a.Report = nil
+			} else {
+				answered()
 			}
 			answers[i] = a
 		})
 	}
 	asking.Wait()
-	return answers
+	return answers, patience
 }

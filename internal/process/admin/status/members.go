@@ -21,7 +21,7 @@ import (
 // gatherVoters is Gather for addresses that may be from before a change of members. The answers are then those of
 // the present voters, by id, and of any followers that were asked. What is gone, and no longer a voter, is left out.
 func (c Client) gatherVoters(ctx context.Context, addrs []string, seconds int) []Answer {
-	asked := c.Gather(ctx, addrs, seconds)
+	asked, patience := c.gather(ctx, addrs, seconds, timeouts.StatusFirstAnswer)
 	newest := newestOf(withoutForeigners(asked))
 	if newest == nil || newest.Epoch == 0 {
 		return asked
@@ -36,7 +36,10 @@ func (c Client) gatherVoters(ctx context.Context, addrs []string, seconds int) [
 			voters[id] = asked[i]
 			asked = slices.Delete(asked, i, i+1)
 		} else {
-			asking.Go(func() { voters[id] = c.Gather(ctx, []string{v.HTTP}, seconds)[0] })
+			asking.Go(func() {
+				answers, _ := c.gather(ctx, []string{v.HTTP}, seconds, patience)
+				voters[id] = answers[0]
+			})
 		}
 	}
 	asking.Wait()
