@@ -28,4 +28,21 @@ Every other start loads as before, and so does this one after any error.
 **The tests.** `sim.TestAReplicaWhoseLoadOutlastsTheLogsRejoins`, `quota.TestAnUpdatedMachineIsLikeOneThatHasMissedNothing` and `test/rejoin`.
 The first replaces a test in which every Open took a second, whatever it read. Now the time goes by the bytes of saved state that it reads.
 
+**On real processes.** With 700,000 holds, a small log and a replica that was stopped nine tenths of the time while it loaded, the old code loaded four times in a minute and never joined.
+Now two loads of 11 to 25 s were followed by up to three updates of 1 to 3 s, in eight runs of nine. In the first run the replica exited after its first install. Its log was not kept, and that is not explained.
+
+`make rejoin` passed once for each kind, on a calm machine of 32 cores at 291,000 to 298,000 commands a second:
+
+| kind | millions | restarted | wiped |
+|---|---|---|---|
+| holds | 7.6 | 32 s | 38 s |
+| joint holds | 6.7 | 32 s | 39 s |
+| counters | 26.6 | 7 s | 10 s |
+| ids | 17.0 | 4 s | 10 s |
+| books | 12.6 | 6 s | 11 s |
+| hashes | 17.5 | 6 s | 12 s |
+| buckets | 26.9 | 8 s | 12 s |
+| windows | 26.9 | 7 s | 13 s |
+| sliding windows | 7.1 | 4 s | 5 s |
+
 **The cost.** A second way to fill a machine, which a new kind of derived state must follow. The first wasted load remains.
