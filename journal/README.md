@@ -841,6 +841,12 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3806: [An activation overlooked followers](3806-an-activation-overlooked-followers.md)
 - 3807: [A panic in a load](3807-a-panic-in-a-load.md)
 - 3808: [A second load applies only the changes](3808-a-second-load-applies-only-the-changes.md)
+- 3809: [members set overlooked Go clients](3809-members-set-overlooked-go-clients.md)
+- 3810: [A replica was ready just after a partition](3810-a-replica-was-ready-just-after-a-partition.md)
+- 3811: [The simulator's excuses, and disks across splits](3811-the-simulators-excuses.md)
+- 3812: [A third replica stands in for a broken link](3812-a-third-replica-stands-in-for-a-broken-link.md)
+- 3813: [status from afar](3813-status-from-afar.md)
+- 3814: [Damage just before a kill](3814-damage-just-before-a-kill.md)
 - 3900: [Reports that an edge leaves have one keeper at a time](3900-left-reports-have-one-keeper.md)
 - 3901: [A pause hid reports from the edge](3901-a-pause-hid-reports-from-the-edge.md)
 - 3902: [Whole users files stopped an upgrade](3902-whole-users-files-stopped-an-upgrade.md)
