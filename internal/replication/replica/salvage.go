@@ -36,8 +36,8 @@ func saveLog(folder disk.Folder, l label.Label, folderBytes int64, skip []string
 	savedBase := n.paxos.Base()
 	n.log.wal.Salvage()
 	stopped := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay)
-	if stopped == nil {
-		stopped = n.applyLoneVotes()
+	if stopped == nil || errors.Is(stopped, disk.ErrDamaged) {
+		stopped = cmp.Or(n.applyLoneVotes(), stopped)
 	}
 	if n.panicked != nil {
 		return n.halt()

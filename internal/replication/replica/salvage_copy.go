@@ -76,7 +76,7 @@ func (c *Copied) copyFiles(from, to disk.Folder) error {
 	return err
 }
 
-// copyFile leaves zeros where the disk cannot read.
+// copyFile leaves zeros where the disk cannot read, and in the rest of a sector that is cut short.
 func (c *Copied) copyFile(from, to disk.Folder, name string) error {
 	source, err := from.Open(name)
 	if err != nil {
@@ -92,6 +92,10 @@ func (c *Copied) copyFile(from, to disk.Folder, name string) error {
 		return err
 	}
 	c.bytes += size
+	if wal.IsCutShort(name, size) {
+		c.Damage = fmt.Errorf("%s has %d bytes: %w", name, size, disk.ErrDamaged)
+		err = target.Truncate((size/disk.SectorBytes + 1) * disk.SectorBytes)
+	}
 	piece := make([]byte, 64*kib)
 	for at := int64(0); at < size && err == nil; at += int64(len(piece)) {
 		piece = piece[:min(int64(len(piece)), size-at)]

@@ -190,3 +190,20 @@ func TestALoneReplicasSalvageHasItsLastAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartialSalvageHasWhatComesBeforeAFileThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	p := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds}).Replicas[0]
+	path, _ := save(t, p)
+	must(t, connect(t, p).Set(t.Context(), "before-the-damage", 1, 0).Err())
+	p.Kill()
+	for _, size := range []int{0, 100} {
+		must(t, os.WriteFile(filepath.Join(p.Dir, "log-0000000010000000"), make([]byte, size), 0o600))
+		if _, err := (backup.Salvage{Dir: p.Dir}).To(path, unwatched); err == nil {
+			t.Errorf("a file of %d bytes passed for a sound one", size)
+		}
+		if tallyhouse(t, "backup", path, "--salvage", p.Dir, "--partial"); !exportsKey(t, path, "before-the-damage") {
+			t.Errorf("a file of %d bytes has cost the whole log", size)
+		}
+	}
+}

@@ -1,5 +1,13 @@
 package wal
 
+import "github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+
+// IsCutShort reports that a file of the log has a size for which Open refuses the whole log.
+func IsCutShort(name string, size int64) bool {
+	_, inRing := parseFileName(name)
+	return inRing && (size == 0 || size%disk.SectorBytes != 0)
+}
+
 // Salvage makes a Replay that fails with ErrDamaged first pass all the groups before the
 // damage, even if it cannot tell where the log ends. It is for a log that will never be written again.
 func (l *Log) Salvage() { l.salvaging = true }
