@@ -35,6 +35,7 @@ func TestArchives(t *testing.T) {
 		"a mistake is named, and removes nothing":         s.namesMistakes,
 		"backups that begin together get their own names": s.givesEachItsOwnName,
 		"one group's backup is not the store's":           s.keepsOneGroupApart,
+		"a name in the future makes no backup due":        s.outlastsAFastClock,
 		"an unreadable backup is in nobody's way":         s.passesAnUnreadableOneBy,
 		"a salvage is as old as its state":                s.datesASalvageByItsState,
 		"a schedule follows its secrets":                  s.followsItsSecrets,
@@ -213,4 +214,21 @@ func (s *storage) followsItsSecrets(t *testing.T) {
 	write("secret", "the secret of today")
 	writeKey(secretKey)
 	eventually(t, "a backup", func() bool { return len(s.list(t, archive)) > 0 })
+}
+
+func (s *storage) outlastsAFastClock(t *testing.T) {
+	const archive = "s3://backups/ahead"
+	replica, path := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small}).Replicas[0], filepath.Join(t.TempDir(), "log")
+	s.put(t, "ahead/20990101T000000Z/cluster.backup", "half")
+	s.run(t, "backup", archive, "--http", replica.HTTP)
+	var schedule launch.Slot
+	must(t, schedule.Start(s.command(t, "backup", archive, "--http", replica.HTTP, "--every", "1d"), path, func(error) {}))
+	defer func() { schedule.Signal(syscall.SIGTERM); schedule.Wait() }()
+	eventually(t, "its first turn", func() bool {
+		log, _ := os.ReadFile(path)
+		return regexp.MustCompile("no backup is due|saved a backup").Match(log)
+	})
+	if got := s.list(t, archive); len(got) != 1 {
+		t.Errorf("its start has left %v", got)
+	}
 }

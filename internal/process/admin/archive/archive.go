@@ -105,6 +105,8 @@ type Stored struct {
 	// files are all of its objects but the contents.
 	files   []string
 	isWhole bool
+	// finishedAt is by the storage's clock.
+	finishedAt time.Time
 	// contents is nil if it is unfinished, or has the flaw that they cannot be used.
 	contents contents
 	flaw     error
@@ -134,7 +136,7 @@ func (a *Archive) listAll(ctx context.Context) ([]Stored, error) {
 		s := byTime[at]
 		s.Place, s.Time = a.placeOf(at), at
 		if file == contentsFile {
-			s.isWhole = true
+			s.isWhole, s.finishedAt = true, object.LastModified
 		} else {
 			s.files, s.Bytes = append(s.files, file), s.Bytes+object.Size
 		}

@@ -69,14 +69,19 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 		return 0, err
 	}
 	var newest time.Time
+	var place string
 	for _, stored := range whole {
-		if s.isLikeOurs(stored) && !stored.Time.After(began) { // one that a fast clock has named says nothing of its age
-			newest = stored.Time
+		at := stored.Time
+		if at.After(began) { // a fast clock has named it, or an earlier one
+			at = stored.finishedAt
+		}
+		if s.isLikeOurs(stored) && !at.After(began) {
+			newest, place = at, stored.Place
 		}
 	}
 	s.newest.Store(max(newest.Unix(), s.newest.Load()))
 	if age := began.Sub(newest); age < s.Every {
-		s.Log.Info("no backup is due", "newest", s.Archive.placeOf(newest), "next_in", (s.Every - age).Round(time.Second))
+		s.Log.Info("no backup is due", "newest", place, "next_in", (s.Every - age).Round(time.Second))
 		return s.Every - age, nil
 	}
 	stored, _, err := s.Archive.Save(ctx, s.Source)
