@@ -5,7 +5,7 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 BINARY = bin/tallyhouse
 
-.PHONY: build release test-release build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build release test-release build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-power faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -157,6 +157,10 @@ faults-storms:
 faults-upgrade:
 	$(FAULTS) -kind upgrade -books -tls -scripts -hold 300ms -rate 4000 -seed 83000 -rounds 3 $(ARGS)
 	$(FAULTS) -kind upgrade -back 2 -books -tls -scripts -hold 300ms -rate 4000 -seed 83000 -rounds 3 $(ARGS)
+
+# scripts/power-cuts on this machine, with file systems that lose what was not synced. It needs root, and takes that script's variables.
+faults-power:
+	go test ./test/powercuts -count 1 -v -timeout 0 -rounds 4 $(ARGS)
 
 # Kills, power cuts and old disks, under the default strict start.
 faults-starts:
