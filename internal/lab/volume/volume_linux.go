@@ -90,7 +90,8 @@ func (v *Volume) Boot() {
 	v.must(v.mount())
 }
 
-func (v *Volume) mount() error { return run("mount", "-o", "loop", v.image, v.Dir) }
+// mount keeps ext4 from making up for a sync that a program has left out before a rename.
+func (v *Volume) mount() error { return run("mount", "-o", "loop,noauto_da_alloc", v.image, v.Dir) }
 
 // unmount waits for killed processes to let go.
 func (v *Volume) unmount() {
