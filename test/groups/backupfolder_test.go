@@ -70,3 +70,15 @@ func TestABackupThatEndsAtAnyRenameLeavesOneNight(t *testing.T) {
 		}
 	}
 }
+
+// Version 0.2 writes its backup beside them.
+func TestTheFilesThatAKilledBackupLeftIncomingHideNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	c, killed, later := localtest.Start(t, threeGroups(1)), t.TempDir(), t.TempDir()
+	for night, folder := range []string{killed, later} {
+		connect(t, c.Edges[0]).await(fmt.Sprint("SET budget ", night), "OK")
+		tool(t, true, "", "backup", folder, "--http", c.List(local.HTTP))
+	}
+	must(t, os.Rename(killed, filepath.Join(later, "groups.incoming")))
+	tool(t, true, "budget,counter,1", "export", later)
+}

@@ -67,7 +67,7 @@ func (f folder) publish(parts []Part) error {
 
 func (f folder) moveIncoming() error {
 	incoming := filepath.Join(f.path, incomingName)
-	names, err := backupNamesIn(incoming)
+	names, err := incomingNames(f.path)
 	if err != nil {
 		return err
 	}
@@ -76,15 +76,22 @@ func (f folder) moveIncoming() error {
 			return err
 		}
 	}
-	if err := os.Remove(incoming); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return os.RemoveAll(incoming)
+}
+
+// incomingNames leaves out those that a later backup has overtaken. Version 0.2 writes the files themselves, and knows of no others.
+func incomingNames(path string) ([]string, error) {
+	names, err := backupNamesIn(filepath.Join(path, incomingName))
+	return slices.DeleteFunc(names, func(name string) bool {
+		incoming, unread := coverIn(filepath.Join(path, incomingName, name))
+		settled, missing := coverIn(filepath.Join(path, name))
+		return unread == nil && missing == nil && settled.Identity.Cluster == incoming.Identity.Cluster && settled.Base > incoming.Base
+	}), err
 }
 
 // filesInFolder returns the paths of the backups that count.
 func filesInFolder(path string) (files []string, err error) {
-	incoming, err := backupNamesIn(filepath.Join(path, incomingName))
+	incoming, err := incomingNames(path)
 	if err != nil {
 		return nil, err
 	}
