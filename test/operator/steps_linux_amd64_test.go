@@ -2,6 +2,7 @@ package operator
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -70,6 +71,9 @@ func (t trial) atEachStep(args []string, check func(succeeded bool)) {
 			t.volume.Sync()
 		}
 		outcome, err := t.fault.Run(exec.Command(localtest.PlainBinary(t), args...))
+		if errors.Is(err, syscall.EPERM) {
+			t.Skip("no program may be traced here:", err)
+		}
 		must(t.T, err)
 		if struck = outcome.Struck; !struck && (!outcome.Succeeded || t.fault.Step < 4) {
 			t.Fatalf("left alone, it ended with %+v", outcome)
