@@ -872,6 +872,12 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4009: [4009: Imports that could not finish](4009-imports-that-could-not-finish.md)
 - 4010: [4010: The runbook forgot the scheduled backups](4010-the-runbook-forgot-the-scheduled-backups.md)
 - 4011: [4011: A full store refused to move a member](4011-a-full-store-refused-to-move-a-member.md)
+- 4012: [4012: A file that was cut short cost the whole log](4012-a-file-that-was-cut-short-cost-the-whole-log.md)
+- 4013: [4013: One fast clock made every start save a backup](4013-one-fast-clock-made-every-start-save-a-backup.md)
+- 4014: [4014: A killed backup hid a later one](4014-a-killed-backup-hid-a-later-one.md)
+- 4020: [4020: Standing checks of the operator's tools](4020-standing-checks-of-the-operators-tools.md)
+- 4021: [4021: Leads on backups that were tried](4021-leads-on-backups-that-were-tried.md)
+- 4022: [4022: Two limits of room that stay](4022-two-limits-of-room-that-stay.md)
 - 4100: [An expected failure names its symptom](4100-an-expected-failure-names-its-symptom.md)
 - 4101: [A proposer withholds its own vote](4101-a-proposer-withholds-its-own-vote.md)
 - 4102: [One late piece stalled a catch-up](4102-one-late-piece-stalled-a-catch-up.md)
