@@ -75,6 +75,7 @@ func TestAHoldThatWasOpenAtASplitIsForgottenOnceItIsClosed(t *testing.T) {
 	c := localtest.Start(t, oneCluster(1))
 	edge := connect(t, c.Edges[0])
 	edge.expect("SET {a} 70", "OK", "TH.HOLD call 600000 DEBIT {a} 5", "[1", "SET {b}kept 70", "OK", "TH.HOLD kept 600000 DEBIT {b}kept 5", "[1")
+	edge.expect("SET {a}moved 70", "OK", "TH.HOLD {b}name 600000 DEBIT {a}moved 5", "[1")
 	follow(t, c, c.Replicas)
 	tool(t, true, "The split is done", splitOf(c.Replicas)...)
 	edge.expect("TH.FORGET call", "ERR", "TH.CLOSE call DEBIT {a} 5", "[1", "TH.FORGET call", "1")
@@ -82,6 +83,7 @@ func TestAHoldThatWasOpenAtASplitIsForgottenOnceItIsClosed(t *testing.T) {
 	edge.expect("TH.ONCE call 60000 INCR {b}", "1")
 
 	edge.expect("TH.CLOSE kept DEBIT {b}kept 5", "[1", "TH.HOLD kept 60000 DEBIT {a} 5", "[1", "GET {a}", "60")
+	edge.expect("SET {b}own 70", "OK", "EVAL return(redis.pcall('TH.CLOSE','{b}name','DEBIT',KEYS[1],10)) 1 {b}own", "[0 [1 60]]", "GET {b}own", "60")
 	c.Kill()
 	must(t, c.Start(localtest.Context(t)))
 	connect(t, c.Edges[0]).expect("TH.CLOSE kept DEBIT {a} 1", "[1", "GET {a}", "64", "TH.ONCE call 60000 INCR {b}", "1")

@@ -26,6 +26,7 @@ func TestASplitStrandsNoHoldThatSpansSlots(t *testing.T) {
 	follow(t, c, c.Replicas)
 	edge.expect("SET b 1000", "OK", "TH.HOLD call 600000 DEBIT b 400 WINDOW c 400 1000 86400000", "[1")
 	tool(t, false, `TH.CLOSE "call"`, splitOf(c.Replicas, "--check", "--wait", "100ms")...)
+	tool(t, true, `TH.CLOSE "call"`, splitOf(c.Replicas, "--check", "--abandon-holds")...)
 	edge.expect("TH.CLOSE call DEBIT b 300 WINDOW c 300 1000 86400000", "[1", "GET b", "700")
 
 	edge.expect("TH.HOLD tagged 600000 DEBIT b 400 WINDOW {b}c 400 1000 86400000", "[1")

@@ -107,11 +107,10 @@ func (u *User) IsAdmin() bool { return u.current().over(nil) == Admin }
 // SCAN does, leaves out the others.
 func (u *User) Sees(key []byte) bool { return u.current().over(key) >= Read }
 
-// SeesAnyUnder reports whether the user may know of some key that starts with a prefix.
-func (u *User) SeesAnyUnder(prefix string) bool {
+// SeenPrefixes returns those of all the keys that the user Sees.
+func (u *User) SeenPrefixes() []string {
 	r := u.current()
-	meets := func(own string) bool { return strings.HasPrefix(own, prefix) || strings.HasPrefix(prefix, own) }
-	return slices.ContainsFunc(r.prefixes, meets) || slices.ContainsFunc(r.owns, meets)
+	return append(slices.Clip(r.prefixes), r.owns...)
 }
 
 // SpendsInPartOf reports whether the user may spend from some of the keys under a prefix, and not from all.

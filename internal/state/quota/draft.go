@@ -131,6 +131,7 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	m.deadlines = deadlineTrees{nodePool: nodePool{table: m.table}}
 	m.setHashKeys(&from.hashKeys)
 	m.SetFormat(from.format)
+	m.place.kept = from.place.kept
 	d.inGroup, d.forgets = from.place.judges, &from.place.draftedForgets
 	m.clock, d.stamp, d.loadedAt = from.clock, min(stamp, command.LatestStamp), 0
 	clear(d.contents)

@@ -158,7 +158,7 @@ func (cm *committer) appendIDFacts(dst []byte, key *table.Key) []byte {
 	if b := cm.table.Get(key); b != nil && idKept(decodeRemembered(b).deadline, now) {
 		dst = append(dst, b...)
 	}
-	if decodeRemembered(cm.table.Get(key)).pins(cm.clock) {
+	if cm.ownRecord(key).pins(cm.clock) {
 		dst = append(dst, 1)
 	}
 	return le.AppendUint64(dst, uint64(now))

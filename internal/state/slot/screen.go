@@ -1,21 +1,48 @@
 package slot
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // A store's prefixes may name its tenants, so a client is told only of those that its own keys can have.
+// Such a list goes on with the prefixes of the client's user, and an empty one, each between two marks.
 
-// hidden stands for the rest, at the end of such a list. It starts no key of such a client, since a user's prefixes are text.
-const hidden = "\xff"
+// mark starts no key of such a client, since a user's prefixes are text. So one of release 0.2 finds the right slots too.
+const mark = "\xff"
 
-// Screened returns the ownership with only some of its prefixes.
-func (o *Ownership) Screened(shows func(prefix string) bool) *Ownership {
-	hides := func(prefix string) bool { return !shows(prefix) }
+func isMarked(prefix string) bool { return strings.HasPrefix(prefix, mark) }
+
+// meet reports whether a key can have both prefixes.
+func meet(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
+
+// Screened returns the ownership for a user who sees only the keys under some prefixes. If those do not fit a list, nothing is hidden.
+func (o *Ownership) Screened(seen []string) *Ownership {
+	hides := func(prefix string) bool {
+		return !slices.ContainsFunc(seen, func(own string) bool { return meet(own, prefix) })
+	}
 	if !slices.ContainsFunc(o.Prefixes, hides) {
 		return o
 	}
 	screened := *o
-	screened.Prefixes = slices.Compact(append(slices.DeleteFunc(slices.Clone(o.Prefixes), hides), hidden))
+	screened.Prefixes = append(slices.DeleteFunc(slices.Clone(o.Prefixes), hides), mark+mark)
+	for _, own := range seen {
+		if o.Knows(own) {
+			screened.Prefixes = append(screened.Prefixes, mark+own+mark)
+		}
+	}
+	slices.Sort(screened.Prefixes)
+	if screened.Prefixes = slices.Compact(screened.Prefixes); screened.Store.check() != nil {
+		return o
+	}
 	return &screened
+}
+
+// Knows reports that no prefix is hidden which starts this one, so that KeepsTogether is right about it.
+func (s *Store) Knows(prefix string) bool {
+	return !s.isScreened() || slices.ContainsFunc(s.Prefixes, func(own string) bool {
+		return isMarked(own) && own != mark+mark && meet(strings.TrimSuffix(own[len(mark):], mark), prefix)
+	})
 }
 
 // With returns the store with all the prefixes that either account has. ok is false if both cannot be of one list.
@@ -26,12 +53,15 @@ func (s Store) With(other Store) (both Store, ok bool) {
 	both = s
 	both.Prefixes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Prefixes, other.Prefixes))))
 	if !s.isScreened() || !other.isScreened() {
-		both.Prefixes = slices.DeleteFunc(both.Prefixes, func(prefix string) bool { return prefix == hidden })
+		both.Prefixes = slices.DeleteFunc(both.Prefixes, isMarked)
 	}
-	return both, both.check() == nil && s.mayStandFor(both) && other.mayStandFor(both)
+	_, err := NewStore(s.Name, slices.DeleteFunc(slices.Clone(both.Prefixes), isMarked))
+	return both, err == nil && s.mayStandFor(both) && other.mayStandFor(both)
 }
 
-func (s Store) isScreened() bool { return slices.Contains(s.Prefixes, hidden) }
+func (s Store) isScreened() bool {
+	return len(s.Prefixes) > 0 && s.Prefixes[len(s.Prefixes)-1] == mark+mark
+}
 
 func (s Store) mayStandFor(all Store) bool {
 	return s.isScreened() || slices.Equal(s.Prefixes, all.Prefixes)

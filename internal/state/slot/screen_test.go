@@ -8,11 +8,11 @@ import (
 func TestGroupsMayShowAUserDifferentPartsOfOneListOfPrefixes(t *testing.T) {
 	claim := func(group int, all, shown string) Claim {
 		o, _ := NewOwnership(Store{Name: "eu", Prefixes: strings.Fields(all)}, Part(group, 2))
-		return Claim{Heard: true, Ownership: o.Screened(func(prefix string) bool { return strings.Contains(shown, prefix) })}
+		return Claim{Heard: true, Ownership: o.Screened(strings.Fields(shown))}
 	}
 	for want, claims := range map[string][]Claim{
-		"a: b: " + hidden: {claim(0, "a: b: c:", "a:"), claim(1, "a: b: c:", "b:")},
-		"a: b:":           {claim(0, "a: b:", "a:"), claim(1, "a: b:", "a: b:")},
+		"a: b: \xffa:\xff \xffb:\xff \xff\xff": {claim(0, "a: b: c:", "a:"), claim(1, "a: b: c:", "b:")},
+		"a: b:":                                {claim(0, "a: b:", "a:"), claim(1, "a: b:", "a: b:")},
 	} {
 		if m, err := NewMap(claims); err != nil || strings.Join(m.Prefixes, " ") != want {
 			t.Errorf("the map lacks just %q: %v", want, err)

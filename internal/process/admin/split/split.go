@@ -139,7 +139,7 @@ func (s *run) count(ctx context.Context, c choice) (slot.Set, error) {
 		}
 	}
 	var linger time.Duration
-	if s.parent.ownership.IsGroup() || s.Force {
+	if s.parent.ownership.IsGroup() || s.Force || s.AbandonHolds {
 		s.say("watching the commands for %v", s.Watch)
 	} else {
 		s.say("watching the commands for %v, and until the holds that are open now have ended", s.Watch)
@@ -149,7 +149,7 @@ func (s *run) count(ctx context.Context, c choice) (slot.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if linger > 0 && seen.missesHolds && !s.AbandonHolds {
+	if linger > 0 && seen.missesHolds {
 		return nil, errors.New("a voter of release 0.2 cannot tell whether a split would keep holds from being closed: upgrade the voters, or give --abandon-holds")
 	}
 	if c.gift == nil {

@@ -75,13 +75,33 @@ func (s *domainSource) submitOnceKnown(commands submit.Pack, terms submit.Terms,
 
 func (s *domainSource) submitTo(store *slot.Store, commands submit.Pack, terms submit.Terms) {
 	if store != nil && store.Origin == 0 {
-		commands = commands.Rewritten(func(_ uint64, cmd []byte) []byte { return inOneSlot(store, cmd) })
+		commands = s.keepInSlots(store, commands)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.life.Err() == nil {
+	if s.life.Err() == nil && (len(commands) > 0 || terms.Refused > 0) {
 		s.Source.Submit(commands, terms)
 	}
+}
+
+var replyHiddenDomain = command.AppendError(nil, command.CodeNoPerm, "the edge's own user has no right to this domain's keys")
+
+// keepInSlots refuses a domain whose keys' names it cannot know. The replicas might take a wrong name, if the user has just got the right to it.
+func (s *domainSource) keepInSlots(store *slot.Store, commands submit.Pack) submit.Pack {
+	var refusals submit.Pack
+	commands = commands.Rewritten(func(tag uint64, cmd []byte) []byte {
+		for op := range command.Command(cmd).Ops() {
+			if len(op.Key) > 0 && !store.Knows(string(domainPrefix(op.Key))) {
+				refusals = refusals.Append(tag, replyHiddenDomain)
+				return nil
+			}
+		}
+		return inOneSlot(store, cmd)
+	})
+	if len(refusals) > 0 {
+		s.deliver(refusals)
+	}
+	return commands
 }
 
 func (s *domainSource) Close() {

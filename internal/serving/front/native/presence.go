@@ -150,5 +150,5 @@ func (c *serverConn) screen(o *slot.Ownership) *slot.Ownership {
 	if o.Version > 0 && c.Format != nil && c.Format() < format.Nine {
 		return o
 	}
-	return o.Screened(c.user.SeesAnyUnder)
+	return o.Screened(c.user.SeenPrefixes())
 }
