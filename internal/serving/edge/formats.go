@@ -1,8 +1,13 @@
 package edge
 
-import "github.com/tallyhouse/tallyhouse/internal/base/format"
-
 // HasOldGroup reports whether any group has said that format 9 is not in force.
 func (e *Edge) HasOldGroup() bool { return e.hasOldGroup.Load() }
 
-func (g *group) isOld() bool { return g.Client().Cluster() != 0 && g.Client().Format() < format.Nine }
+// isOld runs in a turn. No cluster goes back, though a replica that restarts may tell of an earlier format.
+func (g *group) isOld() bool {
+	cluster := g.Client().Cluster()
+	if cluster != 0 && g.upgraded != cluster && g.Client().MayHaveNine() {
+		g.upgraded = cluster
+	}
+	return cluster != 0 && g.upgraded != cluster
+}

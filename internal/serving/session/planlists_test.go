@@ -33,3 +33,16 @@ func TestAnEdgeWithGroupsIsSentACallsPlans(t *testing.T) {
 		t.Errorf("the call has the plans %s", call.UsablePlans())
 	}
 }
+
+func TestNoLinkMakesAnUpgradedClusterPassForOld(t *testing.T) {
+	for f, want := range map[format.Number]bool{format.Eight: false, format.Nine: true} {
+		s := newScriptIn(t, f, Config{Replicas: 3})
+		if s.LinkUp(s.now, 0, Pong{Cluster: ourCluster}); s.MayHaveNine() != want {
+			t.Errorf("format %d is mistaken", f)
+		}
+	}
+	s := unlinked(t, 1)
+	if s.connectToEdges(6, 0); !s.MayHaveNine() {
+		t.Error("an edge with groups passes for an old cluster")
+	}
+}

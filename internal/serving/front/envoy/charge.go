@@ -126,7 +126,7 @@ func (c *charging) salvage(checks []*check) {
 		return
 	}
 	// Only those that wait for the others' verdicts have to share a slot.
-	if parted := part(checks); crossesSlots(failure) && len(parted.apart) > 0 {
+	if parted := part(checks); crossesSlots(failure) && len(parted.apart) > 0 && len(parted.together) > 0 {
 		for _, one := range checks {
 			one.err, one.crowdedOut = nil, false
 		}

@@ -116,10 +116,12 @@ func (r *reports) dateOf(t time.Time) time.Time { return r.now().Add(-time.Since
 // mayHaveLapsed reports whether a check is a report that may have lain in its socket until it no longer counts in full.
 // Nobody can tell, since the kernel dates only the last of the packets that wait.
 func (r *reports) mayHaveLapsed(call *rpc.Call, c *check) bool {
-	if call.Unread < timeouts.LateUsage || !c.isReport() {
-		return false
-	}
+	return call.Unread >= timeouts.LateUsage && c.isReport() && r.sureHits(call, c) < c.op().N
+}
+
+// sureHits are those of a report that still count, even if it came as early as it can have.
+func (r *reports) sureHits(call *rpc.Call, c *check) int64 {
 	s := newSum("", "", c.op(), nil, r.dateOf(call.Arrived.Add(-call.Unread)))
 	s.lapse(r.now())
-	return s.Op.N < c.op().N
+	return s.Op.N
 }

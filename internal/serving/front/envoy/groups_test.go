@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -70,4 +71,26 @@ func TestOnlyLimitsThatAreAllOrNothingNeedOneSlot(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestEveryMixOfLimitsInSeveralSlotsGetsAVerdict(t *testing.T) {
+	rules := metered + "  - {key: barred, rate_limit: {algorithm: budget, charge: admitted, plan: gold}}\n"
+	f, store := start(t, rules, Config{Users: authtest.Users(t)}), &slot.Store{Prefixes: []string{annsAccount, "shop:credit=ann"}}
+	f.backend.slots, f.server.config.Backend = store, ByDomain{Backend: f.backend, Store: func() (*slot.Store, bool) { return store, true }}
+	conn := dial(t, f.listen(t), nil)
+	all := []string{"account=ann", "account=bob hits=0", "tokens=ann", "tokens=bob refund", "credit=ann", "credit=bob", "barred=ann"}
+	for mix := 1; mix < 1<<len(all); mix++ {
+		var descriptors []string
+		for i, descriptor := range all {
+			if mix&(1<<i) != 0 {
+				descriptors = append(descriptors, descriptor)
+			}
+		}
+		if got := callAs(conn, authtest.Bearer("gateway"), "shop", descriptors...); strings.HasPrefix(got, "error") {
+			t.Fatalf("%v got %s", descriptors, got)
+		}
+	}
+	if f.awaitReports(t); f.balance(annsAccount+"{shop}") != `"-64"` {
+		t.Errorf("after 64 reports the balance is %s", f.balance(annsAccount+"{shop}"))
+	}
 }

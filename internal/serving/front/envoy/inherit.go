@@ -107,13 +107,14 @@ func (r *reports) inheritMore() {
 func isTooOld(work *leftover.Work[sum]) bool { return time.Since(work.Touched) > timeouts.LeftUsage }
 
 func (r *reports) takeOver(work *leftover.Work[sum]) {
-	tooOld, unwritten, taken := isTooOld(work), work.Count, 0
+	tooOld, unwritten, taken, lapsed := isTooOld(work), work.Count, 0, 0
 	work.Take(func(s *sum) {
 		unwritten -= int64(s.Reports)
 		switch {
 		case s.Sent:
 			r.loseLeft(s, lostUnknown, errEdgeEnded)
 		case tooOld:
+			lapsed += s.Reports
 			r.loseLeft(s, lostStopped, errLeftLongAgo)
 		default:
 			taken += s.Reports
@@ -124,8 +125,11 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 		r.lost.WithLabelValues(lostUnknown).Add(float64(unwritten))
 		r.log.Error("reported usage is lost", "reason", lostUnknown, "reports", unwritten, "error", errEdgeEnded)
 	}
+	if lapsed > 0 {
+		r.log.Error("the reports of usage in a file have lapsed; charge them by hand", "reports", lapsed, "file", work.ItemsPath())
+	}
 	if taken > 0 {
-		r.log.Warn("took over the reports of usage that the edge's last process left", "reports", taken)
+		r.log.Warn("took over the reports of usage that the edge's last process left", "reports", taken, "file", work.ItemsPath())
 	}
 }
 

@@ -58,3 +58,16 @@ func TestAReportThatWaitsAtAPausedEdgeCountsInNoLaterWindow(t *testing.T) {
 		t.Errorf("%d are counted, and the next hits got %s", f.lost(lostUndated), got)
 	}
 }
+
+func TestAPauseCostsABucketsReportOnlyWhatMayHaveBeenRefilled(t *testing.T) {
+	t.Parallel()
+	f := start(t, metered+"  - {key: flow, rate_limit: {algorithm: bucket, period: 100ms, requests_per_unit: 100, charge: always}}\n", Config{})
+	port := pausedPort(t, 1, "flow=ann hits=1000000", "account=ann")
+	time.Sleep(timeouts.LateUsage * 11 / 10)
+	conn := dial(t, f.serve(t, port), nil)
+	eventually(t, "the budget is charged", func() bool { return f.balance(annsAccount) == `"-1"` })
+	f.awaitReports(t)
+	if got := callAs(conn, "", "shop", "flow=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
+		t.Errorf("the next look got %s", got)
+	}
+}

@@ -88,11 +88,15 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		if r.seen.Store(true); c.err == nil {
 			continue
 		}
-		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(call.Arrived))
+		came, isUndated := call.Arrived, r.mayHaveLapsed(call, c)
+		if isUndated {
+			came = came.Add(-call.Unread)
+		}
+		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(came))
 		s.ID.Store, _ = r.store()
 		if reason, err := vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
-		} else if r.mayHaveLapsed(call, c) {
+		} else if isUndated && r.sureHits(call, c) == 0 {
 			r.lose(s, lostUndated, errUndated)
 		} else if !r.backlog.add(s) {
 			r.lose(s, lostNoRoom, c.err)

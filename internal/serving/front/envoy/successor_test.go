@@ -90,7 +90,7 @@ func TestReportsThatWereLeftLongAgoAreCountedAndLoggedOnce(t *testing.T) {
 		next := startIn(t, dir, 1)
 		next.listen(t)
 		next.awaitReports(t)
-		if logs := first.log.String() + next.log.String(); next.balance(annsAccount) != "nil" || next.lost(lostStopped) != 1 || strings.Count(logs, "hits=7") != 1 {
+		if logs := first.log.String() + next.log.String(); next.balance(annsAccount) != "nil" || next.lost(lostStopped) != 1 || strings.Count(logs, "hits=7") != 1 || !strings.Contains(logs, "have lapsed") {
 			t.Errorf("the balance is %s, %d are counted, and the logs have:\n%s", next.balance(annsAccount), next.lost(lostStopped), logs)
 		}
 	}

@@ -50,14 +50,17 @@ func visit[T any](path string, yield func(*Work[T]) bool) (goOn bool) {
 	if info, err := counted.Stat(); err == nil {
 		w.Touched = info.ModTime()
 	}
-	w.Items = read[T](w.path + ".items")
+	w.Items = read[T](w.ItemsPath())
 	return yield(w)
 }
+
+// ItemsPath is that of its Files.
+func (w *Work[T]) ItemsPath() string { return w.path + ".items" }
 
 // Take removes the files, and gives each item to adopt, unless somebody else has removed those first.
 // If this process is killed meanwhile, the next finds the count but no items, so none is adopted twice.
 func (w *Work[T]) Take(adopt func(*T)) {
-	if os.Remove(w.path+".items") == nil {
+	if os.Remove(w.ItemsPath()) == nil {
 		for _, item := range w.Items {
 			adopt(&item)
 		}
