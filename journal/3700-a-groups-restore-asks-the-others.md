@@ -19,7 +19,7 @@ Their hash is part of the new cluster's name, so replicas that were given differ
 
 **What stays.** A backup from before a cluster's first split is that of a plain cluster, byte for byte. To refuse it would be to refuse every restore of every cluster, and a flag that everybody must give says nothing.
 An operator can also leave a child out of `--beside`. Either way it takes an edge whose list lacks the child too.
-A promoted standby takes no `--beside`, since the other groups may be down as well. If it lacks a change of a plan, scripts use the old one until the repair.
+A promoted standby needs no `--beside`, since the other groups may be down as well. If it lacks a change of a plan, scripts use the old one until the repair.
 
 **The tests.** `groups.TestAGroupIsRestoredOnlyWithTheSplitsAndPlansOfThoseThatRunOn`, `TestAChildIsRestoredBesideItsParent`, `TestAParentIsRestoredFromBeforeItsSplitBesideItsChild`.
 

@@ -16,6 +16,7 @@ func promoteCommand() *cobra.Command {
 		self            identityFlags
 		asJSON, partial bool
 		rewind          rewindFlag
+		beside          []string
 	)
 	cmd := &cobra.Command{
 		Use:   "promote FILE --id N --peers A0,A1,.. --data DIR",
@@ -30,7 +31,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Rewind: rewind.given(cmd)}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Beside: beside, Rewind: rewind.given(cmd)}
 			summary, loss, err := target.Promote(args[0], partial)
 			if err != nil {
 				return err
@@ -44,6 +45,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 	}
 	self.declare(cmd)
 	rewind.declare(cmd)
+	cmd.Flags().StringSliceVar(&beside, "beside", nil, "as for restore, if the followers have missed a split or a change of a plan: new backup `files` of running groups")
 	// This promotes a follower whose folder is damaged. It is off because that may be the only copy of what lies beyond the damage;
 	// turn it on once the folder has been copied, or given up. There is no gain to measure; journal/4002 has the reasons.
 	cmd.Flags().BoolVar(&partial, "partial", false, "give up whatever lies beyond any damage in this follower's folder")

@@ -2,8 +2,10 @@ package groups
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -67,4 +69,22 @@ func TestAParentThatIsRestoredInASplitDoesNotTakeItsChildForLost(t *testing.T) {
 	lost := splitOf(c.Replicas, "--child-lost", "--to", follow(t, c, c.Replicas)[0].Peer)
 	tool(t, false, "in --child-http", lost...)
 	tool(t, false, "is not lost", append(lost, "--child-http", child[0].HTTP)...)
+}
+
+func TestAStandbyThatHasMissedASplitIsPromotedBesideTheChild(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	standby, child := follow(t, c, c.Replicas)[0], follow(t, c, c.Replicas)[0]
+	for ctx := localtest.Context(t); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(standby.Dir, "standby")); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	standby.Kill()
+	tool(t, true, "is done", splitOf(c.Replicas, "--to", child.Peer)...)
+	c.Replicas[0].Kill()
+	file := filepath.Join(t.TempDir(), "last")
+	tool(t, true, "", "backup", file, "--salvage", standby.Dir)
+	tool(t, true, "with slots 0-8191", "promote", file, "--id", "0", "--peers", standby.Peer, "--data", standby.Dir, "--beside", backUpAlone(t, child))
 }
