@@ -833,6 +833,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3713: [What stays open with groups](3713-what-stays-open-with-groups.md)
 - 3714: [In format 8, a split that was killed late could not be finished](3714-a-late-kill-of-split-in-format-8.md)
 - 3715: [Two bugs of the mends of groups](3715-two-bugs-of-the-mends-of-groups.md)
+- 3716: [Two leads of the operator's tools](3716-two-leads-of-the-operators-tools.md)
 - 3800: [init beside voters that are down](3800-init-beside-voters-that-are-down.md)
 - 3801: [A follower that cannot compare stops](3801-a-follower-that-cannot-compare-stops.md)
 - 3802: [A second invitation spoiled a candidate's marker](3802-a-second-invitation-spoiled-a-marker.md)
