@@ -6,10 +6,10 @@
 
 **Cause.** Readers prefer the files in `groups.incoming`, of which 0.2 knows nothing.
 
-**Mend.** Such a file does not count if the one that it would replace is a later backup of the same cluster.
+**Mend.** Each such file has a note of the backup that it was to replace, and does not count once another is there.
 
-**What remains.** If that group was also restored between the two backups, nothing in the files says which is later.
+**What was tried first.** Taking the one with the higher base. That says nothing if the group has been restored between the two.
 
 **Test.** `TestTheFilesThatAKilledBackupLeftIncomingHideNoLaterOnes`.
 
-**Cost.** A backup reads the heads of two more files for each group. Not measured.
+**Cost.** A backup writes one more small file for each group. Not measured.

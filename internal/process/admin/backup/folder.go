@@ -19,6 +19,8 @@ import (
 const (
 	groupSuffix  = ".backup"
 	incomingName = "groups.incoming"
+	// Beside an incoming file, one with this ending says which backup it was to replace.
+	replacesSuffix = ".replaces"
 )
 
 // folder takes the backup of a store.
@@ -58,6 +60,9 @@ func (f folder) publish(parts []Part) error {
 		if !slices.Contains(names, name) {
 			return fmt.Errorf("%s holds %s, which a backup of this store would not replace; name another folder. Nothing has been changed", f.path, name)
 		}
+		if err := durable.WriteFile(filepath.Join(f.drafts, name+replacesSuffix), []byte(checkpointIn(filepath.Join(f.path, name))), 0o600); err != nil {
+			return err
+		}
 	}
 	if err := durable.Rename(f.drafts, filepath.Join(f.path, incomingName)); err != nil {
 		return err
@@ -83,10 +88,19 @@ func (f folder) moveIncoming() error {
 func incomingNames(path string) ([]string, error) {
 	names, err := backupNamesIn(filepath.Join(path, incomingName))
 	return slices.DeleteFunc(names, func(name string) bool {
-		incoming, unread := coverIn(filepath.Join(path, incomingName, name))
-		settled, missing := coverIn(filepath.Join(path, name))
-		return unread == nil && missing == nil && settled.Identity.Cluster == incoming.Identity.Cluster && settled.Base > incoming.Base
+		replaced, _ := os.ReadFile(filepath.Join(path, incomingName, name+replacesSuffix))
+		present := checkpointIn(filepath.Join(path, name))
+		return present != "" && present != string(replaced)
 	}), err
+}
+
+// checkpointIn tells a backup from any other. It is empty for one that cannot be read.
+func checkpointIn(path string) string {
+	cover, err := coverIn(path)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%016x %d\n", cover.Identity.Cluster, cover.Base)
 }
 
 // filesInFolder returns the paths of the backups that count.
