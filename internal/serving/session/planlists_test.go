@@ -46,3 +46,13 @@ func TestNoLinkMakesAnUpgradedClusterPassForOld(t *testing.T) {
 		t.Error("an edge with groups passes for an old cluster")
 	}
 }
+
+func TestAnOldEdgeThatTellsOfFormat9IsSentNoPlans(t *testing.T) {
+	s := unlinked(t, 1)
+	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(s.now), Ready: true, Cluster: ourCluster, Format: format.Nine, IsOldEdge: true})
+	s.submit(command.Call{ListsPlans: true, Plans: command.NewPlanList("free")}.Append(nil, [][]byte{[]byte("k")}))
+	_, sent, _ := s.waitForOne().command.Numbering()
+	if call, _ := sent.Call(); call.ListsPlans {
+		t.Error("it could not read the call")
+	}
+}

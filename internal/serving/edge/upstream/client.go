@@ -145,6 +145,7 @@ func readPong(payload []byte) (Pong, error) {
 	pong := Pong{Pong: session.Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}}
 	r := wire.NewReader(tail) // which is empty in version 3
 	pong.Format = format.Number(r.Uint())
+	pong.IsOldEdge = pong.Format >= format.Nine
 	for err == nil {
 		switch r.Byte() {
 		case frame.OwnershipMark:
@@ -156,6 +157,8 @@ func readPong(payload []byte) (Pong, error) {
 			for range r.Count(9) {
 				pong.Members = append(pong.Members, session.Member{Rank: r.Uint(), Cluster: r.Fixed()})
 			}
+		case frame.NineMark:
+			pong.IsOldEdge = false
 		case frame.ElectionMark:
 			pong.Election = time.Duration(min(r.Uint(), uint64(timeouts.LongestOutcome)))
 		default:

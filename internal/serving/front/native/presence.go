@@ -109,6 +109,9 @@ func withGroups(tail wire.Writer, p *submit.Presence) wire.Writer {
 		tail.Byte(frame.ElectionMark)
 		tail.Uint(uint64(p.Election))
 	}
+	if format.Number(tail[0]) >= format.Nine {
+		tail.Byte(frame.NineMark)
+	}
 	return tail
 }
 
