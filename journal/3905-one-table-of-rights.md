@@ -9,7 +9,9 @@ The table comes from the reference, and a second test fails if a command has no 
 
 **The mend.** Both ports give a reply to `auth.AuditReply`, if its bytes hold the words of a denial. One that a script catches and does not return is still not logged.
 
-**The cost** is one search of each reply, or of each pack of them. It is not measured. A replica now logs such a denial too, under the edge's user.
+**The cost** is one search of each reply, or of each pack of them. It is not measured.
+
+At first a replica logged these for its edges too. An independent check then had a reader's script make up denials, which used up the lines of the edge's user. They are now left to the edge (`TestAScriptsDenialIsNotLaidToItsEdge`).
 
 **Two more,** from an independent check of clients:
 

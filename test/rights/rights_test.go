@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 )
 
 func commandsIn(list string) (all []string) {
@@ -61,6 +63,14 @@ func TestACommandNeedsTheSameRightAndIsAuditedAlikeByEveryRoute(t *testing.T) {
 		if taken[r.name] < r.commands {
 			t.Errorf("%s, only %d commands ran, of %d", r.name, taken[r.name], r.commands)
 		}
+	}
+}
+
+func TestAScriptsDenialIsNotLaidToItsEdge(t *testing.T) {
+	p := start(t, loadUsers(t))
+	err := natively(makeCall, frame.Program{Edge: "host:1"})(p, "reader", "DEL t:k")
+	if lines := p.newLines(); !isDenial(err) || len(lines) > 0 {
+		t.Errorf("the error is %v, and the lines are %v", err, lines)
 	}
 }
 

@@ -49,8 +49,8 @@ var routes = []route{
 	{"in a script", "resp", byRESP(inScript(keysOf), false), 130, true},
 	{"in a script that declares no key", "resp", byRESP(inScript(func(string) []string { return nil }), false), 130, true},
 	{"in a script in a transaction", "resp", byRESP(inScript(keysOf), true), 130, true},
-	{"ready made", "native", natively(translate), 133, false},
-	{"in a ready-made script", "native", natively(makeCall), 122, true},
+	{"ready made", "native", natively(translate, frame.Program{}), 133, false},
+	{"in a ready-made script", "native", natively(makeCall, frame.Program{}), 122, true},
 	{"over HTTP", "http", byHTTP(overHTTP), len(overHTTP), false},
 	{"at the gate", "http", byHTTP(atTheGate), len(atTheGate), false},
 	{"from Envoy", "grpc", byEnvoy, len(fromEnvoy), true},
@@ -138,7 +138,7 @@ func makeCall(cmd string) command.Command {
 	return new(script.Builder).Eval([]byte(callArguments), words(strings.Join(keysOf(cmd), " ")), words(cmd), false)
 }
 
-func natively(encode func(string) command.Command) func(*process, string, string) error {
+func natively(encode func(string) command.Command, from frame.Program) func(*process, string, string) error {
 	return func(p *process, user, cmd string) (failure error) {
 		made := encode(cmd)
 		if made == nil {
@@ -146,7 +146,7 @@ func natively(encode func(string) command.Command) func(*process, string, string
 		}
 		conn, err := net.Dial("tcp", p.addr)
 		must(p.t, err)
-		client, _, err := upstream.Open(p.t.Context(), conn, user, secret, frame.Program{})
+		client, _, err := upstream.Open(p.t.Context(), conn, user, secret, from)
 		must(p.t, err)
 		client.Send(submit.Pack(nil).Append(1, made), 0)
 		failure = errors.New("no reply came")

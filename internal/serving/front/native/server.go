@@ -82,6 +82,7 @@ type serverConn struct {
 	ctx        context.Context
 	background sync.WaitGroup
 	browsers   atomic.Int32
+	isEdge     bool
 }
 
 // Serve takes over a connection whose TH.NATIVE has just been answered, with
@@ -104,6 +105,7 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	conn.SetReadDeadline(time.Now().Add(timeouts.NativeHello))
 	program, err := c.greet()
 	if err == nil {
+		c.isEdge = program.Edge != ""
 		defer s.Roster.add(user.Name(), program)()
 		defer s.clients.add(c)()
 		c.tellVoters()
@@ -128,8 +130,9 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	return c.out.Close(err)
 }
 
+// auditReplies leaves an edge's to that edge, which knows whose they are. Its clients could otherwise use up its user's lines.
 func (c *serverConn) auditReplies(replies submit.Pack) {
-	if !auth.MayHaveDenial(replies) {
+	if c.isEdge || !auth.MayHaveDenial(replies) {
 		return
 	}
 	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
