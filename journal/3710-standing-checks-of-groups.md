@@ -28,3 +28,6 @@ It promotes no standby, so the silent successor only stands for one. `-splits` h
 - A group that refuses its loaders in a stall is a planted bug again.
 - The oracle holds a command's time only to its own group's. A child's oracle does inherit when each key was last used, so a key's time must still go forward across a split. Nothing promises one time for different groups.
 - Split seeds keep their 6 KiB more for the catalog, since slots are not scaled down.
+
+**An unsteady test.** `groups.TestAGroupKeepsItsSlotsThroughNewDisksAndRestarts` failed in 2 of 36 runs, with six copies on one busy core. Both times its first `SET` got `UNKNOWN`, before any fault.
+That is what an edge answers when [a group is silent for 0.4 s](3713-what-stays-open-with-groups.md). The test now repeats that one write. Other tests of test/groups can meet the same on such a host, so they still run after the other packages.
