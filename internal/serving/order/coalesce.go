@@ -9,6 +9,10 @@ import (
 // the last, where commands on cold keys could have gone at once.
 const coalesceKeys = 256
 
+// coalescePause is for how many tickets none is coalesced, after a transaction has had to go again one part at
+// a time. Otherwise a tenant whose commands are refused would make those of all the others take that way too.
+const coalescePause = 1 << 13
+
 // coalesceWith returns a waiting ticket that the next command should join, whatever
 // its keys, or nil.
 //
@@ -21,6 +25,9 @@ const coalesceKeys = 256
 // never made into a transaction that does not. Nor is this needed where the
 // backend keeps writes in order.
 func (g *Gate) coalesceWith() *Ticket {
+	if g.admitted < g.coalescesFrom {
+		return nil
+	}
 	t := g.newest
 	if t == nil || t.ahead == 0 || t.mode != command.ModeWrite || g.OrdersWrites || g.queues.count > coalesceKeys {
 		return nil

@@ -79,3 +79,25 @@ func TestSkewedWritesWaitTwoRoundTripsAtMost(t *testing.T) {
 		t.Errorf("with a round trip of %d, the longest wait was %d with coalescing and %d without", roundTrip, with, without)
 	}
 }
+
+func TestAfterARefusedTransactionOtherKeysAreNotGathered(t *testing.T) {
+	var g Gate
+	gathers := func() bool {
+		g.Admit(0, op(command.KindDebit, "hot"))
+		first := g.Release()
+		g.Admit(1, op(command.KindDebit, "hot"))
+		defer g.Done(first)
+		return g.Admit(2, op(command.KindAdd, "new"))
+	}
+	if !gathers() {
+		t.Fatal("nothing is gathered at first")
+	}
+	for ticket := g.Release(); ticket != nil; ticket = g.Release() {
+		for range ticket.Replies(command.AppendError(nil, command.CodeOOM, "no room")) {
+		}
+		g.Done(ticket)
+	}
+	if gathers() {
+		t.Error("a command that may be refused again has joined the hot key's")
+	}
+}

@@ -49,7 +49,9 @@ type Gate struct {
 	admitted uint64
 	bytes    int // of all tickets
 
-	conflicted bool
+	// Nothing is coalesced until so many have been admitted.
+	coalescesFrom uint64
+	conflicted    bool
 }
 
 // Admit copies the connection's next command, to come out of Release now or
@@ -118,6 +120,7 @@ func (g *Gate) Done(t *Ticket) {
 	}
 	if t.apart && t.at+1 < len(t.ends) {
 		t.at, t.next, t.released = t.at+1, nil, false
+		g.coalescesFrom = g.admitted + coalescePause
 		g.pushReady(t)
 		return
 	}

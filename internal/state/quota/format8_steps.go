@@ -14,12 +14,14 @@ func (a *Admission) lacksStep(p command.Parts) bool {
 	if a.summary.Format != format.Eight || a.summary.Plans == 0 || p[0].Kind == command.KindCommit {
 		return false
 	}
+	replaces := false
 	for op := range p.Ops {
-		if op.MayReplace() {
-			return true
+		if stepInAnyFormat(op) != 0 { // which holds for the whole command
+			return false
 		}
+		replaces = replaces || op.MayReplace()
 	}
-	return false
+	return replaces
 }
 
 // WrapSets comes before Admit, which sends a SET that lacks its step to a runner. Most need

@@ -49,3 +49,19 @@ func TestASetThatGoesToARunnerIsKnownToBeOvertaken(t *testing.T) {
 		}
 	}
 }
+
+func TestATransactionThatTakesAStepAnywayIsLoggedAsItIs(t *testing.T) {
+	for _, line := range []string{"multi set k 100; expire k 9000", "multi del other; set k 100"} {
+		m := NewMachine(worldConfig)
+		m.SetFormat(format.Eight)
+		m.ReportStrays(func([]byte) { t.Errorf("%s makes a stray", line) })
+		apply(m, parse("plan set p 99 0 month1"), epoch)
+		d := decide(m.NewAdmission(0, 1), m, parse(line), new(Allotment), epoch)
+		if string(d.Propose) != string(parse(line)) {
+			t.Fatalf("%s: %+v", line, d)
+		}
+		apply(m, parse("hold a 9000 spend 50 k=p"), at(1))
+		apply(m, d.Propose, at(1))
+		apply(m, parse("hold b 9000 debit k 5"), at(1))
+	}
+}

@@ -30,6 +30,10 @@ func (ks *keyspace) stepOf(op *command.Op) command.Time {
 	if op.UsesBooks() && !ks.booksLeaveKeyAlone() { // a change may leave its key missing, as a removal does
 		return removalStep
 	}
+	return stepInAnyFormat(op)
+}
+
+func stepInAnyFormat(op *command.Op) command.Time {
 	switch op.Kind {
 	case command.KindDel, command.KindGetDel, command.KindExpire, command.KindWatch:
 		return removalStep

@@ -1,0 +1,9 @@
+# 3616. Two costs of the mends
+
+**Found by** an independent check of the mends.
+
+**Transactions with a SET got `ERR`.** [3600](3600-a-set-of-format-8-is-logged-in-a-commit.md) sent each to a runner, whose commit has room for about 500 keys. One that has a `DEL`, an `EXPIRE` or a `WATCH` takes a step anyway, and is now logged as it is: `TestATransactionThatTakesAStepAnywayIsLoggedAsItIs`.
+The rest still get `ERR` if they are that large. To log them plain would bring the loss back, unseen. `TestALargeTransactionWithASetRunsInFormat8` is expected to fail.
+
+**A full tenant stalled the others on its connection to an edge.** Their median was 3 s, and had been 0.9 s before [3602](3602-a-replica-reads-before-it-says-oom.md). The connection joined both tenants' commands in one transaction, which got `OOM` and went again one part a round trip.
+After that it now joins no commands on different keys for the next 8,192, and the median is 19 ms. `TestAfterARefusedTransactionOtherKeysAreNotGathered`. Skewed writes may wait a few more round trips meanwhile, which was not measured.
