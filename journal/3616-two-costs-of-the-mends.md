@@ -6,4 +6,4 @@
 The rest still get `ERR` if they are that large. To log them plain would bring the loss back, unseen. `TestALargeTransactionWithASetRunsInFormat8` is expected to fail.
 
 **A full tenant stalled the others on its connection to an edge.** Their median was 3 s, and had been 0.9 s before [3602](3602-a-replica-reads-before-it-says-oom.md). The connection joined both tenants' commands in one transaction, which got `OOM` and went again one part a round trip.
-After that it now joins no commands on different keys for the next 8,192, and the median is 19 ms. `TestAfterARefusedTransactionOtherKeysAreNotGathered`. Skewed writes may wait a few more round trips meanwhile, which was not measured.
+After that it now joins no commands on different keys for the next 8,192, and the median is 19 ms. `TestAfterARefusedTransactionOtherKeysAreNotGathered`. With a deadline of 100 ms, the first such transaction still gets 2% refused in two runs of three, against 47%. Skewed writes may wait a few more round trips meanwhile, which was not measured.
