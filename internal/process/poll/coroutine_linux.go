@@ -9,6 +9,9 @@ import (
 // for any number of servers that park as soon as they have run, but an HTTP handler keeps its own until it has its reply.
 const spareCoroutines = 512
 
+// A spare that none of idleUses servers in a row has needed is ended, so that a burst leaves nothing behind.
+const idleUses = 1 << 14
+
 // coroutine runs one server after another.
 type coroutine struct {
 	resume func() (struct{}, bool)
@@ -30,6 +33,8 @@ func (co *coroutine) run(yield func(struct{}) bool) {
 type coroutines struct {
 	mu    sync.Mutex
 	spare []*coroutine
+	// unneeded is the fewest spares that there have been during the last uses.
+	uses, unneeded int
 }
 
 func (all *coroutines) take(c *Conn) (co *coroutine) {
@@ -41,7 +46,7 @@ func (all *coroutines) take(c *Conn) (co *coroutine) {
 		co = new(coroutine)
 		co.resume, co.stop = iter.Pull(co.run)
 	}
-	co.conn = c
+	co.conn, all.unneeded = c, min(all.unneeded, len(all.spare))
 	return co
 }
 
@@ -50,6 +55,10 @@ func (all *coroutines) giveBack(co *coroutine, kept int) {
 	defer all.mu.Unlock()
 	all.spare = append(all.spare, co)
 	all.keep(kept)
+	if all.uses++; all.uses == idleUses {
+		all.keep(max(len(all.spare)-all.unneeded, 0))
+		all.uses, all.unneeded = 0, len(all.spare)
+	}
 }
 
 func (all *coroutines) stop() {
