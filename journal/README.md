@@ -889,3 +889,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4103: [A last write that rots](4103-a-last-write-that-rots.md)
 - 4104: [A frame over the limit](4104-a-frame-over-the-limit.md)
 - 4105: [Pages that disagreed](4105-pages-that-disagreed.md)
+- 4106: [Three more lobbies](4106-three-more-lobbies.md)
+- 4107: [What grew in the soak](4107-what-grew-in-the-soak.md)
