@@ -28,8 +28,8 @@ const clockSpread = 5 * ms
 type times struct {
 	// batches is by the place of a batch's first command.
 	batches map[place]origin
-	// seenAt is the latest time at which a command that has run was proposed, for each use of a key.
-	seenAt map[keyUse]command.Time
+	// seenAt is the latest time at which a command that has run was proposed, for each use of a key, and the distance then.
+	seenAt map[keyUse]origin
 }
 
 // origin is how things stood when a batch was proposed.
@@ -41,12 +41,19 @@ type origin struct {
 	guessed bool
 }
 
+func (o origin) orLater(other origin) origin {
+	if other.reached > o.reached {
+		return other
+	}
+	return o
+}
+
 type keyUse struct {
 	key  string
 	mode command.Mode
 }
 
-func newTimes() times { return times{map[place]origin{}, map[keyUse]command.Time{}} }
+func newTimes() times { return times{map[place]origin{}, map[keyUse]origin{}} }
 
 func (t times) clone() times { return times{maps.Clone(t.batches), maps.Clone(t.seenAt)} }
 
@@ -97,20 +104,23 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 		o.w.reached["ran a late command at a later time"]++
 		o.checkNotAhead(c.time)
 	}
-	missedAt := o.times.noteUses(c, min(from.reached, c.time))
+	missedBy := o.times.noteUses(c, origin{reached: min(from.reached, c.time), distance: from.distance})
+	missedAt := missedBy.reached
 	if o.formatOfEra(c.era) < format.Eight {
 		return
 	}
 	tolerance := command.Time(timeouts.LateStamp + clockSpread + max(from.distance, o.w.distance()))
+	// The votes on the command that missed it went by the distance of their own moment.
+	missTolerance := max(tolerance, command.Time(timeouts.LateStamp+clockSpread+missedBy.distance))
 	if now := o.w.majorityTime(); now != 0 && (o.w.leeway.unkept > 0 || o.w.leeway.leapt != 0) {
 		// If most clocks go back in a reboot, the cluster goes on from its agreed clock, and no command can be later than that.
 		// Unless clocks have leapt, or a majority has needed a slow one, time that goes back is no excuse.
 		from.reached, missedAt = min(from.reached, now), min(missedAt, now)
 	}
 	switch {
-	case max(from.reached, missedAt)-c.time <= tolerance:
-	case missedAt-c.time > tolerance:
+	case missedAt-c.time > missTolerance:
 		o.w.failf("%v ran at a time %v before a command that did not see it was proposed", c, time.Duration(missedAt-c.time))
+	case from.reached-c.time <= tolerance:
 	case from.guessed && o.formatOfEra(c.era) == format.Eight: // the stamp was old from the start, and a second voter called it clean
 		o.w.reach("ran a command at a stamp that was too old, for want of its proposer")
 	default:
@@ -118,19 +128,19 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 	}
 }
 
-// noteUses returns the latest time at which an earlier command that conflicts was proposed.
-func (t times) noteUses(c *proposal, proposedAt command.Time) (latest command.Time) {
+// noteUses returns the origin of the earlier command that conflicts, and was proposed last.
+func (t times) noteUses(c *proposal, from origin) (latest origin) {
 	touches := c.Touches(nil)
 	for _, touch := range touches {
 		for _, mode := range []command.Mode{command.ModeRead, command.ModeAdd, command.ModeWrite} {
 			if mode != touch.Mode || mode == command.ModeWrite {
-				latest = max(latest, t.seenAt[keyUse{string(touch.Key), mode}])
+				latest = latest.orLater(t.seenAt[keyUse{string(touch.Key), mode}])
 			}
 		}
 	}
 	for _, touch := range touches {
 		use := keyUse{string(touch.Key), touch.Mode}
-		t.seenAt[use] = max(t.seenAt[use], proposedAt)
+		t.seenAt[use] = t.seenAt[use].orLater(from)
 	}
 	return latest
 }
