@@ -17,3 +17,8 @@
 **Disks across splits.** `-splits` now rehearses the loss of a minority of every group, at random moments and at the steps. It also puts one disk back to before the split.
 Neither found a loss. The first failures were the simulator's: its operator vouched only for the parent's voters.
 `-plans` does neither, since its voters change too.
+
+**An oracle that was too strict.** `-members -seed 100656` failed by 47 ms, where 35 ms and the distance are allowed. The oracle took the distance when the late command was proposed.
+The votes go by that of the command which missed it, and that was 37 ms. The oracle now allows that one too, for this check alone.
+
+**Not traced.** In one seed of `-plans` in 900, a follower stayed `unconfirmed` for 20 s beside a lone voter that cut its state every 33 ms.

@@ -50,6 +50,17 @@ func (m *Machine) Load(chunk int, entries []byte) (err error) {
 
 // Loaded checks that the chunks made a whole.
 func (m *Machine) Loaded() error {
+	m.finishLoad()
+	if m.loader.bareSets != 0 {
+		return fmt.Errorf("the holds of %d counters are missing", m.loader.bareSets)
+	}
+	if m.loader.missingPages != 0 {
+		return fmt.Errorf("%d pages of large collections are missing", m.loader.missingPages)
+	}
+	return nil
+}
+
+func (m *Machine) finishLoad() {
 	for names := command.NewReader(m.loader.jointHolds); !names.Done(); {
 		m.loadJointHold(names.Bytes())
 	}
@@ -60,13 +71,7 @@ func (m *Machine) Loaded() error {
 	}
 	// The filter has left nothing to sweep.
 	m.sweeper.records.pace.paid, m.sweeper.sessions.paid = m.recordsFootprint(), m.sessions.Footprint
-	if m.loader.spareBatches = nil; m.loader.bareSets != 0 {
-		return fmt.Errorf("the holds of %d counters are missing", m.loader.bareSets)
-	}
-	if m.loader.missingPages != 0 {
-		return fmt.Errorf("%d pages of large collections are missing", m.loader.missingPages)
-	}
-	return nil
+	m.loader.spareBatches = nil
 }
 
 func errMisplaced(e *Entry) error {

@@ -15,11 +15,13 @@ import (
 )
 
 // An update brings a machine to a later saved state of its own history. It ends as a load would, but its
-// work goes by what has changed. It takes three passes, so that the machine never holds both states:
+// work goes by what has changed. It has three stages, so that the machine never holds both states:
 //
 //  1. The holds and ids that have changed leave, while their counters are as they were.
 //  2. The clock moves on, and sessions and the keys that exist get their new values. What has ended is then swept.
 //  3. Everything else comes in, as in a load.
+//
+// No digest covers what a counter has on hold. So audit.go checks that at the end.
 
 // ChunkSource returns what has changed in a chunk, through a FilterForChanges. The entries need be valid only until its next call.
 type ChunkSource func(chunk int) (entries []byte, err error)
@@ -54,6 +56,10 @@ func (m *Machine) Update(to Moment, source ChunkSource, check func(*Machine) err
 func (u *update) run() error {
 	u.Recycle(u.TakeChanges())
 	u.writes, u.contests, u.glances = writeSums{}, Contests{}, nil
+	// A joint hold may find a long key only by its books, which are an id too.
+	if err := u.pass(u.config.Chunks, u.releaseJointHold); err != nil {
+		return err
+	}
 	if err := u.pass(u.config.SavedChunks(), u.takeOut); err != nil {
 		return err
 	}
@@ -72,7 +78,9 @@ func (u *update) run() error {
 			return err
 		}
 	}
-	return u.Loaded()
+	u.finishLoad()
+	u.loader.bareSets = 0
+	return u.auditHolds()
 }
 
 func (u *update) pass(chunks int, apply func(change)) error {
@@ -106,6 +114,17 @@ func (u *update) record(key *table.Key, c change) []byte {
 	return bytes.Clone(u.table.Get(key))
 }
 
+func (u *update) releaseJointHold(c change) {
+	if c.space != spaceOnce {
+		return
+	}
+	var key table.Key
+	old := decodeRemembered(u.record(&key, c))
+	for b := range old.heldBudgets {
+		u.release(bytes.Clone(u.keyOfDraw(b)), b.hold(old.end()))
+	}
+}
+
 func (u *update) takeOut(c change) {
 	switch {
 	case c.space == spaceOnce:
@@ -123,9 +142,6 @@ func (u *update) takeOutID(c change) {
 	if old.reply == nil {
 		return
 	}
-	for b := range old.heldBudgets {
-		u.release(bytes.Clone(u.keyOfDraw(b)), b.hold(old.end()))
-	}
 	u.planSum.Add(-old.planHash(c.name))
 	u.discard(spaceOnce, &key)
 }
@@ -139,7 +155,8 @@ func (u *update) takeOutHold(c change) {
 	}
 }
 
-// release undoes reenter, unless the hold is about to lapse anyway. A set that it empties keeps its generation, since the new state may have other holds in it.
+// release undoes reenter. A set that it empties keeps its generation, since the hold may come back though its counter has not changed.
+// So it also gives back the holds that are about to lapse: the sweeper would end a set that had no others.
 func (u *update) release(key []byte, h hold) {
 	var c cell
 	u.table.Hash(&u.partKey, spaceKeys, key)
@@ -147,8 +164,9 @@ func (u *update) release(key []byte, h hold) {
 	if h.isTombstone() || !c.owns(h, c.now) || h.deadline <= u.to.Clock {
 		return
 	}
-	u.reroot(&c.holds, u.deadlines.remove(c.holds.root, h.deadline, h.amount))
-	c.balance = c.balance.plus(wide(h.amount))
+	root, lapsed := u.deadlines.cut(u.deadlines.remove(c.holds.root, h.deadline, h.amount), u.to.Clock)
+	u.reroot(&c.holds, root)
+	c.balance = c.balance.plus(wide(h.amount)).plus(lapsed)
 	u.put(&c)
 }
 
@@ -206,7 +224,6 @@ func (u *update) putKey(next change) {
 	}
 	if c.holds.generation != 0 {
 		u.reroot(&c.holds, root)
-		u.loader.bareSets += int(oneIf(root == 0))
 		c.balance = c.balance.minus(u.deadlines.sum(root))
 	}
 	u.put(&c)
@@ -223,7 +240,7 @@ func (u *update) putIn(c change) {
 		u.claims.put(c.claims())
 	case c.Kind == EntryOutcome:
 		u.putOutcome(c.Entry)
-	case u.has(c): // the second pass has seen to it
+	case u.has(c): // the second stage has seen to it
 	case c.space == spaceKeys:
 		u.putKey(c)
 	case c.Kind == EntryOnce:

@@ -72,11 +72,10 @@ func updateAfterAGap(t *testing.T, seed uint64) error {
 				pick(w.world, live, behind).SweepAll()
 			}
 		}
-		changes, whole := changesOf(live), stateOf(live)
-		err := behind.Update(live.Moment(), func(chunk int) ([]byte, error) { return changes[chunk], nil }, func(*Machine) error { return nil })
-		if err != nil {
+		if err := updateFrom(live, behind); err != nil {
 			return err
 		}
+		whole := stateOf(live)
 		if got := stateOf(behind); !slices.Equal(digests(t, got), digests(t, whole)) {
 			return fmt.Errorf("it has %v\nand should have %v", entriesBeyond(got, whole), entriesBeyond(whole, got))
 		}
