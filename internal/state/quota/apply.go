@@ -170,6 +170,7 @@ func (m *Machine) change(j *job) {
 func (m *Machine) runWrite(j *job) {
 	stamp := m.stamp
 	m.sparesTombstones = isLongTransaction(j.Parts)
+	m.writing = j.Parts
 	switch m.stamp = m.timeOfJob(j); {
 	case m.needsRunner(j.Parts):
 		m.out = command.AppendNeedsRunner(m.out)

@@ -17,6 +17,7 @@ type evaluator struct {
 	reportStrays func(key []byte)
 
 	// Of the command in hand.
+	writing          command.Parts // nil in a draft
 	stamp            command.Time
 	late             lateness
 	out              command.Reply

@@ -11,12 +11,16 @@ import (
 
 // lacksStep reports whether a command could drop holds without a step. Without a plan, no SET drops any.
 func (a *Admission) lacksStep(p command.Parts) bool {
-	if a.summary.Format != format.Eight || a.summary.Plans == 0 || p[0].Kind == command.KindCommit {
+	return a.summary.Format == format.Eight && a.summary.Plans != 0 && setsWithoutAnyStep(p)
+}
+
+// setsWithoutAnyStep is for format 8. The step of any one op holds for the whole command.
+func setsWithoutAnyStep(p command.Parts) (replaces bool) {
+	if p[0].Kind == command.KindCommit {
 		return false
 	}
-	replaces := false
 	for op := range p.Ops {
-		if stepInAnyFormat(op) != 0 { // which holds for the whole command
+		if stepInAnyFormat(op) != 0 {
 			return false
 		}
 		replaces = replaces || op.MayReplace()

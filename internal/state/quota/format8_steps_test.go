@@ -51,7 +51,7 @@ func TestASetThatGoesToARunnerIsKnownToBeOvertaken(t *testing.T) {
 }
 
 func TestATransactionThatTakesAStepAnywayIsLoggedAsItIs(t *testing.T) {
-	for _, line := range []string{"multi set k 100; expire k 9000", "multi del other; set k 100"} {
+	for _, line := range []string{"multi set k 100; expire k 9000", "multi del other; set k 100", "multi del k; hold c 9000 spend 9 k=p; set k 100"} {
 		m := NewMachine(worldConfig)
 		m.SetFormat(format.Eight)
 		m.ReportStrays(func([]byte) { t.Errorf("%s makes a stray", line) })

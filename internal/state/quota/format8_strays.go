@@ -36,9 +36,9 @@ const mostReportedStrays = 100
 // ReportStrays names a function to tell of each key that gets strays. It is called as commands run.
 func (m *Machine) ReportStrays(report func(key []byte)) { m.reportStrays = report }
 
-// noteDrop is for a set that is about to be dropped.
+// noteDrop is for a set that is about to be dropped. After a step, one of the command's own time has only the holds that it disowns.
 func (e *evaluator) noteDrop(c *cell) {
-	if !e.setsWithoutStep() || !c.holds.borrowed || c.holds.generation <= uint64(c.now) || e.draft != nil {
+	if !e.setsWithoutStep() || !c.holds.borrowed || c.holds.generation <= uint64(c.now) || e.draft != nil || !setsWithoutAnyStep(e.writing) {
 		return
 	}
 	if e.spoiled == nil {

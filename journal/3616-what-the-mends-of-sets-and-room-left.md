@@ -1,4 +1,4 @@
-# 3616. Two costs of the mends
+# 3616. What the mends of SETs and of room left
 
 **Found by** an independent check of the mends.
 
@@ -7,3 +7,7 @@ The rest still get `ERR` if they are that large. To log them plain would bring t
 
 **A full tenant stalled the others on its connection to an edge.** Their median was 3 s, and had been 0.9 s before [3602](3602-a-replica-reads-before-it-says-oom.md). The connection joined both tenants' commands in one transaction, which got `OOM` and went again one part a round trip.
 After that it now joins no commands on different keys for the next 8,192, and the median is 19 ms. `TestAfterARefusedTransactionOtherKeysAreNotGathered`. With a deadline of 100 ms, the first such transaction still gets 2% refused in two runs of three, against 47%. Skewed writes may wait a few more round trips meanwhile, which was not measured.
+
+**A false alarm of a stray.** A hold, a `SET` and a hold inside one commit logged that the balance might be wrong. A command that has taken a step disowns all that it drops, so it is no longer noted. The last row of the first test shows it.
+
+**Still open: a pipeline's own key.** A command that follows the write of its key may be looked up before that has run. It gets no read after that write if it has waited for a claim already, nor on a lone replica. That struck 3 to 5 of 30 shares as they filled, against 11 before 3602. A second wait that keeps the pipeline's order was not built. `TestAPipelineCanUseTheKeyThatItMakes` is expected to fail.
