@@ -11,3 +11,5 @@ After that it now joins no commands on different keys for the next 8,192, and th
 **A false alarm of a stray.** A hold, a `SET` and a hold inside one commit logged that the balance might be wrong. A command that has taken a step disowns all that it drops, so it is no longer noted. The last row of the first test shows it.
 
 **Still open: a pipeline's own key.** A command that follows the write of its key may be looked up before that has run. It gets no read after that write if it has waited for a claim already, nor on a lone replica. That struck 3 to 5 of 30 shares as they filled, against 11 before 3602. A second wait that keeps the pipeline's order was not built. `TestAPipelineCanUseTheKeyThatItMakes` is expected to fail.
+
+**Still open: a script's stale branch.** After the read, the same commit is judged again, though its draft was made from an old value. To run the script again whenever its keys have changed would turn `OOM` on a hot key into a hundred runs and `TRYAGAIN`. `TestAScriptNeedsNoRoomForWhatOnlyAnOldValueWouldWrite` is expected to fail.

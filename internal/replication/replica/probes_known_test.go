@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
 // The second command is looked up before the first has run, and would not fit if its key were new.
@@ -20,9 +22,28 @@ func TestAPipelineCanUseTheKeyThatItMakes(t *testing.T) {
 	}
 	s.send(0, "a", 0, manyKeys(long, 50), again)
 	got := s.finish()
-	knownbug.Expect(t, "A pipeline can get `OOM` for a key that it has just made.", `a OK`, func() error {
+	knownbug.Expect(t, "A pipeline can get `OOM` for a key that it has just made.", `a OOM, a OK`, func() error {
 		if strings.Contains(got, "OOM") {
 			return fmt.Errorf("the replies are %s", got)
+		}
+		return nil
+	})
+}
+
+func TestAScriptNeedsNoRoomForWhatOnlyAnOldValueWouldWrite(t *testing.T) {
+	t.Parallel()
+	s, budget := newSmallShares(t), []byte("a:budget0")
+	s.ask(0, manyKeys("a:budget", 1))
+	for s.fill(0) != "small OOM" {
+	}
+	s.wait(time.Second)
+	s.lag = 100 * time.Millisecond
+	s.ask(0, command.Op{Kind: command.KindSet, Key: budget}.Append(nil))
+	source := "if redis.call('get', KEYS[1]) == '0' then return 0 end redis.call('set', KEYS[2], string.rep('x', 500)) return 1"
+	reply := s.ask(4, new(script.Builder).Eval([]byte(source), [][]byte{budget, []byte("a:receipt")}, nil, false))
+	knownbug.Expect(t, "A script can get `OOM` for a write that only an old value leads to.", `gets OOM`, func() error {
+		if reply != "0" {
+			return fmt.Errorf("it gets %s", reply)
 		}
 		return nil
 	})
