@@ -817,7 +817,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3613: [A lowered share refuses spends](3613-a-lowered-share-refuses-spends.md)
 - 3614: [Exhausted ignored an overdraft](3614-exhausted-ignored-an-overdraft.md)
 - 3615: [Four bugs of scripts and holds that stay open](3615-four-bugs-of-scripts-and-holds-that-stay-open.md)
-- 3616: [Two costs of the mends](3616-two-costs-of-the-mends.md)
+- 3616: [What the mends of SETs and of room left](3616-what-the-mends-of-sets-and-room-left.md)
 - 3700: [A group's restore asks the others](3700-a-groups-restore-asks-the-others.md)
 - 3701: [`split` twice took silence for consent](3701-split-took-silence-for-consent.md)
 - 3702: [A parent refilled its damaged child](3702-a-parent-refilled-its-damaged-child.md)
