@@ -12,3 +12,9 @@ To send the new list sooner, or to hang up, would not stop the commands that are
 **The cost.** A list must fit 2 KiB for clients of 0.2. A user whose own prefixes would not fit is shown all.
 
 **On the way.** `split --abandon-holds` waited for the holds all the same, for up to `--wait`. It no longer does: `groups.TestASplitStrandsNoHoldThatSpansSlots`.
+
+## Three smaller ones, from the same check
+
+- **A count of millions of keys in a split held up other users' listings** for ten seconds, and then failed. A group of over 250,000 records now refuses at once, which is a known issue: `groups.TestALargeGroupIsCountedInASplit`.
+- **Any new prefix of its user stopped an edge of 0.2** until all groups had read it, since the user's prefixes were part of the list. Such a client is now sent none of them: `native.TestATenantIsToldNoOtherTenantsPrefix`. It can still tag a domain in the moment after its user gains one of `--together`.
+- **A trial went on refusing scripts that call `TH.FORGET`** for its whole length. It now ends at the next look. Only the first case shows that; it has no test of its own.

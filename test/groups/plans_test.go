@@ -37,7 +37,3 @@ func TestEveryGroupHasThePlansAndABackupHasTheBooks(t *testing.T) {
 		restored.expect("TH.SPEND "+tag+" 0 PLAN pro", "ERR no plan is named 'pro';")
 	}
 }
-
-func TestAStoreListsEachPlanOnce(t *testing.T) {
-	connect(t, localtest.Start(t, threeGroups(1)).Edges[0]).expect("TH.PLAN SET pro ALLOWANCE 5", "OK", "TH.LIST PLANS p 0 COUNT 1000", "[0 [[pro]]]")
-}

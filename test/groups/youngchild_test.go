@@ -3,6 +3,7 @@ package groups
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -78,4 +80,27 @@ func TestAChildIsNotFoundedAgainWhileOneOfItsDisksHasWhatItAnswered(t *testing.T
 	if !strings.Contains(string(out), "first checkpoint") || strings.Contains(string(out), "now belong") || got != "70" && !strings.HasPrefix(got, "TRYAGAIN") {
 		t.Errorf("the key reads %s after:\n%s", got, out)
 	}
+}
+
+func TestALargeGroupIsCountedInASplit(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	parent := connect(t, c.Replicas[0])
+	parent.expect("TH.DEADLINE 0", "OK")
+	for first := 0; first < 260_000; first += 10_000 {
+		pipe := parent.Pipeline()
+		for i := range 10_000 {
+			pipe.Incr(t.Context(), fmt.Sprint("{b}", first+i))
+		}
+		_, err := pipe.Exec(t.Context())
+		must(t, err)
+	}
+	cede(t, c.Replicas, follow(t, c, c.Replicas))
+	knownbug.Expect(t, "During a split, a large group refuses DBSIZE.", "TRYAGAIN", func() error {
+		if got := parent.ask("DBSIZE"); got != "260000" {
+			return errors.New(got)
+		}
+		return nil
+	})
 }

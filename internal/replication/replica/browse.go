@@ -221,11 +221,22 @@ func (s *Server) Events(ctx context.Context, q events.Query) (events.Page, error
 	return r.Page(), err
 }
 
+// mostCounted keeps a count from holding up other users' listings for long.
+const mostCounted = 250_000
+
+var errUncounted = errors.New("this group has too many keys to count until it has freed those that a split has moved")
+
 // Keys implements submit.Browser.
 func (s *Server) Keys(ctx context.Context) (keys int64, err error) {
 	for cursor, more := uint64(0), true; err == nil && more; more = cursor != 0 {
-		var found int64
-		err = s.browse(ctx, func(m *quota.Machine, _ command.Time) { cursor, found = m.CountKeys(cursor, mostAtOnce) })
+		var found, records int64
+		err = s.browse(ctx, func(m *quota.Machine, _ command.Time) {
+			records = m.RecordsToCount()
+			cursor, found = m.CountKeys(cursor, mostAtOnce)
+		})
+		if records > mostCounted {
+			return 0, errUncounted
+		}
 		keys += found
 	}
 	return keys, err

@@ -95,7 +95,7 @@ func (s *Server) Survey(ctx context.Context, watch, linger time.Duration) (answe
 		next = &surveyor{ownership: v.ownership, seen: slot.NewSurvey()}
 	}
 	if err == nil && answer.Survey.Crossed.Count == 0 {
-		s.sleep(watching, watch)
+		err = s.watchFor(watching, v.ownership.Rule == slot.Tried, forgetsBefore)
 	}
 	s.surveyor.Store(next)
 	if next != nil {
@@ -108,6 +108,17 @@ func (s *Server) Survey(ctx context.Context, watch, linger time.Duration) (answe
 	seen.NoteForgets(forgets - min(forgets, forgetsBefore)) // it may have another machine by now
 	answer.Survey = *seen
 	return answer, errors.Join(err, unread)
+}
+
+// watchFor waits until a survey's time is up. A trial also ends once it has refused a script's TH.FORGET.
+func (s *Server) watchFor(watching context.Context, isTrial bool, forgetsBefore uint64) error {
+	for watching.Err() == nil {
+		if forgets, err := s.draftedForgets(context.WithoutCancel(watching)); err != nil || isTrial && forgets > forgetsBefore {
+			return err
+		}
+		s.sleep(watching, timeouts.SplitLook)
+	}
+	return nil
 }
 
 func (s *Server) draftedForgets(ctx context.Context) (count uint64, err error) {

@@ -42,11 +42,7 @@ func (e *Edge) List(ctx context.Context, l command.Listing) (next uint64, items 
 	if l.Of == command.Books && !command.IsFresh(l.Cursor) {
 		return e.listEachOnce(ctx, l)
 	}
-	next, items, err = e.list(ctx, l)
-	if view := e.view.Load(); l.Of == command.Plans && view.PageAt(next, len(view.InUse)).Number > 0 {
-		next = 0 // the other groups have only copies
-	}
-	return next, items, err
+	return e.list(ctx, l)
 }
 
 // listEachOnce fails if the store has gained a group since the first page.

@@ -12,11 +12,19 @@ func (ks *keyspace) Keys() int64 { return ks.table.Usage(spaceKeys).Records - ks
 
 // CountKeys is Keys without those that have gone to another group. While there may be any, it takes several calls, as Scan does.
 func (m *Machine) CountKeys(cursor uint64, atOnce int) (next uint64, keys int64) {
-	if cursor == 0 && !m.Shedding() && m.place.ownership.Stage() != slot.StageCeded {
+	if cursor == 0 && m.RecordsToCount() == 0 {
 		return 0, m.Keys()
 	}
 	next = m.walkKeys(cursor, atOnce, func([]byte) { keys++ })
 	return next, keys
+}
+
+// RecordsToCount is how many CountKeys must look at.
+func (m *Machine) RecordsToCount() int64 {
+	if !m.Shedding() && m.place.ownership.Stage() != slot.StageCeded {
+		return 0
+	}
+	return m.table.Records()
 }
 
 // Sessions counts the client sessions, including those that have ended and are not yet swept.

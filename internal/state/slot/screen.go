@@ -8,7 +8,7 @@ import (
 // A store's prefixes may name its tenants, so a client is told only of those that its own keys can have.
 // Such a list goes on with the prefixes of the client's user, and an empty one, each between two marks.
 
-// mark starts no key of such a client, since a user's prefixes are text. So one of release 0.2 finds the right slots too.
+// mark starts no key of such a client, since a user's prefixes are text.
 const mark = "\xff"
 
 func isMarked(prefix string) bool { return strings.HasPrefix(prefix, mark) }
@@ -36,6 +36,16 @@ func (o *Ownership) Screened(seen []string) *Ownership {
 		return o
 	}
 	return &screened
+}
+
+// Unmarked is for a client of release 0.2, which refuses groups whose lists differ in any way.
+func (o *Ownership) Unmarked() *Ownership {
+	if !o.isScreened() {
+		return o
+	}
+	plain := *o
+	plain.Prefixes = slices.DeleteFunc(slices.Clone(o.Prefixes), isMarked)
+	return &plain
 }
 
 // Knows reports that no prefix is hidden which starts this one, so that KeepsTogether is right about it.

@@ -19,7 +19,7 @@ func TestATenantIsToldNoOtherTenantsPrefix(t *testing.T) {
 	l := connect(t, &Server{Backend: mirror{}, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers, Presence: func() *submit.Presence { return presence }}, reader)
 	l.Ping()
 	told := (<-l.pongs).Ownership.Prefixes
-	if slices.Contains(told, "globex:") || !slices.Contains(told, "shop:") {
+	if !slices.Equal(told, []string{"shop:"}) { // its hello has no instance, like that of release 0.2
 		t.Errorf("a reader of shop: was told %q", told)
 	}
 }

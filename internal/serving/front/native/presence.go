@@ -153,5 +153,9 @@ func (c *serverConn) screen(o *slot.Ownership) *slot.Ownership {
 	if o.Version > 0 && c.Format != nil && c.Format() < format.Nine {
 		return o
 	}
-	return o.Screened(c.user.SeenPrefixes())
+	o = o.Screened(c.user.SeenPrefixes())
+	if !c.readsMarks {
+		return o.Unmarked()
+	}
+	return o
 }

@@ -69,6 +69,8 @@ type serverConn struct {
 	out       *frame.Outbox
 	allowance *allowance
 	source    submit.Source
+	// readsMarks means that the client can tell a screened list of prefixes from a whole one.
+	readsMarks bool
 	// idlePings counts the pings that were told "not ready" since the last command, or the last "ready".
 	idlePings atomic.Int64
 
@@ -175,8 +177,10 @@ func (c *serverConn) greet() (frame.Program, error) {
 		return frame.Program{}, err
 	}
 	c.version = min(version, frame.Version)
+	program := frame.ReadProgram(rest)
+	c.readsMarks = program.Instance != 0 // which release 0.2 lacks too
 	c.sendHello()
-	return frame.ReadProgram(rest), nil
+	return program, nil
 }
 
 func (c *serverConn) receive() error {
