@@ -14,6 +14,7 @@
 | 20,000 | the 399th is refused |
 
 **What remains.** In a larger set that was built in order, the spare room spreads over more pages than one commit can write.
+An independent check found a second case: with members of 300 to 3,050 bytes, some orders need more pages however they are packed. 30 of 1,000 moves were refused.
 
 | other option, not built | why not |
 |---|---|

@@ -48,10 +48,23 @@ func fenceInAnUpgrade(t *testing.T, previous, this release) {
 	}
 	must(t, c.Start(localtest.Context(t)))
 	c.awaitFormat(previous.newest)
-	eventually(t, func() error {
-		_, err := os.Stat(filepath.Join(c.Replicas[1].Dir, "fences"))
-		return err
-	})
+	awaitFence := func() {
+		eventually(t, func() error {
+			_, err := os.Stat(filepath.Join(c.Replicas[1].Dir, "fences"))
+			return err
+		})
+	}
+	awaitFence()
+
+	// Beside this follower, the voters' beacons name only the previous format.
+	followers, err := c.AddFollowers(c.Replicas, 1)
+	must(t, err)
+	followers[0].Client, followers[0].Binary = admin, previous.binary
+	must(t, c.Start(localtest.Context(t)))
+	must(t, c.Replicas[1].Wipe())
+	c.start(c.Replicas[1], this)
+	awaitFence()
 	c.Replicas[0].Kill()
+	c.Replicas[2].Kill()
 	old.requireExit(old.Replicas[0], previous, "have been promoted")
 }

@@ -34,7 +34,7 @@ const (
 	// These prepare a change of members.
 	kindInvitation
 	kindCandidacy
-	// kindFences is the same in every format, and only for a voter whose release has format 9. One with none asks for them.
+	// kindFences is the same in every format, and version 0.2 drops it. One with none asks for them.
 	kindFences
 	// kindRelayed is new in format 9.
 	kindRelayed

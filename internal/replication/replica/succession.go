@@ -20,6 +20,9 @@ import (
 // fencesFile holds the Handover's fences.
 const fencesFile = "fences"
 
+// fenceTries allows for frames that are lost.
+const fenceTries = 8
+
 // recallFences is for the start of a process.
 func (s *Server) recallFences() {
 	folder := s.settings.Folder
@@ -37,9 +40,8 @@ func (s *Server) recallFences() {
 	s.settings.Handover.fences = fences
 	// A folder that has served, and has none, does not ask. Otherwise an operator could not end the calls by deleting the file from each in turn.
 	if len(fences) > 0 || !own.Name.Complete() {
-		const asks = 8 // since frames may be lost
 		for voter := range s.settings.Handover.fenceAsks {
-			s.settings.Handover.fenceAsks[voter] = asks
+			s.settings.Handover.fenceAsks[voter] = fenceTries
 		}
 	}
 	for _, err := range []error{unread, err} {
@@ -72,10 +74,28 @@ func (n *Node) keepFences(more ...follow.Fence) {
 // askForFences follows a voter's beacon. It tells that of this process's own, and so asks if there are none.
 func (n *Node) askForFences(voter int, name lineage.Name) {
 	h := n.Handover
-	if h.fenceAsks[voter] > 0 && n.standing != blank && name.Complete() && name == n.Name() && n.beacons.News(voter).NewestFormat >= format.Nine {
-		h.fenceAsks[voter]--
+	if n.standing == blank || !name.Complete() || name != n.Name() {
+		return
+	}
+	// Version 0.2 warns of such a frame. But a follower of 0.2 makes its voters seem as old, and nobody would then ask. So a new disk is told unasked.
+	mayWarn := max(n.Format(), n.beacons.News(voter).NewestFormat) < format.Nine
+	if disk := n.paxos.JoinedOn(voter); mayWarn && len(h.fences) > 0 && disk != h.fenceTold[voter].disk {
+		h.fenceTold[voter] = telling{disk, fenceTries}
+	}
+	tries := &h.fenceAsks[voter]
+	if mayWarn {
+		tries = &h.fenceTold[voter].tries
+	}
+	if *tries > 0 {
+		*tries--
 		n.sender.sendFences(voter, h.fences)
 	}
+}
+
+// telling is how many more times a voter's disk is to be told of the fences.
+type telling struct {
+	disk  uint64
+	tries int
 }
 
 func (n *Node) hearFences(from int, fences []follow.Fence) {
