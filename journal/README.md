@@ -881,6 +881,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4012: [4012: A file that was cut short cost the whole log](4012-a-file-that-was-cut-short-cost-the-whole-log.md)
 - 4013: [4013: One fast clock made every start save a backup](4013-one-fast-clock-made-every-start-save-a-backup.md)
 - 4014: [4014: A killed backup hid a later one](4014-a-killed-backup-hid-a-later-one.md)
+- 4015: [4015: An old follower kept a fence from spreading](4015-an-old-follower-kept-a-fence-from-spreading.md)
 - 4020: [4020: Standing checks of the operator's tools](4020-standing-checks-of-the-operators-tools.md)
 - 4021: [4021: Leads on backups that were tried](4021-leads-on-backups-that-were-tried.md)
 - 4022: [4022: Two limits of room that stay](4022-two-limits-of-room-that-stay.md)
