@@ -13,3 +13,6 @@ After that it now joins no commands on different keys for the next 8,192, and th
 **Still open: a pipeline's own key.** A command that follows the write of its key may be looked up before that has run. It gets no read after that write if it has waited for a claim already, nor on a lone replica. That struck 3 to 5 of 30 shares as they filled, against 11 before 3602. A second wait that keeps the pipeline's order was not built. `TestAPipelineCanUseTheKeyThatItMakes` is expected to fail.
 
 **Still open: a script's stale branch.** After the read, the same commit is judged again, though its draft was made from an old value. To run the script again whenever its keys have changed would turn `OOM` on a hot key into a hundred runs and `TRYAGAIN`. `TestAScriptNeedsNoRoomForWhatOnlyAnOldValueWouldWrite` is expected to fail.
+
+**Smaller.** Beside a busy key, a transaction with a `SET` took 14 to 19 ms in format 8 with a plan, against 3 ms under 0.2. A lapsed call's name outlives `--max-id-life` if its limit does, and `backup` counts it among the open holds meanwhile.
+A look under a plan still needs the margin if its key has no counter. What [3601](3601-a-close-pays-with-what-it-frees.md) left is now listed, with `TestACloseInATransactionNeedsNoRoomForALimitThatHasEnded`. The simulator's older story of a `SET` in one batch is back beside the new one.

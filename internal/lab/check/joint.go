@@ -187,7 +187,10 @@ func (c *clause) raise(before state, at standing, now span) (state, bool) {
 		if d.kind == counter {
 			e = e.holdingMore(hold{j.holdName, a.n, end, true}, at.format8)
 		} else if !at.format8 {
-			const roundingMs = 1000
+			roundingMs := 1000.0
+			if e.deadline.hi-end.lo > 97*86_400_000 { // from where the store counts hours
+				roundingMs *= 3600
+			}
 			id.deadline = id.deadline.later(span{e.deadline.lo, e.deadline.hi + roundingMs})
 		}
 		s[a.key] = d.add(&a, e, j, now)

@@ -5,7 +5,7 @@ import (
 )
 
 // setsInCommit returns the command that a proposer has wrapped in a commit of its own making, as it does with SETs in format 8.
-// A runner's commit begins with an expectation, and so gives something that no client has sent.
+// For any other commit it returns nil.
 func setsInCommit(commit command.Command) (sets command.Command) {
 	r := commit.Body()
 	r.Byte()
@@ -13,5 +13,8 @@ func setsInCommit(commit command.Command) (sets command.Command) {
 	if reply, _, _ := head.Reply.Next(); reply.Type == command.TypeArray {
 		sets = command.AppendGroup(nil, command.KindMulti, int(parts))
 	}
-	return append(sets, r.Rest()...)
+	if sets = append(sets, r.Rest()...); !head.Timeless || !sets.OnlyOverwrites() {
+		return nil
+	}
+	return sets
 }

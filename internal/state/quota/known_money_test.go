@@ -89,3 +89,18 @@ func TestABarrierLooksAtFewHoldsOfADeletedKey(t *testing.T) {
 		return nil
 	})
 }
+
+func TestACloseInATransactionNeedsNoRoomForALimitThatHasEnded(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.do(parse("hold a:h 999999 window a:w 5 99 500"))
+	l.now += command.Second
+	l.grab("long keys", "a:", new(int))
+	l.m.SweepAll()
+	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
+	knownbug.Expect(t, "A share with no margin left can refuse the close of a call whose limit has ended.", `gets OOM`, func() error {
+		if reply := l.do(parse("multi close a:h 30000 window a:w 5 99 500")); reply.Code() != 0 {
+			return fmt.Errorf("it gets %v", reply)
+		}
+		return nil
+	})
+}
