@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
@@ -165,4 +167,11 @@ func TestHalfOfADatabasesNumberIsRefused(t *testing.T) {
 	if _, err := LoadUsers(usersFile(t, "name: ann\n  role: spend\n  prefixes: []\n  secret_file: s\n  plan_databases:\n  - 1")); err == nil {
 		t.Error("what may have been 12 is taken for 1")
 	}
+}
+
+func TestAWholeFileMayEndWithAUserThatHasNoPrefixes(t *testing.T) {
+	knownbug.Expect(t, "A users file that ends with a user without prefixes stops a start.", `must state its own prefixes`, func() error {
+		_, err := LoadUsers(usersFile(t, opsLineByLine))
+		return err
+	})
 }

@@ -159,9 +159,9 @@ func (r *reports) bequeath() {
 	for _, s := range left {
 		switch {
 		case s.Sent:
-			r.lose(&s, lostUnknown, context.Canceled)
+			r.countAndLog(&s, lostUnknown, context.Canceled)
 		case file == "":
-			r.lose(&s, lostStopped, context.Canceled)
+			r.countAndLog(&s, lostStopped, context.Canceled)
 		case s.isBudget():
 			r.log.Error("reported usage is left to the edge's next process, and is lost if none takes it over in time",
 				"domain", s.Domain, "key", s.shownKey(), "hits", s.Op.N, "file", file, "until", now.Add(timeouts.LeftUsage))

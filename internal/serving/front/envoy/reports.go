@@ -135,12 +135,25 @@ func (r *reports) unread(cause error) {
 	if !r.seen.Load() && !r.config.Rules.Rules().TakesReports() {
 		return
 	}
+	r.countForNext(1)
 	if r.lost.WithLabelValues(lostUnread).Inc(); r.mayLog() {
 		r.log.Error("a call could not be read; if it reported usage, that is lost", "error", cause)
 	}
 }
 
 func (r *reports) lose(s *sum, reason string, cause error) {
+	r.countForNext(s.Reports)
+	r.countAndLog(s, reason, cause)
+}
+
+// countForNext has the next process count what a stopping one loses, since nobody may read this one's metrics again.
+func (r *reports) countForNext(lost int) {
+	if r.stopping.Load() {
+		r.backlog.copy.unfinished.Add(int64(lost))
+	}
+}
+
+func (r *reports) countAndLog(s *sum, reason string, cause error) {
 	if s.isBudget() && r.stopping.Load() || r.mayLog() {
 		r.loseLoudly(s, reason, cause)
 	} else {

@@ -143,6 +143,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		case err := <-served:
 			return err
 		case <-ctx.Done():
+			s.reports.stopping.Store(true)
 			s.health.report(false)
 			return <-served
 		}

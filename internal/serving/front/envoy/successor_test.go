@@ -1,11 +1,14 @@
 package envoy
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -107,5 +110,23 @@ func TestLeftReportsGoOnlyToAStoreWithAGroupOfTheirs(t *testing.T) {
 		if next.awaitReports(t); next.balance(annsAccount) != want || (next.lost(lostRefused) == 1) != (want == "nil") {
 			t.Errorf("with groups %x the balance is %s, and %d are counted", groups, next.balance(annsAccount), next.lost(lostRefused))
 		}
+	}
+}
+
+func TestWhatAnEdgeLosesAsItStopsIsCountedByTheNext(t *testing.T) {
+	dir := t.TempDir()
+	first, port := startIn(t, dir, 1), bufconn.Listen(1<<16)
+	first.backend.broken[annsAccount] = command.CodeUnknown
+	ctx, stop := context.WithCancel(t.Context())
+	served := make(chan error)
+	go func() { served <- first.server.Serve(ctx, port) }()
+	conn, _ := port.Dial()
+	stop()
+	eventually(t, "it is stopping", first.server.reports.stopping.Load)
+	conn.Write(greetingAndReports(2 * lossesLogged))
+	conn.Close()
+	<-served
+	if counted, logged := startIn(t, dir, 1).lost(lostUnknown), strings.Count(first.log.String(), "hits=1"); counted != 2*lossesLogged || logged != counted {
+		t.Errorf("of %d, the next edge counts %d, and %d are logged", 2*lossesLogged, counted, logged)
 	}
 }
