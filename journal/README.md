@@ -866,6 +866,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3912: [A queued script kept a revoked plan](3912-a-queued-script-kept-a-revoked-plan.md)
 - 3913: [Four faults in the mends of the front ends](3913-four-faults-in-the-mends-of-the-fronts.md)
 - 3914: [An old edge passed for a new replica](3914-an-old-edge-passed-for-a-new-replica.md)
+- 3915: [A count of lost reports ended with its edge](3915-a-count-ended-with-its-edge.md)
 - 4000: [4000: A lone replica's salvage lacked its last answers](4000-a-lone-replicas-salvage-lacked-its-last-answers.md)
 - 4001: [4001: Restored voters did not fence](4001-restored-voters-did-not-fence.md)
 - 4002: [4002: A promotion reads the log in place](4002-a-promotion-reads-the-log-in-place.md)
