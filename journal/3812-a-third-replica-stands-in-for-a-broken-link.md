@@ -14,6 +14,8 @@ So only a replica that has yet to join asks for a relay, once a peer has been ou
 
 A frame counts only if it echoes a ticket that its receiver has drawn since it started. Otherwise the word that a disk is lost could wait at a paused third replica, and excuse an absence later.
 
+**What failed first.** An independent check broke the link between the two sound replicas of three, and neither asked. A member without a majority now asks too, while it knows of a lost disk.
+
 **What stays.** Two replicas need a third that reaches both. Formats 7 and 8 have no relays, and so keep their detours.
 
 **The tests.** `sim.TestAColdStartServesThoughNobodyReachesAll`, `TestANewDiskJoinsThoughOneLinkIsBroken`, `TestANewDiskJoinsThoughALinkWasBrokenAllAlong`, and `TestColdStartsByRelays`, which adds old and lost disks.

@@ -27,6 +27,21 @@ func TestANewDiskJoinsThoughALinkWasBrokenAllAlong(t *testing.T) {
 	}
 }
 
+func TestANewDiskRelaysTheLinkBetweenTheOtherTwo(t *testing.T) {
+	t.Parallel()
+	for _, harm := range [][]string{{"wipe 2"}, {"kill 2", "unshelve 2"}} {
+		shape := plainShape(3)
+		shape.strictStart = true
+		s := newStory(shape)
+		s.play(t, func() {
+			s.do("shelve 2", "ask via 2 INCRBY k 1", "wait 200ms", "cut 0 <> 1")
+			s.do(harm...)
+			s.do("start 2", "wait 5s", "until ready 2", "ask via 2 GET k")
+		})
+		requireLastLine(t, s, `GET k via 2: "1"`)
+	}
+}
+
 // runRelayedStart cuts the power after a bare majority has gone on alone, and may put one of its disks back or lose it.
 // Three links are then broken, so that nobody reaches all the others.
 func runRelayedStart(seed uint64, trace io.Writer) Result {

@@ -11,6 +11,7 @@ import (
 // A start may need more than a majority: every replica's vote after a reboot, or most of the others' word for a new disk.
 // So from format 9, a replica that has yet to join has a third stand in for a link that stays broken. To the two ends that is a
 // slow link, with no bulk data. It ends soon after the Join, since a member needs only a majority.
+// Members do the same if they lack that majority, and a replica with a lost disk waits for it.
 
 // relayed is a frame's body that goes from one voter to another through a third.
 type relayed struct {
@@ -80,17 +81,23 @@ func (n *Node) askForRelays() {
 	if n.now < r.dueAt || n.err != nil {
 		return
 	}
-	needless := r.dueAt == 0 || max(n.Format(), r.heardFormat) < format.Nine || n.standing != blank && n.paxos.State().Member
+	needless := r.dueAt == 0 || max(n.Format(), r.heardFormat) < format.Nine || !n.awaitsAJoin()
+	hasMajority := n.standing != blank && n.paxos.State().Member && n.paxos.HasMajority()
 	r.dueAt = n.now + n.Protocol.Timeouts.Dead
 	for to := range n.Protocol.Replicas {
 		switch p := &r.peers[to]; {
-		case needless || to == n.Protocol.ID || !p.wanted && n.standing != blank && n.paxos.Peer(to).Connected:
-			p.reachedAt = n.now
+		case needless || to == n.Protocol.ID || !p.wanted && (hasMajority || n.standing != blank && n.paxos.Peer(to).Connected):
+			p.reachedAt, p.wanted = n.now, false
 		case p.wanted || n.now-p.reachedAt > n.Protocol.Timeouts.Stuck():
 			p.wanted = true
 			n.sendRound(to, n.sender.beginRelayed(to))
 		}
 	}
+}
+
+// awaitsAJoin reports that this replica has yet to join, or that a peer has whose disk is lost.
+func (n *Node) awaitsAJoin() bool {
+	return n.standing == blank || !n.paxos.State().Member || n.paxos.LostDisks() != 0
 }
 
 // noteReached is for any frame of a fellow. A blank Node has nothing else to go by.
@@ -112,7 +119,7 @@ func (n voter) hearRelayed(via int, f *Frame, m *relayed) {
 		n.openRelay(p, via, m.ticket)
 	case m.echo == n.relays.ticket && m.echo != 0 && m.inner.epoch == f.epoch:
 		n.trace.Print("heard a peer by a relay")
-		if p.wanted && (n.standing == blank || !n.paxos.State().Member) {
+		if p.wanted {
 			n.openRelay(p, via, m.ticket)
 		}
 		n.receive(m.from, m.inner)
