@@ -9,8 +9,10 @@
 
 **The cause.** The voter knew only its own followers, and the tool's check of all groups looked only at voters.
 
-**The mend.** A beacon has the newest format of its sender and of that one's followers, so no byte changes. The tool checks every group's followers first, and a later failure says which groups it has changed.
+**The mend.** The tool first checks the followers that any voter hears, in every group, and a later failure says which groups it has changed.
 
-**The tests.** `sim.TestAnActivationNeedsAFollowerThatOnlyAnotherVoterHears`, and `status.TestAnOldFollowerOfOneGroupKeepsAllFromBeingActivated`.
+**What failed first.** A beacon named the newest format of its sender's followers too. An independent check found that others read it as the voter's own release, so that no fence spread beside an old follower.
 
-**The cost.** None. A follower that reaches no voter is as one that is down.
+**The tests.** `status.TestAnActivationNeedsAFollowerThatOnlyAnotherVoterHears`, and `status.TestAnOldFollowerOfOneGroupKeepsAllFromBeingActivated`.
+
+**The cost.** None. A follower that reaches no voter whose status can be had is as one that is down.

@@ -333,22 +333,3 @@ func TestAFolderFromAnInterruptedFoundingStopsNoFounderOfAnEarlierRelease(t *tes
 		t.Error(w.err)
 	}
 }
-
-func TestAnActivationNeedsAFollowerThatOnlyAnotherVoterHears(t *testing.T) {
-	s := plainShape(3)
-	s.foundedIn = format.Supported.Newest - 1
-	err := withFollower(t, s, func(w *world, f *machine) {
-		f.lacksNewest = true
-		w.healFollowers()
-		asked := w.machines[0]
-		w.links[asked.id][f.id].cut, w.links[f.id][asked.id].cut = true, true
-		w.runFor(w.electionTimeout)
-		asked.process.lose(f.id)
-		if got := asked.advance(&replica.Activation{Format: format.Supported.Newest}); !strings.Contains(fmt.Sprint(got), "one of its followers does not") {
-			w.failf("the activation gave %q", got)
-		}
-	})
-	if err != nil {
-		t.Error(err)
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -65,7 +66,14 @@ func TestAColdStartServesThoughLinksAreBroken(t *testing.T) {
 // A folder from init never learns its cluster's name before the others serve, so it is lost to them.
 func TestAColdStartServesThoughAFounderIsCutOffFromOne(t *testing.T) {
 	t.Parallel()
-	s := newStory(strictShape())
+	startBesideACutOffFounder(t, format.Eight) // which has only detours
+	startBesideACutOffFounder(t, format.Supported.Newest)
+}
+
+func startBesideACutOffFounder(t *testing.T, in format.Number) {
+	shape := strictShape()
+	shape.foundedIn = in
+	s := newStory(shape)
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "crash *")
 		s.formatForFounder(s.machines[0])
@@ -123,6 +131,13 @@ func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 // So it keeps its folder, and yet tells that history not to wait for it.
 func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
 	longtest.Mark(t)
+	startBesideAVeryOldDisk(t, format.Eight) // which has only detours
+	startBesideAVeryOldDisk(t, format.Supported.Newest)
+}
+
+func startBesideAVeryOldDisk(t *testing.T, in format.Number) {
+	shape := strictShape()
+	shape.foundedIn = in
 	// On slow links its beacons come between its word and the end of the start.
 	for name, c := range map[string]struct {
 		unreached string
@@ -130,7 +145,7 @@ func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
 	}{"two": {"12", 0}, "one": {"124", 0}, "two, slowly": {"12", 20 * ms}, "one, slowly": {"124", 20 * ms}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newStory(strictShape())
+			s := newStory(shape)
 			s.play(t, func() {
 				s.do("ask via 0 INCRBY k 1", "shelve 0")
 				s.outliveAllTerms()

@@ -35,7 +35,7 @@ type News struct {
 	// Room is what the sender's bounds leave for keys.
 	Room quota.Footprint
 	digest.Testimony
-	// NewestFormat is the newest that the sender's release has, and those of its followers.
+	// NewestFormat is the newest that the sender's release has.
 	NewestFormat format.Number
 	Bidding      Bidding
 }

@@ -145,7 +145,7 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 			}
 		}
 		if newest < a.Format {
-			return fmt.Errorf("replica %d does not have format %d, or one of its followers does not, so upgrade that first; %w", id, a.Format, errNotActivatable)
+			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)
 		}
 	}
 	position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
@@ -154,13 +154,4 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 	}
 	a.proposer, a.position = n, position
 	return nil
-}
-
-// activatable is the newest format that this replica and its followers have. The voter that an operator asks may not hear them all.
-func (n *Node) activatable() format.Number {
-	newest := n.Formats.Newest
-	for f := range n.followers.All(n.now) {
-		newest = min(newest, f.NewestFormat)
-	}
-	return newest
 }

@@ -252,7 +252,7 @@ func (n voter) sendBeacons() {
 	}
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.offer(),
-		Room: n.Bounds.RoomIn(n.seat.voters.Epoch), Testimony: n.referee.testimony(), NewestFormat: n.activatable(),
+		Room: n.Bounds.RoomIn(n.seat.voters.Epoch), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
 		Bidding: n.intake.bidding(n.obstacle()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.rememberTime()

@@ -31,3 +31,12 @@ func TestAnActivationThatFailsHalfWaySaysWhatItHasChanged(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 }
+
+func TestAnActivationNeedsAFollowerThatOnlyAnotherVoterHears(t *testing.T) {
+	asked, other := voter(0, 1, replica.PeerStatus{ID: 1}), voter(1, 1, replica.PeerStatus{ID: 0})
+	other.Followers = []replica.FollowerStatus{{Address: "standby:7000", NewestFormat: format.Eight}}
+	err := NewClient(nil).activateIn(t.Context(), Combine([]Answer{{Report: asked}, {Report: other}}), nil, format.Nine)
+	if !strings.Contains(fmt.Sprint(err), "the follower at standby:7000 does not have format 9") {
+		t.Errorf("it gave %v", err)
+	}
+}

@@ -185,18 +185,26 @@ func (v View) canActivate(f format.Number) error {
 	if v.Versions.Format >= f {
 		return nil
 	}
-	for _, follower := range v.Followers {
-		if follower.NewestFormat < f {
-			return fmt.Errorf("the follower at %s does not have format %d", follower.Address, f)
-		}
-	}
 	if slices.ContainsFunc(v.Replicas, func(m Member) bool { return !m.Voting() || m.Report == nil || m.Report.NewestFormat < f }) {
 		return fmt.Errorf("not every replica votes and has format %d", f)
+	}
+	return v.followersHave(f)
+}
+
+// followersHave goes by every voter's word, since the one that is asked to activate may not hear them all.
+func (v View) followersHave(f format.Number) error {
+	for _, follower := range v.Followers {
+		if follower.NewestFormat < f && v.Versions.Format < f {
+			return fmt.Errorf("the follower at %s does not have format %d", follower.Address, f)
+		}
 	}
 	return nil
 }
 
 func (c Client) activateIn(ctx context.Context, view View, addrs []string, f format.Number) error {
+	if err := view.followersHave(f); err != nil {
+		return fmt.Errorf("%w, so upgrade it or stop it first; nothing has been changed", err)
+	}
 	if kept, skipped := c.OfOneCluster(ctx, addrs); len(kept) == 0 {
 		return errors.Join(skipped...)
 	}
