@@ -35,6 +35,11 @@ func TestABareMajorityServesAgainAfterAReboot(t *testing.T) {
 
 func TestAColdStartServesThoughLinksAreBroken(t *testing.T) {
 	t.Parallel()
+	startWithBrokenLinks(t, format.Eight) // which has only detours
+	startWithBrokenLinks(t, format.Supported.Newest)
+}
+
+func startWithBrokenLinks(t *testing.T, in format.Number) {
 	for name, c := range map[string]struct {
 		replicas int
 		faults   []string
@@ -50,7 +55,7 @@ func TestAColdStartServesThoughLinksAreBroken(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			shape := plainShape(c.replicas)
-			shape.strictStart = true
+			shape.strictStart, shape.foundedIn = true, in
 			s := newStory(shape)
 			s.play(t, func() {
 				s.unattended = true
