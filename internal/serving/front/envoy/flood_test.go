@@ -277,22 +277,24 @@ func requireOwnRulesDecide(t *testing.T, conn *grpc.ClientConn, bytes, calls, sp
 // Such a request waits behind HTTP/2's window, while other calls begin.
 func TestAFloodRefusesNoHeldUpRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
 	conn := dialFlooded(t, nil, nil)
-	stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
-		t.Fatal(err)
-	}
-	callAs(conn, "", "shop", "staff="+strings.Repeat("x", 100<<10))
-	stream.SendMsg(makeRequest("shop", "staff=ann"))
 	knownbug.Expect(t, "In a flood, a call whose request is held up is refused, whatever its rules are.", "got OVER_LIMIT", func() error {
-		var response rls.RateLimitResponse
-		switch got := describe(&response, stream.RecvMsg(&response)); {
-		case strings.HasPrefix(got, "OVER_LIMIT"):
-			return fmt.Errorf("a call for an unlimited rule got %s", got)
-		case !strings.HasPrefix(got, "OK"):
-			t.Fatalf("it got %s", got)
+		for range 20 { // a call may find room that another has just given back
+			stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+				t.Fatal(err)
+			}
+			callAs(conn, "", "shop", "staff="+strings.Repeat("x", 100<<10))
+			stream.SendMsg(makeRequest("shop", "staff=ann"))
+			var response rls.RateLimitResponse
+			switch got := describe(&response, stream.RecvMsg(&response)); {
+			case strings.HasPrefix(got, "OVER_LIMIT"):
+				return fmt.Errorf("a call for an unlimited rule got %s", got)
+			case !strings.HasPrefix(got, "OK"):
+				t.Fatalf("it got %s", got)
+			}
 		}
 		return nil
 	})
