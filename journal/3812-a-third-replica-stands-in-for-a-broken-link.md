@@ -20,6 +20,6 @@ A frame counts only if it echoes a ticket that its receiver has drawn since it s
 
 **The tests.** `sim.TestAColdStartServesThoughNobodyReachesAll`, `TestANewDiskJoinsThoughOneLinkIsBroken`, `TestANewDiskJoinsThoughALinkWasBrokenAllAlong`, and `TestColdStartsByRelays`, which adds old and lost disks.
 
-Relays made up for four planted bugs of the detours, so their tests now run in format 8 too. Random seeds no longer need to catch one of them.
+Relays made up for three planted bugs of the detours, so their tests now run in format 8 too. A fourth had slipped onto the new line. It is back, and only its named test need now catch it.
 
 **The cost.** While a replica joins, the third carries one more lane's live traffic. That was not measured.
