@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -192,19 +193,21 @@ func TestAnAnchorCountsThoughItIsNotAlwaysHeard(t *testing.T) {
 
 // The slow one has found its time among three. Then it is the first to hear enough machines to settle the time.
 func TestASlowClockIsNoAnchorBeforeItHasCaughtUp(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
-		t.strictStart = true
-		t.stopAll((*machine).crash, -time.Minute)
-		t.isolate(3)
-		t.heal(t.machines[:3])
-		t.runFor(4 * time.Second)
-		t.heal([]*machine{t.machines[0], t.machines[3]})
-		t.runFor(4 * time.Second)
-		t.heal([]*machine{t.machines[0], t.machines[4]})
-		t.runFor(4 * time.Second)
-		t.serve(t.machines)
-		t.wantLead(0)
-	})
+	for f := format.Eight; f <= format.Supported.Newest; f++ { // format 8 has no relays
+		withLagTrialIn(t, f, func(t *lagTrial) {
+			t.strictStart = true
+			t.stopAll((*machine).crash, -time.Minute)
+			t.isolate(3)
+			t.heal(t.machines[:3])
+			t.runFor(4 * time.Second)
+			t.heal([]*machine{t.machines[0], t.machines[3]})
+			t.runFor(4 * time.Second)
+			t.heal([]*machine{t.machines[0], t.machines[4]})
+			t.runFor(4 * time.Second)
+			t.serve(t.machines)
+			t.wantLead(0)
+		})
+	}
 }
 
 // An empty folder is silent until most of the others vote. They cannot before the last has booted, and hear each other long before.
@@ -401,12 +404,18 @@ func TestAnAnchorWithoutAFolderIsAwaitedOverSlowLinks(t *testing.T) {
 // A bare majority of the others is up, and one of them is cut off from it. So it never has a folder.
 // Clocks that are right must lose nothing by its word, however late that comes.
 func TestAnAnchorWithoutAFolderThatHearsNoMajority(t *testing.T) {
+	for f := format.Eight; f <= format.Supported.Newest; f++ { // format 8 has no relays
+		anchorHearsNoMajority(t, f)
+	}
+}
+
+func anchorHearsNoMajority(t *testing.T, f format.Number) {
 	for _, c := range []struct {
 		replicas, deaf int
 		skew, slow     time.Duration
 	}{{5, 0, time.Hour, 0}, {5, 2, time.Hour, 700 * ms}, {3, 0, time.Hour, 0}, {3, 1, time.Hour, 0}, {3, 0, 0, 700 * ms}} {
 		s := plainShape(c.replicas)
-		s.strictStart = false
+		s.strictStart, s.foundedIn = false, f
 		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
 		w.leap, w.clockError = 3*time.Hour, 3*time.Hour
 		err := errors.Join(w.run(1, func() {
@@ -430,7 +439,7 @@ func TestAnAnchorWithoutAFolderThatHearsNoMajority(t *testing.T) {
 			}
 		}).Failures...)
 		if err != nil {
-			t.Errorf("%+v: %v", c, err)
+			t.Errorf("format %d, %+v: %v", f, c, err)
 		}
 	}
 }

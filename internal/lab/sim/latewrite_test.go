@@ -146,9 +146,9 @@ func TestAKeyWithAnEndTakesTwoDelaysAtAnyDistance(t *testing.T) {
 
 // lifeLostWithItsProposer has replicas 3 and 4 alone vote on a key, and acts while they are cut off from the rest.
 // Then 4 restarts, and 0 and 1 stop. It returns how much of the key's life was gone when it could first be seen.
-func lifeLostWithItsProposer(t *testing.T, before, meanwhile func(*lagTrial)) (lost time.Duration, made bool) {
+func lifeLostWithItsProposer(t *testing.T, f format.Number, before, meanwhile func(*lagTrial)) (lost time.Duration, made bool) {
 	const life = time.Hour
-	withLagTrial(t, func(t *lagTrial) {
+	withLagTrialIn(t, f, func(t *lagTrial) {
 		before(t)
 		t.isolate(3)
 		t.isolate(4)
@@ -172,18 +172,20 @@ func lifeLostWithItsProposer(t *testing.T, before, meanwhile func(*lagTrial)) (l
 }
 
 func TestAKeyThatIsHeldUpAndLosesItsProposer(t *testing.T) {
-	lost, made := lifeLostWithItsProposer(t, func(*lagTrial) {}, func(t *lagTrial) {
-		t.runFor(300 * ms)
-		t.replyTo(get("k"))
-	})
-	if !made || lost > 2*timeouts.LateStamp {
-		t.Errorf("made: %t; the key lost %v of its life", made, lost)
+	for f := format.Eight; f <= format.Supported.Newest; f++ {
+		lost, made := lifeLostWithItsProposer(t, f, func(*lagTrial) {}, func(t *lagTrial) {
+			t.runFor(300 * ms)
+			t.replyTo(get("k"))
+		})
+		if !made || lost > 2*timeouts.LateStamp {
+			t.Errorf("format %d, made: %t; the key lost %v of its life", f, made, lost)
+		}
 	}
 }
 
 // Nobody has answered the write, so it need not run at all.
 func TestAKeyFromAFrozenPairThatLosesItsProposer(t *testing.T) {
-	lost, made := lifeLostWithItsProposer(t, func(t *lagTrial) { t.freeze(300*ms, t.machines[3:]...) }, func(*lagTrial) {})
+	lost, made := lifeLostWithItsProposer(t, format.Nine, func(t *lagTrial) { t.freeze(300*ms, t.machines[3:]...) }, func(*lagTrial) {})
 	if made && lost > 2*timeouts.LateStamp {
 		t.Errorf("the key lost %v of its life", lost)
 	}
