@@ -20,6 +20,8 @@ It promotes no standby, so the silent successor only stands for one. `-splits` h
 | An edge missed a change of voters, and then all the old ones became a child. | Nobody's. It refuses every command, and says why. |
 | In about one seed of 400, the judge's search gives up. | Those are long runs on slow, lossy links. They count as failures. |
 
+Of the 1,500 seeds from 10,000, nine failed, and none by a wrong answer. In three the search gave up. In six a machine did not become ready, or a step was not taken, within 20 s. Those six are not traced, so `make sim-splits` can fail.
+
 **`test/outside -groups`** does the like on processes, with clients and judges of its own. It takes about ten seconds, so CI runs all of it.
 
 **Checks that had been loosened.**
