@@ -77,6 +77,19 @@ func TestHistoryIsGivenAsLongAsTheLastPiecesTook(t *testing.T) {
 	}
 }
 
+func TestATimeoutDoesNotShortenTheNextWait(t *testing.T) {
+	r := newReader()
+	slow := 100 * r.Timeout
+	r.hearLate(t, 0, slow)
+	r.hearLate(t, slow, slow)
+	r.Start(2*slow, 5, everybody, r.send)
+	r.Watch(5*slow, behind, r.send)
+	r.Start(5*slow, 5, everybody, r.send)
+	if r.Watch(6*slow, behind, r.send); !r.Reading() {
+		t.Error("it has forgotten the link's pace")
+	}
+}
+
 func TestAPieceThatSatOutAPauseMakesNobodyWaitForASilentDonor(t *testing.T) {
 	const pause = 15 * time.Minute
 	for _, givenUp := range []bool{false, true} {

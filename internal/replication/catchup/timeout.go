@@ -40,5 +40,5 @@ func (p *adaptiveTimeout) sawLate(wait time.Duration) {
 	p.took, p.late = max(p.took, min(wait, 2*p.late)), wait
 }
 
-// ranOut doubles the timeout, but only so far that a donor that is back is soon asked again.
-func (p *adaptiveTimeout) ranOut() { p.took = min(p.limit(), longestWait*p.least) }
+// ranOut doubles the timeout, but only so far that a donor that is back is soon asked again. It keeps what late pieces have shown.
+func (p *adaptiveTimeout) ranOut() { p.took = max(p.took, min(p.limit(), longestWait*p.least)) }
