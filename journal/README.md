@@ -851,6 +851,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 3813: [status from afar](3813-status-from-afar.md)
 - 3814: [Damage just before a kill](3814-damage-just-before-a-kill.md)
 - 3815: [An update miscounted joint holds](3815-an-update-miscounted-joint-holds.md)
+- 3816: [A timeout forgot a thin link](3816-a-timeout-forgot-a-thin-link.md)
 - 3900: [Reports that an edge leaves have one keeper at a time](3900-left-reports-have-one-keeper.md)
 - 3901: [A pause hid reports from the edge](3901-a-pause-hid-reports-from-the-edge.md)
 - 3902: [Whole users files stopped an upgrade](3902-whole-users-files-stopped-an-upgrade.md)
