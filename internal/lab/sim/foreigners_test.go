@@ -188,8 +188,14 @@ func TestACopyThatHasRunElsewhereIsNotBelieved(t *testing.T) {
 
 // A copy that is made for a trial is started more often than its original, and does less.
 func TestReplicasThatStartBesideACopyWithAShorterHistoryIgnoreIt(t *testing.T) {
+	startBesideAShorterCopy(t, format.Eight) // in which no cold start gives it away
+	startBesideAShorterCopy(t, format.Supported.Newest)
+}
+
+func startBesideAShorterCopy(t *testing.T, in format.Number) {
 	for seed := range uint64(3) {
 		w := calmWorld(seed)
+		w.foundedIn = in
 		w.heal(w.machines)
 		w.requireAnswers(w.machines)
 		var copies []*disktest.Memory
