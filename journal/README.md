@@ -896,3 +896,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4106: [Three more lobbies](4106-three-more-lobbies.md)
 - 4107: [What grew in the soak](4107-what-grew-in-the-soak.md)
 - 4108: [The assumptions, one by one](4108-the-assumptions-one-by-one.md)
+- 4109: [Seeds of splits that fail](4109-seeds-of-splits-that-fail.md)
