@@ -5,8 +5,8 @@
 **The mend.** P179 to P194 are new. P1, P10, P21, P36, P59, P69, P77, P86, P96 and P154 now say as much as their pages.
 The pages on syncs, pipelines, followers, late reserves, slots, backups and tenants' counts now say what the code does.
 
-**Four entries got an exception that another page already had.** P44 names the stops that prevent a wrong answer. P82 lets a follower get the state, which is its job.
-P97 needs an operator if two disks are known to be lost: a third could then be old, and nobody could tell. P59 has the code's threshold for a loader that declares nothing, and that stays a known issue.
+**Two entries got an exception that another page already had.** P44 names the stops that prevent a wrong answer. P82 lets a follower get the state, which is its job.
+P59, P81, P97, P122 and P140 had got wider exceptions too. Those were taken back, and the cases are known issues.
 
 **Left as they were.**
 - `backup` asks port 8380 by default, which is the first replica of `dev`. The runbook always gives it addresses.
