@@ -2,6 +2,7 @@ package resp
 
 import (
 	"net"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -52,7 +53,9 @@ type pausable struct {
 	earliest chan time.Time
 }
 
+// The server has one thread. With more, a loop that was held would seem full, and pass its clients to a thread that is not.
 func startPausable(t *testing.T) *pausable {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	backend := datings{constant(command.AppendOK(nil)), make(chan time.Time, 1)}
 	s, addr := start(t, Config{Backend: backend})
 	return &pausable{t, addr, s.config.Loop, backend.earliest}
