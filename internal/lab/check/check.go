@@ -17,7 +17,7 @@
 // The model is in entry.go, counter.go, holds.go, joint.go, draw.go, plans.go, spend.go, limiter.go and model.go. once.go and
 // receipts.go read the replies of lost commands off their repeats. search.go looks
 // for an order of any commands, and reach.go spares it the sets of lost adds and
-// debits that cannot add up. If it gives up on joined keys, view.go has it look
+// debits that cannot add up. dates.go has it first try the times that replies show. If it gives up on joined keys, view.go has it look
 // ahead on each key alone. It drowns on a hot counter with thousands in flight,
 // where ledger.go and chain.go read the order off the balances instead, and
 // gaps.go fits in the commands that saw none. rail.go lends that order to the

@@ -104,9 +104,10 @@ func (d disjointSets) join(a, b int32) {
 	d[max(a, b)] = min(a, b)
 }
 
+func byCall(a, b *command) int { return cmp.Compare(a.call, b.call) }
+
 // newGroup returns nil if it has already found the group wrong.
 func newGroup(name string, commands []*command, options Options, report *Report) *group {
-	byCall := func(a, b *command) int { return cmp.Compare(a.call, b.call) }
 	slices.SortStableFunc(commands, byCall)
 	commands, clash := collapseRepeats(commands, options)
 	if clash != nil {

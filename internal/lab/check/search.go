@@ -102,7 +102,9 @@ func (u *lostUse) bits() uint64 {
 // with a view of each. That is too slow to start with, and is trusted only to
 // find an order.
 func (g *group) search(report *Report) (result, Finding) {
-	g.prepareSearch()
+	if g.prepareSearch(); len(g.commands) > smallGroup && g.searchByDates() {
+		return found, Finding{}
+	}
 	r, s := g.deepen(false)
 	if r == gaveUp && len(g.keys) > 1 {
 		if second, viewed := g.deepen(true); second == found {
@@ -170,13 +172,13 @@ func newSearch(g *group, maxRun int) *search {
 		s.backlog = g.schedule.fullBacklog()
 	}
 	byReturn := make([]*command, 0, len(g.commands))
-	for i, c := range g.commands {
+	for _, c := range slices.SortedStableFunc(slices.Values(g.commands), byCall) { // dates may have moved the calls
 		rings := s.lost
 		if !c.lost {
 			rings, byReturn = s.answered, append(byReturn, c)
 		}
 		for _, slot := range c.slots {
-			s.links[i] = append(s.links[i], rings[slot].push(c))
+			s.links[c.index] = append(s.links[c.index], rings[slot].push(c))
 		}
 	}
 	slices.SortStableFunc(byReturn, func(a, b *command) int { return cmp.Compare(a.ret, b.ret) })
