@@ -897,3 +897,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4107: [What grew in the soak](4107-what-grew-in-the-soak.md)
 - 4108: [The assumptions, one by one](4108-the-assumptions-one-by-one.md)
 - 4109: [Seeds of splits that fail](4109-seeds-of-splits-that-fail.md)
+- 4700: [The judge gave up on a stalled host](4700-the-judge-gave-up-on-a-stalled-host.md)
+- 4701: [A pause that paused nothing](4701-a-pause-that-paused-nothing.md)
