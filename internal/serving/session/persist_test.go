@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -44,5 +46,27 @@ func TestAPersistentCommandThatOutlivesItsSessionIsNotRunAgain(t *testing.T) {
 	t.Parallel()
 	if _, unknown := cutOff(t, true, 2*horizon); unknown == 0 {
 		t.Error("no command was said to be in doubt")
+	}
+}
+
+func TestAPersistentCommandThatAFullStoreLeftInDoubtOutlastsAnOutage(t *testing.T) {
+	for _, refusal := range []command.Reply{failure(command.CodeOOM), command.SessionsCrowded} {
+		s := newScriptIn(t, format.Eight, Config{Replicas: 2})
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, add("k")), submit.Terms{Persistent: true})
+		s.flush()
+		lost := s.takeOne()
+		s.LinkDown(s.now, lost.replica)
+		s.flush()
+		s.reply(s.takeOne(), refusal)
+		s.LinkDown(s.now, 1-lost.replica)
+		s.wait(time.Minute)
+		s.wantNoAnswer(1)
+
+		s.take()
+		s.LinkUp(s.now, lost.replica, Pong{Clock: epoch.Add(s.now), Ready: true, Format: format.Eight})
+		s.wait(time.Minute)
+		sent := s.take()
+		s.reply(sent[len(sent)-1], ok)
+		s.wantAnswer(1, ok.Code())
 	}
 }

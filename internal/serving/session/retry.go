@@ -112,9 +112,10 @@ func (c *Client) persist(now time.Duration, cmd *pending) {
 	if !cmd.persistent || now < cmd.giveUpAt || !cmd.mayRun() || c.leaving || now-cmd.sentAt > command.DefaultSessionHorizon {
 		return
 	}
-	// Its number holds back its session's acknowledgements, and so the very room that it may be waiting for.
-	if refusal := command.Reply(cmd.refusal); refusal.IsCrowded() || refusal.Code() == command.CodeOOM {
-		return
+	if refusal := command.Reply(cmd.refusal); !c.Ready() {
+		cmd.noteRefusal(nil) // there may be room when the outage ends
+	} else if refusal.IsCrowded() || refusal.Code() == command.CodeOOM && !cmd.withdrawing {
+		return // its number holds back its session's acknowledgements, and so the very room that it may be waiting for
 	}
 	cmd.giveUpAt = now + c.config.Deadline
 	c.releaseCredit(cmd) // or new commands would wait behind it when the outage ends
