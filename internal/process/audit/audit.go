@@ -51,6 +51,8 @@ type Caller struct {
 	// User must be empty or a name from the users file, and never what a client typed:
 	// that may be a secret, and each name has an allowance.
 	User string
+	// ForClient means that it is an edge, which did this for some client of its own.
+	ForClient bool
 }
 
 // AddrOf converts one end of a TCP connection, without allocating.
@@ -63,7 +65,7 @@ func AddrOf(end net.Addr) netip.AddrPort {
 // OverHTTP describes the caller of a request that net/http has read from that remote address.
 func OverHTTP(remote, user string) Caller {
 	from, _ := netip.ParseAddrPort(remote)
-	return Caller{"http", from, user}
+	return Caller{FrontEnd: "http", From: from, User: user}
 }
 
 // Count is how many events of one kind there have been, and how many of them got no line.
@@ -104,9 +106,13 @@ func (l *Log) LoginFailed(c Caller, reason string) {
 	l.record(party{event: LoginFailed, network: networkOf(c.From.Addr())}, c, reason)
 }
 
-// Denied records that a user lacked the right to do something.
+// Denied records that a user lacked the right to do something. An edge's clients cannot use up its user's own lines.
 func (l *Log) Denied(c Caller, reason string) {
-	l.record(party{event: Denied, user: c.User}, c, reason)
+	p := party{event: Denied, user: c.User}
+	if c.ForClient {
+		p.action = "for a client"
+	}
+	l.record(p, c, reason)
 }
 
 // Admin records an action that changes or exposes much. The action must come from

@@ -13,7 +13,9 @@ import (
 	"time"
 )
 
-func caller(user, addr string) Caller { return Caller{"resp", netip.MustParseAddrPort(addr), user} }
+func caller(user, addr string) Caller {
+	return Caller{FrontEnd: "resp", From: netip.MustParseAddrPort(addr), User: user}
+}
 
 func withoutTime(_ []string, a slog.Attr) slog.Attr {
 	if a.Key == slog.TimeKey || a.Key == slog.LevelKey {

@@ -84,7 +84,8 @@ type serverConn struct {
 	ctx        context.Context
 	background sync.WaitGroup
 	browsers   atomic.Int32
-	isEdge     bool
+
+	isEdge, auditsItself bool
 }
 
 // Serve takes over a connection whose TH.NATIVE has just been answered, with
@@ -108,6 +109,7 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	program, err := c.greet()
 	if err == nil {
 		c.isEdge = program.Edge != ""
+		c.auditsItself = c.isEdge && program.Instance != 0
 		defer s.Roster.add(user.Name(), program)()
 		defer s.clients.add(c)()
 		c.tellVoters()
@@ -132,13 +134,15 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	return c.out.Close(err)
 }
 
-// auditReplies leaves an edge's to that edge, which knows whose they are. Its clients could otherwise use up its user's lines.
+// auditReplies leaves an edge's to that edge, which knows whose they are. But up to release 0.2 an edge overlooks some.
 func (c *serverConn) auditReplies(replies submit.Pack) {
-	if c.isEdge || !auth.MayHaveDenial(replies) {
+	if c.auditsItself || !auth.MayHaveDenial(replies) {
 		return
 	}
+	caller := c.caller()
+	caller.ForClient = c.isEdge
 	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
-		auth.AuditReply(c.Audit, c.caller(), reply)
+		auth.AuditReply(c.Audit, caller, reply)
 	}
 }
 
