@@ -73,7 +73,7 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 		if c.inQuotaMode() {
 			c.alternative = found.way.with(descriptor.Entries).alternative(c.Match)
 		}
-		if c.limited() {
+		if c.limited() || c.inQuotaMode() {
 			limits++
 		}
 		if limits > maxDescriptors {

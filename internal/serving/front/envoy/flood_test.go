@@ -122,13 +122,12 @@ func dialFlooded(t *testing.T, server, client *tls.Config) *grpc.ClientConn {
 }
 
 func TestAFloodAdmitsManyDescriptorsThatCannotRefuse(t *testing.T) {
-	got := callAs(dialFlooded(t, nil, nil), "", "shop", slices.Repeat([]string{"staff=bob"}, maxDescriptors+1)...)
-	knownbug.Expect(t, "In a flood, a request of Envoy's with over 256 descriptors is refused whatever its rules.", `^OVER_LIMIT`, func() error {
-		if !strings.HasPrefix(got, "OK") {
-			return fmt.Errorf("%.100s", got)
+	conn := dialFlooded(t, nil, nil)
+	for last, want := range map[string]string{"staff=bob": "OK", "user=ann": "OK", "login=ann": "OVER_LIMIT"} {
+		if got := callAs(conn, "", "shop", append(slices.Repeat([]string{"staff=bob"}, maxDescriptors), last)...); !strings.HasPrefix(got, want) {
+			t.Errorf("with %s at its end, it got %.100s", last, got)
 		}
-		return nil
-	})
+	}
 }
 
 func TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse(t *testing.T) {

@@ -194,8 +194,7 @@ func (h *handler) shed(call *rpc.Call, user *auth.User, domain *rules.Domain, ch
 		h.crowdOut(call)
 		return
 	}
-	response, err := answer(domain, checks)
-	h.finish(call, response, err)
+	h.admitUncounted(call, domain, checks)
 }
 
 // tooLarge is like shed, but refuses the call in an outage too, and if its rules cannot be told.
@@ -218,7 +217,15 @@ func (h *handler) tooLarge(call *rpc.Call, user *auth.User, message []byte) {
 		h.finish(call, refusal, nil)
 		return
 	}
+	h.admitUncounted(call, domain, checks)
+}
+
+// admitUncounted is for a call that was not run, and whose rules cannot refuse it.
+func (h *handler) admitUncounted(call *rpc.Call, domain *rules.Domain, checks []*check) {
 	response, err := answer(domain, checks)
+	if s, ok := call.Skimmed.(*skimmer); ok && s.abridged && err == nil {
+		response.Statuses = nil // they would be in the wrong descriptors' places
+	}
 	h.finish(call, response, err)
 }
 

@@ -16,6 +16,8 @@ const entryHeadsBytes = 9
 type passing struct {
 	walk rules.Walk
 	way  way
+	// hasLimit means one of its own.
+	hasLimit bool
 	// entries are those that have ended, encoded. They mean nothing once room is below zero.
 	entries []byte
 	room    int
@@ -29,7 +31,7 @@ type passing struct {
 
 func (p *passing) begin(domain *rules.Domain, room int) {
 	p.walk.Begin(domain)
-	p.way, p.entries, p.room = way{}, p.entries[:0], room
+	p.way, p.hasLimit, p.entries, p.room = way{}, false, p.entries[:0], room
 }
 
 func (p *passing) fits() bool { return p.room >= 0 }

@@ -41,7 +41,7 @@ import (
 )
 
 const (
-	// maxDescriptors is how many of a request's may have a limit. A call without room may have no more in all.
+	// maxDescriptors is how many of a request's may have a limit, or be in quota mode.
 	maxDescriptors = 256
 	// largeRequestBytes allows for values that are headers. Envoy takes 60 KiB of those, and copies one into each descriptor that names it.
 	largeRequestBytes = 4 << 20

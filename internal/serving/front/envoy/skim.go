@@ -2,8 +2,10 @@ package envoy
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
+	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -17,21 +19,32 @@ const (
 	maxGistBytes = maxEntriesBytes + maxDescriptors*40
 	// maxHeadBytes is for a tag, and a length or a number.
 	maxHeadBytes = 20
+
+	descriptorsField = 2
 )
+
+// descriptorHead leaves room for a length.
+var descriptorHead = [...]byte{descriptorsField<<3 | byte(protowire.BytesType), 0, 0}
 
 // skimmer is an rpc.Skimmer. It finds each descriptor's rule as the request passes by, so a call
 // for which there is no room is judged by its own rules like any other.
 //
-// Its gist is the same request, without the entries of those descriptors that did not fit.
+// Its gist is the same request, without the entries of those descriptors that did not fit. If there
+// are too many, it also lacks those that are idle, which means that they have no bearing on the verdict.
 type skimmer struct {
 	rules  *rules.Set
 	domain *rules.Domain
 	gist   []byte
 	// stripped are the descriptors that have lost their entries.
 	stripped []finding
-	// These count the descriptors that have ended, and what the gist has of their entries.
+	// These count the gist's descriptors that have ended, and what it has had of their entries.
 	descriptors, entriesBytes int
 	open                      passing
+	// isIdle is for each of the gist's descriptors, until it is abridged.
+	isIdle   [maxDescriptors + 1]bool
+	abridged bool
+	// replacing are the unlimited rules so far that replace others.
+	replacing []*rules.Rule
 
 	// head is the beginning of the field that is arriving.
 	head []byte
@@ -44,7 +57,7 @@ type skimmer struct {
 	beginAt int
 	// disordered means that a domain or a key came after what depends on it, which no library of protobuf brings about.
 	disordered bool
-	// lost means that the request is malformed, or has more descriptors than any call may.
+	// lost means that the request is malformed, or has more limits than any call may.
 	lost bool
 }
 
@@ -102,6 +115,9 @@ func (s *skimmer) checks() ([]*check, bool) {
 	if _, err := countParts(s.gist, request.ProtoReflect().Descriptor()); err != nil || decodeRequest(s.gist, &request) != nil {
 		return nil, false
 	}
+	if s.abridged {
+		request.Descriptors = append(request.Descriptors, new(common.RateLimitDescriptor)) // in case all were idle
+	}
 	checks, err := makeChecks(s.domain, &request, s.stripped...)
 	return checks, err == nil
 }
@@ -144,19 +160,18 @@ func (s *skimmer) readHead() {
 		}
 	default:
 		if length, n := protowire.ConsumeVarint(s.head[tagBytes:]); n >= 0 {
-			s.begin(number, s.head[:tagBytes], s.at+int64(min(length, math.MaxUint32+1)))
+			s.begin(number, s.at+int64(min(length, math.MaxUint32+1)))
 			s.head = s.head[:0]
 		}
 	}
 }
 
 // begin follows the head of a string or a message.
-func (s *skimmer) begin(number protowire.Number, tag []byte, end int64) {
-	const domain, descriptors, entries, limit, hits, key, value = 1, 2, 1, 2, 3, 1, 2
+func (s *skimmer) begin(number protowire.Number, end int64) {
+	const domain, entries, limit, hits, key, value = 1, 1, 2, 3, 1, 2
 	switch depth := len(s.within); {
-	case depth == 0 && number == descriptors:
-		s.keep(tag)
-		s.keep([]byte{0, 0}) // for closeDescriptor
+	case depth == 0 && number == descriptorsField:
+		s.keep(descriptorHead[:])
 		s.within, s.beginAt = append(s.within, end), len(s.gist)
 		s.open.begin(s.domain, maxEntriesBytes-s.entriesBytes)
 		return
@@ -166,10 +181,10 @@ func (s *skimmer) begin(number protowire.Number, tag []byte, end int64) {
 	case depth == 0 && number == domain:
 		s.keep(s.head)
 		s.content, s.beginAt, s.domain = domainName, len(s.gist), nil
-		s.disordered = s.disordered || s.descriptors > 0
+		s.disordered = s.disordered || s.descriptors > 0 || s.abridged
 	case depth == 1 && (number == limit || number == hits):
 		s.keep(s.head)
-		s.content = copied
+		s.content, s.open.hasLimit = copied, s.open.hasLimit || number == limit
 	case depth == 2 && (number == key || number == value):
 		s.content = entryKey + content(number-key)
 		s.disordered = s.disordered || s.open.latest >= s.content
@@ -194,6 +209,11 @@ func (s *skimmer) closeNested() {
 
 // closeDescriptor gives it its new length, in two bytes even if one would do.
 func (s *skimmer) closeDescriptor() {
+	isIdle := s.judgeIdle()
+	if isIdle && s.abridged {
+		s.gist = s.gist[:s.beginAt-len(descriptorHead)]
+		return
+	}
 	if s.open.fits() {
 		s.keep(s.open.entries)
 		s.entriesBytes += len(s.open.entries)
@@ -202,6 +222,48 @@ func (s *skimmer) closeDescriptor() {
 	}
 	length := len(s.gist) - s.beginAt
 	s.gist[s.beginAt-2], s.gist[s.beginAt-1] = byte(length)|0x80, byte(length>>7)
-	s.descriptors++
-	s.lost = s.lost || s.descriptors > maxDescriptors
+	if s.descriptors++; !s.abridged {
+		if s.isIdle[s.descriptors-1] = isIdle; s.descriptors > maxDescriptors {
+			s.abridge()
+		}
+	}
+	s.lost = s.lost || s.descriptors-len(s.replacing) > maxDescriptors
+}
+
+// judgeIdle is for the descriptor that has just ended.
+func (s *skimmer) judgeIdle() bool {
+	switch rule := s.open.walk.Rule(); {
+	case s.open.hasLimit:
+		return s.domain == nil
+	case rule == nil:
+		return true
+	case !rule.Unlimited || rule.Quota:
+		return false
+	case len(rule.Replaces) > 0 && !slices.Contains(s.replacing, rule):
+		s.replacing = append(s.replacing, rule)
+		return false
+	}
+	return true
+}
+
+// abridge takes the idle descriptors out of the gist.
+func (s *skimmer) abridge() {
+	gist, stripped, at := s.gist, s.stripped, 0
+	s.gist, s.stripped, s.descriptors, s.abridged = gist[:0], stripped[:0], 0, true
+	for f := range fieldsOf(gist) {
+		if f.number != descriptorsField || f.kind != protowire.BytesType {
+			s.gist = append(s.gist, f.whole...)
+			continue
+		}
+		isStripped := len(stripped) > 0 && stripped[0].descriptor == at
+		if !s.isIdle[at] {
+			if s.gist = append(s.gist, f.whole...); isStripped {
+				s.stripped = append(s.stripped, finding{s.descriptors, stripped[0].rule, stripped[0].way})
+			}
+			s.descriptors++
+		}
+		if at++; isStripped {
+			stripped = stripped[1:]
+		}
+	}
 }

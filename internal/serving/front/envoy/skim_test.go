@@ -102,6 +102,32 @@ func TestSkimmingFindsWhatReadingDoes(t *testing.T) {
 	}
 }
 
+func TestSkimmingFindsTheLimitsAmongAnyNumberOfDescriptors(t *testing.T) {
+	r, set := rand.New(rand.NewPCG(2, 0)), start(t, intricate, Config{}).server.config.Rules.Rules()
+	idle, others := []string{"z=1", "a=bot hits=3", "a=xcatcatdog"}, []string{"a=ann", "a=dog hits=2", "q=cat", "q=1", "z=1 limit=9/DAY"}
+	outcome := func(checks []*check, ok bool) (text string) {
+		forgo(checks, errNoRoom)
+		for _, c := range checks {
+			if c.limited() {
+				text += fmt.Sprintln(c.Rule, c.hits)
+			}
+		}
+		return fmt.Sprint(text, ok, refused(checks))
+	}
+	for range 60 {
+		descriptors := slices.Repeat(idle[:1+r.IntN(3)], 200+r.IntN(200))
+		for range []int{0, 1, 3, maxDescriptors - 1, maxDescriptors + 1}[r.IntN(5)] {
+			descriptors = slices.Insert(descriptors, r.IntN(len(descriptors)+1), others[r.IntN(len(others))])
+		}
+		message, _ := proto.Marshal(makeRequest("shop", descriptors...))
+		s := skimmer{rules: set}
+		s.Skim(message)
+		if got, want := outcome(s.checks()), outcome(readWhole(set, message)); got != want {
+			t.Fatalf("of %d descriptors, skimming finds\n%s\nand reading\n%s", len(descriptors), got, want)
+		}
+	}
+}
+
 func TestASkimmerHoldsLittle(t *testing.T) {
 	set := start(t, intricate, Config{}).server.config.Rules.Rules()
 	long := strings.Repeat("x", 1<<20)
