@@ -1,11 +1,9 @@
 package admit
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
@@ -16,11 +14,8 @@ func TestOneWriteThatWaitedForAnAcknowledgementIsDeep(t *testing.T) {
 	f.Begin(sentAt, Backlog{})
 	f.Add(sentAt, 2, 16_384, true)
 	f.Add(sentAt+delayedAck, 8, 83_926, false)
-	knownbug.Expect(t, "A pause can get a pipeline of long values refused.", "100 KB in one write is not deep", func() error {
-		var terms submit.Terms
-		if f.Describe(&terms); !terms.Deep {
-			return errors.New("100 KB in one write is not deep")
-		}
-		return nil
-	})
+	var terms submit.Terms
+	if f.Describe(&terms); !terms.Deep {
+		t.Error("100 KB in one write is not deep")
+	}
 }
