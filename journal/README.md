@@ -899,3 +899,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4109: [Seeds of splits that fail](4109-seeds-of-splits-that-fail.md)
 - 4700: [The judge gave up on a stalled host](4700-the-judge-gave-up-on-a-stalled-host.md)
 - 4701: [A pause that paused nothing](4701-a-pause-that-paused-nothing.md)
+- 4500: [A full store and an outage lost a report](4500-a-full-store-and-an-outage-lost-a-report.md)
+- 4501: [Denials behind an old edge left no line](4501-denials-behind-an-old-edge.md)
+- 4502: [A flood refused every request with many descriptors](4502-a-flood-refused-many-descriptors.md)
+- 4503: [A pause refused a pipeline of long values](4503-a-pause-refused-long-values.md)
