@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -201,13 +202,22 @@ func (n *newestFile) consider(path, said string) {
 func TestADrillsCopyDoesNotSpeakForTheClusterInItsSettings(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	original, config := localtest.Start(t, small(t, 3)).List(local.HTTP), small(t, 1)
-	config.Backup, config.ServeFlags = filepath.Join(t.TempDir(), "backup"), append(config.ServeFlags, "--replicas-http", original)
-	tallyhouse(t, "backup", config.Backup, "--http", original)
-	copied := localtest.Start(t, config).Replicas[0]
-	for _, tool := range [][]string{{"status"}, {"activate", "9"}} {
-		if out, err := run(copied.Binary, append(tool, "--http", copied.HTTP)...); err == nil || !strings.Contains(out, "lists another cluster") {
-			t.Errorf("%v ended with %v: %s", tool, err, out)
+	original, backup := localtest.Start(t, small(t, 3)).List(local.HTTP), filepath.Join(t.TempDir(), "backup")
+	tallyhouse(t, "backup", backup, "--http", original)
+	for _, size := range []int{1, 3} { // one of three cannot learn its cluster's name
+		config, ctx := small(t, size), localtest.Context(t)
+		config.Backup, config.ServeFlags = backup, append(config.ServeFlags, "--replicas-http", original)
+		copied := localtest.New(t, config).Replicas[0]
+		if err := copied.Start(); err != nil {
+			t.Fatal(err)
+		}
+		for s, err := copied.Status(ctx); ctx.Err() == nil && (err != nil || size == 1 && s.Cluster == ""); s, err = copied.Status(ctx) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		for _, tool := range [][]string{{"status"}, {"activate", "9"}} {
+			if out, err := run(copied.Binary, append(tool, "--http", copied.HTTP)...); err == nil || !strings.Contains(out, "lists another cluster") {
+				t.Errorf("at one of %d, %v ended with %v: %s", size, tool, err, out)
+			}
 		}
 	}
 }

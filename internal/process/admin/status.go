@@ -28,7 +28,7 @@ func (s *server) serveView(w http.ResponseWriter, r *http.Request, user *auth.Us
 			http.Error(w, "--replicas-http: "+err.Error(), http.StatusInternalServerError)
 			return
 		}
-		if s.recorder != nil && view.IsForeignTo(s.recorder.Report(0).Cluster) {
+		if s.recorder != nil && view.IsForeignTo(s.recorder.Report(0).Status) {
 			http.Error(w, "its --replicas-http lists another cluster than its own, as after a restore: correct that, or give --http all the voters", http.StatusInternalServerError)
 			return
 		}

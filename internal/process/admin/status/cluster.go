@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // errForeign is given for an address that does not lead to the same cluster as most of its list.
@@ -40,17 +41,18 @@ func withoutForeigners(answers []Answer) []Answer {
 	return kept
 }
 
-// IsForeignTo reports that some of its replicas have named their cluster, and none has named that one.
-func (v View) IsForeignTo(cluster string) (foreign bool) {
+// IsForeignTo reports that some of its replicas have named their cluster, and none says what that one does.
+// A voter without a name finds at least itself in its own cluster's view. Such a follower cannot tell.
+func (v View) IsForeignTo(own replica.Status) (foreign bool) {
 	for _, group := range v.Clusters() {
 		for _, m := range group.Replicas {
-			if m.Report != nil && m.Report.Cluster == cluster {
+			if m.Report != nil && m.Report.Cluster == own.Cluster {
 				return false
 			}
 			foreign = foreign || m.Report != nil && m.Report.Cluster != ""
 		}
 	}
-	return foreign && cluster != ""
+	return foreign && (own.Cluster != "" || own.Role != replica.RoleFollower)
 }
 
 // OfOneCluster returns those of some replicas' addresses that lead to the cluster which most
