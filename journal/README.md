@@ -903,3 +903,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4501: [Denials behind an old edge left no line](4501-denials-behind-an-old-edge.md)
 - 4502: [A flood refused every request with many descriptors](4502-a-flood-refused-many-descriptors.md)
 - 4503: [A pause refused a pipeline of long values](4503-a-pause-refused-long-values.md)
+- 4702: [A copy without a name spoke for another cluster](4702-a-copy-without-a-name-spoke-for-another-cluster.md)
