@@ -37,6 +37,14 @@ func TestFollowerSeeds(t *testing.T) {
 	}
 }
 
+// A machine starts again beside its replacement, and is then cut off for all terms.
+func TestFollowerSeed1831(t *testing.T) {
+	t.Parallel()
+	for _, err := range RunFollowers(1831, nil).Failures {
+		t.Error(err)
+	}
+}
+
 // withFollower runs a story in a calm cluster that serves, and whose follower has yet to start.
 func withFollower(t *testing.T, s shape, story func(w *world, f *machine)) error {
 	t.Parallel()

@@ -66,8 +66,8 @@ type machine struct {
 	flipped bool
 	// bug, if set, sees its trace, and may panic where the state machine writes that. Only halt_test.go sets it.
 	bug func(message string, values []any)
-	// loadTimePerByte is what it takes to load the saved state, if anything.
-	loadTimePerByte time.Duration
+	// loadTimePerByte is what it takes to load the saved state, if anything. walkTime is for going through all keys, as an update does too.
+	loadTimePerByte, walkTime time.Duration
 	// loadPanics has the next loads do so. Only halt_test.go sets it.
 	loadPanics bool
 	// rewound means that it was once resumed from a snapshot.

@@ -108,7 +108,6 @@ func TestCommandsInFlightAtAStopRunOnceAndInOrderOrAreRefused(t *testing.T) {
 func (c *changes) moveUnderAnEdge(limit time.Duration) error {
 	e := c.newEdge()
 	e.loss, e.shunsFollowers = 0, true
-	c.runFor(2 * time.Second)
 	var sent []*request
 	for o := c.set(c.all[0], time.Second, 3, 4, 5, 6, 7); !o.ended; c.runFor(5 * ms) {
 		s := add("p0", int64(len(sent)+1))

@@ -11,7 +11,7 @@ func (p *process) sitOutLoad(bytes int64) {
 	}
 	node := p.node
 	p.paused, p.loading = true, true
-	p.w.after(time.Duration(bytes)*p.loadTimePerByte, func() {
+	p.w.after(p.walkTime+time.Duration(bytes)*p.loadTimePerByte, func() {
 		if p.node == node {
 			p.loading = false
 			p.resume()

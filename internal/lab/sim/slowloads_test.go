@@ -23,6 +23,7 @@ func rejoinAfterSlowLoad(t *testing.T, checkpointBytes int64, harm func(*machine
 	m.kill()
 	m.start()
 	m.loadTimePerByte = time.Second / time.Duration(m.process.folder.readStateBytes)
+	m.walkTime = time.Second / 8 // as on real processes
 	harm(m)
 	m.start()
 	for end := w.now + 5*time.Second; w.now < end && w.err == nil && !m.ready(); {

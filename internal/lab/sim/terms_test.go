@@ -229,3 +229,15 @@ func TestAnOriginalKeepsItsStateBesideMostlyCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldDiskThatHasComparedItsHistoryCatchesUpHoweverLate(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.putBackAfter(3, "4", "crash 4")
+		s.do("stall reads 0123 300ms", "start 4", "wait 200ms", "cut * <> 4")
+		s.forgetTerms(s.some("0123"))
+		s.do("mend * <> 4", "until ready 4", "ask via 4 GET k")
+	})
+	requireLastLine(t, s, `GET k via 4: "2"`)
+}

@@ -28,8 +28,8 @@ const clockSpread = 5 * ms
 type times struct {
 	// batches is by the place of a batch's first command.
 	batches map[place]origin
-	// seenAt is the latest time at which a command that has run was proposed, for each use of a key, and the distance then.
-	seenAt map[keyUse]origin
+	// seenAt has the origins of the commands that have run, for each use of a key.
+	seenAt map[keyUse]origins
 }
 
 // origin is how things stood when a batch was proposed.
@@ -41,11 +41,19 @@ type origin struct {
 	guessed bool
 }
 
-func (o origin) orLater(other origin) origin {
-	if other.reached > o.reached {
-		return other
+// covers reports that a command which is too early for the other is too early for this one, whatever its own distance.
+func (o origin) covers(other origin) bool {
+	return o.reached >= other.reached && o.reached-command.Time(o.distance) >= other.reached-command.Time(other.distance)
+}
+
+// origins has none that another covers. It is shared, and so never changed in place.
+type origins []origin
+
+func (all origins) with(o origin) origins {
+	if slices.ContainsFunc(all, func(kept origin) bool { return kept.covers(o) }) {
+		return all
 	}
-	return o
+	return append(slices.DeleteFunc(slices.Clone(all), o.covers), o)
 }
 
 type keyUse struct {
@@ -53,7 +61,7 @@ type keyUse struct {
 	mode command.Mode
 }
 
-func newTimes() times { return times{map[place]origin{}, map[keyUse]origin{}} }
+func newTimes() times { return times{map[place]origin{}, map[keyUse]origins{}} }
 
 func (t times) clone() times { return times{maps.Clone(t.batches), maps.Clone(t.seenAt)} }
 
@@ -105,21 +113,24 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 		o.checkNotAhead(c.time)
 	}
 	missedBy := o.times.noteUses(c, origin{reached: min(from.reached, c.time), distance: from.distance})
-	missedAt := missedBy.reached
 	if o.formatOfEra(c.era) < format.Eight {
 		return
 	}
 	tolerance := command.Time(timeouts.LateStamp + clockSpread + max(from.distance, o.w.distance()))
-	// The votes on the command that missed it went by the distance of their own moment.
-	missTolerance := max(tolerance, command.Time(timeouts.LateStamp+clockSpread+missedBy.distance))
+	latest := command.Never
 	if now := o.w.majorityTime(); now != 0 && (o.w.leeway.unkept > 0 || o.w.leeway.leapt != 0) {
 		// If most clocks go back in a reboot, the cluster goes on from its agreed clock, and no command can be later than that.
 		// Unless clocks have leapt, or a majority has needed a slow one, time that goes back is no excuse.
-		from.reached, missedAt = min(from.reached, now), min(missedAt, now)
+		latest = now
 	}
+	for _, missed := range missedBy {
+		// The votes on the command that missed it went by the distance of their own moment.
+		if early := min(missed.reached, latest) - c.time; early > max(tolerance, command.Time(timeouts.LateStamp+clockSpread+missed.distance)) {
+			o.w.failf("%v ran at a time %v before a command that did not see it was proposed", c, time.Duration(early))
+		}
+	}
+	from.reached = min(from.reached, latest)
 	switch {
-	case missedAt-c.time > missTolerance:
-		o.w.failf("%v ran at a time %v before a command that did not see it was proposed", c, time.Duration(missedAt-c.time))
 	case from.reached-c.time <= tolerance:
 	case from.guessed && o.formatOfEra(c.era) == format.Eight: // the stamp was old from the start, and a second voter called it clean
 		o.w.reach("ran a command at a stamp that was too old, for want of its proposer")
@@ -128,19 +139,19 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 	}
 }
 
-// noteUses returns the origin of the earlier command that conflicts, and was proposed last.
-func (t times) noteUses(c *proposal, from origin) (latest origin) {
+// noteUses returns the origins of the earlier commands that conflict.
+func (t times) noteUses(c *proposal, from origin) (earlier []origin) {
 	touches := c.Touches(nil)
 	for _, touch := range touches {
 		for _, mode := range []command.Mode{command.ModeRead, command.ModeAdd, command.ModeWrite} {
 			if mode != touch.Mode || mode == command.ModeWrite {
-				latest = latest.orLater(t.seenAt[keyUse{string(touch.Key), mode}])
+				earlier = append(earlier, t.seenAt[keyUse{string(touch.Key), mode}]...)
 			}
 		}
 	}
 	for _, touch := range touches {
 		use := keyUse{string(touch.Key), touch.Mode}
-		t.seenAt[use] = t.seenAt[use].orLater(from)
+		t.seenAt[use] = t.seenAt[use].with(from)
 	}
-	return latest
+	return earlier
 }

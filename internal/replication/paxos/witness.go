@@ -90,8 +90,10 @@ func (g *sentry) unproven(s Witness) bool {
 
 // onlyLearns reports that the disk has not voted under this id, or not since another took its place. No command rests on
 // such a disk, and what the peers have seen further on is the other one. Its base is as old as the state that it was given.
+// An old disk is no different, once it has found all of its history on a majority of others.
 func (g *sentry) onlyLearns() bool {
-	return g.self.Standing() == rejoin.Untrusted && !g.base.joined[g.cfg.ID].OnDisk(g.cfg.Disk)
+	spare := g.testimony.containing.Len() >= g.cfg.quorum().majority
+	return g.self.Standing() == rejoin.Untrusted && (spare || !g.base.joined[g.cfg.ID].OnDisk(g.cfg.Disk))
 }
 
 // differsInWhereabouts reports that such a history last saw some replica before this base ends, and
@@ -162,6 +164,8 @@ type testimony struct {
 	ignored, ignoring rejoin.Set
 	// unproven are those whose history may be this replica's future, or a copy's.
 	unproven rejoin.Set
+	// containing are those that have ever shown a history with all of this one in it.
+	containing rejoin.Set
 	// knowSuccessor are those that have applied a later Join with this member's id.
 	knowSuccessor rejoin.Set
 	// bases holds where each one's base ended in its last frame, believed or not.
@@ -179,6 +183,9 @@ func (g *sentry) HearWitness(from int, s Witness) {
 	t.ignored.Put(from, g.Contradicts(s))
 	t.ignoring.Put(from, s.Ignored)
 	t.unproven.Put(from, g.unproven(s) && !t.ignored.Has(from))
+	if !t.ignored.Has(from) && !g.forgetsBase(s) && s.Base >= g.base.length {
+		t.containing.Put(from, true)
+	}
 	t.knowSuccessor.Put(from, g.self.Member() && s.Joined > g.self.Incarnation())
 	switch {
 	case g.err != nil:
