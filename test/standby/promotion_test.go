@@ -163,3 +163,18 @@ func TestAFenceOutlastsAChangeOfVoters(t *testing.T) {
 	startVoters(old)
 	old[0].exitsWith("have been promoted")
 }
+
+func TestAFenceFindsVotersThatWereChosenAfterTheStandbyLeft(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	retired := s.found("a")[0]
+	promoted, _ := s.followerOf(retired, "x", "follower0")
+	promoted.kill()
+	later, _ := s.followerOf(retired, "b", "replica1")
+	s.run("members set %s --http %s"+asOps, later.peer, retired.http)
+
+	s.run("backup last.backup --salvage x")
+	s.run("promote last.backup %s", promoted.as([]*host{promoted}))
+	startVoters([]*host{promoted})
+	later.exitsWith("have been promoted")
+}

@@ -140,6 +140,16 @@ func TestAFollowerKeepsWhatTheVotersForgotManyColdStartsAgo(t *testing.T) {
 	forgetBesideAFollower(t, (*world).forgetColdStarts)
 }
 
+func TestASoundFollowerReturnsAfterManyColdStarts(t *testing.T) {
+	err := withFollower(t, plainShape(3), func(w *world, f *machine) {
+		w.healFollowers()
+		f.kill()
+		w.forgetColdStarts()
+		w.healFollowers()
+	})
+	knownbug.Expect(t, "A follower that was away very long stops until it is emptied.", "away for too many elections", func() error { return err })
+}
+
 func (w *world) forgetColdStarts() {
 	for range 2 * allTerms {
 		for _, m := range w.machines {

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -35,6 +37,15 @@ func TestInFormat8NoOrderOfHoldsAndASetMakesAStray(t *testing.T) {
 			m.SetFormat(format.Eight)
 			m.ReportStrays(func([]byte) { t.Errorf("%q is logged as %v, which can make a stray", set, logged) })
 			m.Apply(order, last.time, nil)
+			// Whether the SET has dropped the first hold or has failed for it, two closes at nothing leave what it set or found.
+			want, balance := `"100"`, ""
+			if strings.HasSuffix(set, " GET") {
+				want = `"0"`
+			}
+			closes := []command.Command{typed("TH.CLOSE a 0").command, typed("TH.CLOSE b 0").command, get(fmt.Sprint("k", key)).command}
+			if m.Apply(closes, last.time+1000, func(_ int, r command.Reply) { balance = r.String() }); balance != want {
+				t.Errorf("%q leaves %s, and not %s", set, balance, want)
+			}
 		}
 	})
 	for _, err := range result.Failures {

@@ -262,10 +262,6 @@ func (p *process) exit(err error) {
 	case (p.disk == p.original || p.spoiled && !p.w.unattended) && errors.Is(err, paxos.ErrTooOldToCompare):
 		p.wipe() // as the operator does, who knows that this folder is the old one
 		p.w.after(p.w.upTo(50*ms), p.start)
-	case errors.Is(err, paxos.ErrAwayTooLong) && p.w.recentTerms == 0 && !p.w.unobserved:
-		p.w.reach("emptied a follower that had been away for all terms")
-		p.wipe()
-		p.w.after(p.w.upTo(50*ms), p.start)
 	case p.disk.Failed() && p.w.syncsFail:
 		p.w.reach("exited after its disk failed")
 		p.kill()

@@ -39,7 +39,9 @@ func RunMembers(seed uint64, trace io.Writer) Result {
 		for rounds := 1 + rng.IntN(3); rounds > 0 && c.err == nil; rounds-- {
 			round()
 		}
-		c.conclude()
+		if c.conclude(); c.err == nil && c.chance(0.2) {
+			c.tryYoungCluster()
+		}
 	})
 }
 
@@ -246,7 +248,7 @@ func (c *changes) changeAmidAccident() {
 		c.settle()
 	}
 	if len(c.voters()) > 1 && c.chance(0.4) {
-		c.forgetBesideAMinority()
+		c.forgetBesideAMinority(pick(c.rand, c.voters()...))
 	}
 	if c.chance(0.3) {
 		c.doWithoutTheRetired()

@@ -85,16 +85,17 @@ func (m *machine) knowsNobody() bool {
 }
 
 // forgetBesideAMinority has one voter forget what a bare majority has answered. It then meets those who never knew.
-func (c *changes) forgetBesideAMinority() {
+func (c *changes) forgetBesideAMinority(victim *machine) {
 	c.reach("put back a disk from after a change")
-	voters := slices.Clone(c.voters())
+	voters := slices.DeleteFunc(slices.Clone(c.voters()), func(m *machine) bool { return m == victim })
 	c.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	voters = slices.Insert(voters, len(voters)/2, victim)
 	absent, present := voters[:len(voters)/2], voters[len(voters)/2:]
 	for _, m := range absent {
 		m.kill()
 	}
 	c.runFor(100 * ms)
-	victim, old := present[0], present[0].disk.Clone()
+	old := victim.disk.Clone()
 	c.requireAnswers(present)
 	for _, m := range present {
 		m.kill()

@@ -97,6 +97,19 @@ func TestANewDiskJoinsAShrunkClusterWithFlagsThatAreUpToDate(t *testing.T) {
 	})
 }
 
+func TestANewDiskOfTheFirstVoterWaitsForTheOthers(t *testing.T) {
+	t.Parallel()
+	withFounders(t, 1, func(c *changes) {
+		c.mustSet(0, 1, 2)
+		for _, m := range c.all {
+			m.kill()
+		}
+		c.all[0].wipe()
+		c.all[0].start()
+		c.runFor(time.Minute)
+	})
+}
+
 func TestTheFirstVoterOfAGrownClusterIsRefilled(t *testing.T) {
 	t.Parallel()
 	for _, harm := range []func(*machine){(*machine).wipe, (*machine).damageLabel} {

@@ -24,7 +24,7 @@ func (n *Node) CanCompare(s Witness) bool {
 			later++
 		}
 	}
-	return later < coldStartsBeside(n.cfg.recentTerms())
+	return later < keptColdStarts
 }
 
 // StopAsTooOld is for a follower that cannot compare its history with that of most voters.

@@ -27,8 +27,8 @@ const (
 	// maxTerms is where it forgets. That leaves room for two terms for each replica, the cold starts, and the forgotten stretch after each.
 	maxTerms = RecentTerms + RecentTerms/4
 
-	// A base remembers one cold start for every termsPerColdStart recent terms.
-	termsPerColdStart = 32
+	// keptColdStarts is how many of the latest cold starts a base remembers, however old they are.
+	keptColdStarts = 8
 
 	markBits = 28
 	// coldStartBit is above the holders, in a term's encoding.
@@ -73,7 +73,7 @@ func (ts terms) begin(e *extension, before *base, recent int) terms {
 
 // forget keeps the terms that say where each replica is, the last cold starts, and the recent ones but for one that is about to begin.
 func (ts terms) forget(recent int) (kept terms) {
-	coldFrom := ts.lastColdStarts(coldStartsBeside(recent))
+	coldFrom := ts.lastColdStarts(keptColdStarts)
 	for i, t := range ts {
 		switch {
 		case i > len(ts)-recent || t.holders != 0 || i > 0 && ts[i-1].holders != 0 || t.coldStart && i >= coldFrom:
@@ -84,8 +84,6 @@ func (ts terms) forget(recent int) (kept terms) {
 	}
 	return kept
 }
-
-func coldStartsBeside(recentTerms int) int { return max(recentTerms/termsPerColdStart, 1) }
 
 // noteJoins makes the last term a cold start once most replicas have joined in it.
 func (ts terms) noteJoins(b *base) terms {

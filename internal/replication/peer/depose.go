@@ -11,6 +11,7 @@ import (
 
 // A cluster that was promoted from followers keeps calling the addresses of the one that they followed.
 // A replica that is called by its own cluster's name is deposed: its owner stops it for good.
+// It answers with its notice, since that cluster may have changed its voters after the followers were cut off.
 
 // successor stands for the caller's id in the hello of such a call.
 const successor = Follower - 1
@@ -55,7 +56,14 @@ func (t *Transport) depose(socket net.Conn, addr string, ours hello, old card) e
 	if _, err := readHello(socket); err != nil {
 		return err
 	}
-	return readVerdict(socket, errNotDeposed)
+	if err := readVerdict(socket, errNotDeposed); err != nil {
+		return err
+	}
+	notice, _ := (&frameReader{source: socket, mostBytes: maxNoticeBytes}).next() // version 0.2 sends none
+	if len(notice) > 0 && t.config.Notified != nil {
+		t.config.Notified(old.name, notice, true)
+	}
+	return nil
 }
 
 // hearSuccessor goes by the name alone, since the addresses may have been dealt out anew.
@@ -64,11 +72,12 @@ func (t *Transport) hearSuccessor(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	verdict := byte(no)
+	answer := []byte{no}
 	if theirs.name.Complete() && theirs.name == t.card.Load().name && t.config.Deposed != nil {
-		verdict = yes
+		notice := t.ties.Load().notice
+		answer = appendFrame([]byte{yes}, notice, checksum(notice))
 		defer t.config.Deposed()
 	}
-	conn.Write([]byte{verdict})
+	conn.Write(answer)
 	return errSuccessor
 }

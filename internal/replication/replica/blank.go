@@ -17,9 +17,6 @@ import (
 // This file finds a blank Node its cluster. The flags only say where to begin. They may be from before any number of
 // changes of members, so the machines that they name may be gone, or be another cluster's by now.
 
-var errUnformatted = errors.New("the folder is not formatted, and no other replica has called. If this replica's cluster has other voters, " +
-	"start them, and then this one again. Only if it is to be a new and empty cluster, run init first")
-
 // search is how far a blank Node has got.
 type search struct {
 	// rereadAt is when it tries its folder again.
@@ -28,7 +25,7 @@ type search struct {
 	holdsALog bool
 	// holdsAChild means that the flags may still lead to its parent, which is a foreigner now.
 	holdsAChild bool
-	// uncalled ends a Node whose flags name no other voter, unless some call it soon.
+	// uncalled ends a Node whose folder is damaged and whose flags name no other voter, unless some call it soon.
 	uncalled error
 	// strangersAt is when it first heard of voters that it is not among, or zero.
 	strangersAt     time.Duration
@@ -58,6 +55,7 @@ func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
 	case n.isFoundedBeside(theirs) && r.Find(n.Self.Address) != roster.Nobody:
 		n.yieldAddress(r)
 	case n.Name().Foreign(theirs):
+		n.widenFence(theirs, r)
 	case n.standing == blank:
 		if joined := n.considerCluster(theirs, r, dialled); joined {
 			n.hearOfVoters(r)

@@ -61,7 +61,7 @@ func Open(s Settings, env Env) (*Node, error) {
 	case n.lone() && damaged:
 		uncalled = fmt.Errorf("%w; with no other replica to repair it from, restore a backup", err)
 	case n.lone():
-		uncalled = errUnformatted
+		s.Log.Warn("the folder is not formatted; waiting for other voters to call. Only if this is to be a new and empty cluster, stop this replica and run init first")
 	case damaged:
 		s.trace.Print("found its disk damaged")
 		if s.Handover.damage != err.Error() {

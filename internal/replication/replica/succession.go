@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
@@ -61,6 +62,13 @@ func (s *Server) raiseFences() {
 // succeed has this process fence a child whose slots it takes.
 func (n *Node) succeed(name lineage.Name, voters []string) {
 	n.keepFences(follow.Fence{Name: name, Voters: voters})
+}
+
+// widenFence takes in another cluster's later voters, if this one has replaced it.
+func (n *Node) widenFence(name lineage.Name, voters roster.Roster) {
+	if n.standing != blank && slices.ContainsFunc(n.Handover.fences, func(f follow.Fence) bool { return f.Name == name }) {
+		n.keepFences(follow.Fence{Name: name, Voters: voters.Addresses()})
+	}
 }
 
 // keepFences adds those that are new, now and for any restart.

@@ -154,8 +154,12 @@ func TestSalvageGivesAStoppedReplicasLastCheckpoint(t *testing.T) {
 	if got.CheckpointID > last.CheckpointID && !got.Taken.Before(last.Taken) && got.Taken.Before(time.Now()) {
 		want.CheckpointID, want.Taken = got.CheckpointID, got.Taken
 	}
+	inFile, err := backup.VerifyFile(path)
+	if must(t, err); inFile != got {
+		t.Errorf("salvaged %v, and the file has %v", got, inFile)
+	}
 	if want.Taken != last.Taken {
-		want.Digest = got.Digest
+		want.Digest = inFile.Digest
 	}
 	if got != want {
 		t.Errorf("salvaged %v, want %v", got, want)
