@@ -42,7 +42,9 @@ func TestInFormat8NoOrderOfHoldsAndASetMakesAStray(t *testing.T) {
 			if strings.HasSuffix(set, " GET") {
 				want = `"0"`
 			}
-			closes := []command.Command{typed("TH.CLOSE a 0").command, typed("TH.CLOSE b 0").command, get(fmt.Sprint("k", key)).command}
+			closes := []command.Command{
+				typed("TH.CLOSE a SPEND k%d 0 PLAN pro", key).command, typed("TH.CLOSE b SPEND k%d 0 PLAN pro", key).command, get(fmt.Sprint("k", key)).command,
+			}
 			if m.Apply(closes, last.time+1000, func(_ int, r command.Reply) { balance = r.String() }); balance != want {
 				t.Errorf("%q leaves %s, and not %s", set, balance, want)
 			}
