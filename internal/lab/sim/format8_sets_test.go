@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -36,12 +35,12 @@ func TestInFormat8NoOrderOfHoldsAndASetMakesAStray(t *testing.T) {
 			m := quota.NewMachine(quota.Config{Chunks: 1})
 			m.SetFormat(format.Eight)
 			m.ReportStrays(func([]byte) { t.Errorf("%q is logged as %v, which can make a stray", set, logged) })
-			m.Apply(order, last.time, nil)
-			// Whether the SET has dropped the first hold or has failed for it, two closes at nothing leave what it set or found.
 			want, balance := `"100"`, ""
-			if strings.HasSuffix(set, " GET") {
-				want = `"0"`
-			}
+			m.Apply(order, last.time, func(i int, r command.Reply) {
+				if i == len(order)-2 && r.NeedsRunner() && setsInCommit(last.Command) == nil {
+					want = `"0"` // a runner's commit fails for the first hold
+				}
+			})
 			closes := []command.Command{
 				typed("TH.CLOSE a SPEND k%d 0 PLAN pro", key).command, typed("TH.CLOSE b SPEND k%d 0 PLAN pro", key).command, get(fmt.Sprint("k", key)).command,
 			}
