@@ -904,3 +904,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4502: [A flood refused every request with many descriptors](4502-a-flood-refused-many-descriptors.md)
 - 4503: [A pause refused a pipeline of long values](4503-a-pause-refused-long-values.md)
 - 4702: [A copy without a name spoke for another cluster](4702-a-copy-without-a-name-spoke-for-another-cluster.md)
+- 4400: [An old disk stopped after it had compared its history](4400-an-old-disk-stopped-after-it-had-compared.md)
+- 4401: [A first voter's new disk gave up waiting](4401-a-first-voter-gave-up-waiting.md)
+- 4402: [A fence missed the old cluster's later voters](4402-a-fence-missed-later-voters.md)
+- 4403: [Checks that are strict again](4403-checks-that-are-strict-again.md)
