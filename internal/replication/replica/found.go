@@ -57,6 +57,11 @@ func Inspect(dir string, look func(*checkpoint.Store) error) error {
 		return err
 	}
 	defer folder.Close()
+	if names, err := folder.List(); err != nil {
+		return err
+	} else if slices.Contains(names, label.DraftFile) && !slices.Contains(names, label.File) {
+		return errors.New("a 'promote', 'restore' or 'init' has not finished in this folder: run that again, with the same file if it had one")
+	}
 	// A label that is lost or damaged says nothing against the state.
 	if _, err := label.Read(folder, format.Supported); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrDamaged) {
 		return err

@@ -36,6 +36,9 @@ func TestInitAndRestoreCanBeRepeatedAfterTheyEndAtAnyFile(t *testing.T) {
 			if exec.Command("strace", slices.Concat(strace, tool)...).Run() == nil {
 				t.Fatalf("%s succeeded without writing %s", tool[0], file)
 			}
+			if exec.Command(localtest.Binary(t), "backup", path, "--salvage", p.Dir, "--partial").Run() == nil {
+				t.Fatalf("after %s has ended at %s, a salvage replaced the file with what it had written", tool[0], file)
+			}
 			tallyhouse(t, tool...)
 			must(t, c.Start(ctx))
 			if got := connect(t, p).Get(ctx, "budget"); got.Val() != want {

@@ -3,8 +3,10 @@ package status
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -39,4 +41,24 @@ func TestAnActivationNeedsAFollowerThatOnlyAnotherVoterHears(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(err), "the follower at standby:7000 does not have format 9") {
 		t.Errorf("it gave %v", err)
 	}
+}
+
+// frozen is a replica that takes every request, and answers none.
+type frozen struct{}
+
+func (frozen) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestAnActivationDoesNotWaitForEverForAFrozenReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := Client{secure: &http.Client{Transport: frozen{}}}
+		if err := c.Activate(t.Context(), []string{"replica:8379"}, format.Nine); err == nil {
+			t.Error("it succeeded without a view")
+		}
+		if err := c.activateAt(t.Context(), "replica:8379", format.Nine); !strings.Contains(fmt.Sprint(err), "may yet come into force") {
+			t.Errorf("it gave %v", err)
+		}
+	})
 }

@@ -77,6 +77,8 @@ func (c Client) Do(ctx context.Context, method, addr, path string) (io.ReadClose
 }
 
 func (c Client) getJSON(ctx context.Context, addr, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.HTTPResponse)
+	defer cancel()
 	body, err := c.Do(ctx, http.MethodGet, addr, path)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -218,6 +219,8 @@ func (c Client) activateIn(ctx context.Context, view View, addrs []string, f for
 
 // activateAt takes only the replica's own refusal as proof that nothing was proposed.
 func (c Client) activateAt(ctx context.Context, addr string, f format.Number) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.HTTPResponse)
+	defer cancel()
 	body, err := c.Do(ctx, http.MethodPost, addr, fmt.Sprint("/admin/activate?format=", f))
 	if err == nil {
 		body.Close()
