@@ -908,3 +908,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4401: [A first voter's new disk gave up waiting](4401-a-first-voter-gave-up-waiting.md)
 - 4402: [A fence missed the old cluster's later voters](4402-a-fence-missed-later-voters.md)
 - 4403: [Checks that are strict again](4403-checks-that-are-strict-again.md)
+- 4703: [`activate` waited for ever](4703-activate-waited-for-ever.md)
+- 4704: [A salvage of a half-promoted folder](4704-a-salvage-of-a-half-promoted-folder.md)
