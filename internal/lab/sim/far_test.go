@@ -111,6 +111,27 @@ func TestAKeyThatIsMadeOverSlowLinksLastsWhenTheyHeal(t *testing.T) {
 	requireLastLine(t, s, `GET brief via 1: "1"`)
 }
 
+// That replica has the time only from its peers, and so is behind by their messages' delay.
+func TestADistantReplicaThatHasRebootedMakesNoKeyThatEndsEarly(t *testing.T) {
+	t.Parallel()
+	const oneWay, life = 1600 * ms, 20 * time.Second
+	s := farApart(3, oneWay)
+	s.do("crash 2", "start 2")
+	s.runFor(20 * oneWay)
+	set := s.sendVia(s.machines[2], []string{"PSETEX", "brief", fmt.Sprint(life.Milliseconds()), "1"})
+	s.runFor(5 * oneWay)
+	s.do("mend * <> *")
+	s.runFor(set.sentAt + life - 100*ms - s.now)
+	want := `GET brief via 1: "1"`
+	if !set.ran() {
+		want = "GET brief via 1: nil"
+	}
+	if s.do("ask via 1 GET brief"); s.err != nil {
+		t.Fatal(s.err)
+	}
+	requireLastLine(t, s, want)
+}
+
 func TestReplicasThatAreManySecondsApart(t *testing.T) {
 	for name, c := range map[string]struct {
 		oneWay  time.Duration

@@ -23,7 +23,7 @@ func servingWorld(s shape) *world {
 }
 
 func TestADiskThatHasOnlyVotedForWhatCopiesLack(t *testing.T) {
-	returnBesideCopies(t, func(w *world, returning *machine) {
+	err := returnBesideCopies(t, func(w *world, returning *machine) {
 		others := w.machines[1:]
 		r := w.dial(others[0]).send(add("paid", 500).args, add("paid", 500).command)
 		w.runUntil(time.Second, func() bool { return returning.loggedUntil > r.sentAt+w.delay })
@@ -32,16 +32,18 @@ func TestADiskThatHasOnlyVotedForWhatCopiesLack(t *testing.T) {
 			t.Fatal("the others do not answer without it")
 		}
 	})
+	knownbug.Expect(t, "After most disks were put back, a replica that had only voted for a command does not miss it.", "it has joined the copies", func() error { return err })
 }
 
 func TestADiskThatHasJustAnsweredWhatCopiesLack(t *testing.T) {
-	returnBesideCopies(t, func(w *world, returning *machine) {
+	err := returnBesideCopies(t, func(w *world, returning *machine) {
 		w.insist(returning, func() spoken { return add("paid", 500) })
 	})
+	knownbug.Expect(t, "After most disks were put back, a replica does not miss a command from its own last few milliseconds.", "it has joined the copies", func() error { return err })
 }
 
 // returnBesideCopies cuts the power after one more command, runs copies of all disks from before that, and puts one original back.
-func returnBesideCopies(t *testing.T, lastCommand func(w *world, returning *machine)) {
+func returnBesideCopies(t *testing.T, lastCommand func(w *world, returning *machine)) error {
 	t.Parallel()
 	w := servingWorld(plainShape(3))
 	var copies []*disktest.Memory
@@ -66,12 +68,10 @@ func returnBesideCopies(t *testing.T, lastCommand func(w *world, returning *mach
 	if !joined && !errors.Is(w.err, paxos.ErrForked) {
 		t.Fatalf("it has neither joined nor stopped: %v", w.err)
 	}
-	knownbug.Expect(t, "After most disks were put back, a replica does not miss a command from its own last few milliseconds.", "it has joined the copies", func() error {
-		if joined {
-			return errors.New("it has joined the copies")
-		}
-		return nil
-	})
+	if joined {
+		return errors.New("it has joined the copies")
+	}
+	return nil
 }
 
 func TestAKillAfterAnOverloadThatLeftAReplicaBehind(t *testing.T) {

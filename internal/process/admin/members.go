@@ -40,8 +40,7 @@ func (s *server) replicasToAsk() []string {
 }
 
 // clientsMustFollow objects to voters while an edge or a Go client of this replica is not connected to most of them.
-// It asks them in the operator's name. One whose HTTP port is out of this replica's reach is given the benefit of the doubt.
-// One that turns the question away is not, since whatever is wrong with its users or its certificates may keep the clients out too.
+// It asks them in the operator's name. One that cannot be asked counts as not reached, since the same firewall, users or certificates may keep the clients out too.
 func (s *server) clientsMustFollow(r *http.Request) func(roster.Roster) error {
 	client := s.Client
 	client.Authorization = r.Header.Get("Authorization")
@@ -60,9 +59,9 @@ func (s *server) clientsMustFollow(r *http.Request) func(roster.Roster) error {
 			c.Connections = (c.Connections + 1) / 2
 			var unreached []string
 			for id, a := range answers {
-				if a.Report == nil && !a.IsOutOfReach() {
+				if a.Report == nil {
 					unreached = append(unreached, fmt.Sprintf("%s (which cannot be asked: %v)", listening[id], a.Err))
-				} else if a.Report != nil && !a.Report.Serves(c) {
+				} else if !a.Report.Serves(c) {
 					unreached = append(unreached, listening[id])
 				}
 			}

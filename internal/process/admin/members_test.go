@@ -33,3 +33,14 @@ func TestAMoveIsRefusedForOneGoClientAmongMany(t *testing.T) {
 		return refusesMove(t, native.Caller{Connections: 100})
 	})
 }
+
+func TestAMoveIsRefusedIfTheNextVotersCannotBeAskedAboutClients(t *testing.T) {
+	silent := httptest.NewUnstartedServer(nil)
+	defer silent.Close()
+	next := roster.Of(1, []string{"next:7000"})
+	next.Members[0].Clients, next.Members[0].HTTP = "next:7379", silent.Listener.Addr().String()
+	s := &server{Config: Config{Callers: func() []native.Caller { return []native.Caller{{Connections: 1}} }}}
+	if s.clientsMustFollow(httptest.NewRequest(http.MethodPost, "/admin/members", nil))(next) == nil {
+		t.Error("the move was approved")
+	}
+}

@@ -53,18 +53,19 @@ func (e *Edge) followVoters(g *group) {
 		g.epoch, g.epochAt = newest.Epoch, time.Now()
 	}
 	for _, l := range g.links {
-		if l.hangUp != nil && !slices.Contains(wanted, l.address) {
+		// The first epoch's list names no voters. They are then those that were given, or that have led to a restored cluster.
+		if len(newest.Present) > 0 {
+			l.unlisted = l.dropped || !slices.Contains(newest.Present, l.address)
+		}
+		if l.hangUp != nil && l.unlisted && !slices.Contains(wanted, l.address) {
 			l.hangUp()
 			l.dropped = true
 		}
 	}
 	for _, address := range wanted {
 		if !slices.ContainsFunc(g.links, func(l *link) bool { return l.address == address && !l.dropped }) {
-			e.addLink(g, address)
+			e.addLink(g, address, slices.Contains(newest.Present, address))
 		}
-	}
-	for _, l := range g.links {
-		l.unlisted = l.dropped || !slices.Contains(newest.Present, l.address) && (len(newest.Present) > 0 || l.hangUp != nil)
 	}
 	g.Input().List(func(replica int) bool { return !g.links[replica].unlisted })
 }
@@ -80,7 +81,7 @@ func (e *Edge) votersAreChanging(g *group) bool {
 }
 
 // addLink takes the place of one that has ended, if there is any. If there is no room, the next that ends will make some.
-func (e *Edge) addLink(g *group, address string) {
+func (e *Edge) addLink(g *group, address string, votes bool) {
 	replica := slices.IndexFunc(g.links, func(l *link) bool { return l.ended })
 	if replica < 0 && len(g.links) == g.Client().Room() || e.life.Err() != nil {
 		return
@@ -89,7 +90,7 @@ func (e *Edge) addLink(g *group, address string) {
 		replica, g.links = len(g.links), append(g.links, nil)
 	}
 	ctx, hangUp := context.WithCancel(cmp.Or(g.life, e.life))
-	l := &link{group: g, replica: replica, address: address, hangUp: hangUp}
+	l := &link{group: g, replica: replica, address: address, hangUp: hangUp, unlisted: !votes}
 	g.links[replica] = l
 	g.Repoint(replica, address)
 	e.running.Go(func() {

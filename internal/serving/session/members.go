@@ -25,9 +25,13 @@ func (c *Client) Repoint(replica int, address string) {
 
 // List says which links lead to the voters. From then on only those have a say in which cluster
 // is used, since a machine that has been retired may be put to any use.
+// A voter that has given no name yet counts for the cluster that has listed it.
 func (c *Client) List(isVoter func(replica int) bool) {
 	for i := range c.links {
-		c.links[i].listed = isVoter(i)
+		l := &c.links[i]
+		if l.listed = isVoter(i); l.listed && l.said.Cluster == 0 {
+			l.said.Cluster, l.said.Ready = c.cluster, false
+		}
 	}
 }
 

@@ -25,3 +25,14 @@ func TestWhatRetiredVotersRefusedGoesToTheFirstNewOneAtOnce(t *testing.T) {
 		t.Errorf("%d of %d were sent, and %d cost a retry", len(sent), len(refused), s.stats.Retries)
 	}
 }
+
+func TestVotersThatWereNeverReachedDoNotOutvoteTheirOwnCluster(t *testing.T) {
+	c := New(Config{Replicas: 7})
+	for _, replica := range []int{0, 3, 4, 5} {
+		c.Pong(0, replica, Pong{Clock: epoch, Cluster: 7, Ready: replica == 0})
+	}
+	c.List(func(replica int) bool { return replica < 3 })
+	if c.Pong(0, 6, Pong{Clock: epoch, Cluster: 7}); c.Cluster() != 7 {
+		t.Error("a retired voter's return has made it leave the cluster")
+	}
+}

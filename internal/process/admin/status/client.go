@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -98,12 +97,6 @@ func (c Client) Replica(ctx context.Context, addr string) (s replica.Status, err
 func (c Client) View(ctx context.Context, addr string, seconds int) (v View, err error) {
 	err = c.getJSON(ctx, addr, fmt.Sprint("/status?seconds=", seconds), &v)
 	return v, err
-}
-
-// IsOutOfReach reports that nothing answered at all, not even with a refusal.
-func (a Answer) IsOutOfReach() bool {
-	failed, ok := errors.AsType[*net.OpError](a.Err)
-	return ok && failed.Op == "dial" || errors.Is(a.Err, context.DeadlineExceeded)
 }
 
 // Gather asks every replica at once for its report, with some seconds of samples.

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"context"
+	"errors"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -24,7 +26,7 @@ func TestADistantReplicaIsHeardAndAFrozenOneIsNot(t *testing.T) {
 		defer server.Close()
 		addrs = append(addrs, server.Listener.Addr().String())
 	}
-	if answers := NewClient(nil).Gather(t.Context(), addrs, 0); answers[0].Err != nil || !answers[1].IsOutOfReach() {
+	if answers := NewClient(nil).Gather(t.Context(), addrs, 0); answers[0].Err != nil || !errors.Is(answers[1].Err, context.DeadlineExceeded) {
 		t.Errorf("the distant one gave %v, and the frozen one %v", answers[0].Err, answers[1].Err)
 	}
 }
