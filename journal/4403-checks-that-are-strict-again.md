@@ -5,7 +5,7 @@
 | check | now |
 |---|---|
 | The oracle of times kept only the latest conflicting command, whose distance could excuse a breach against an earlier one | It keeps each that no other covers, and judges against all |
-| The simulator emptied a follower that could not compare its history | Gone. It kept one cold start where the product keeps eight, and now keeps eight |
+| The simulator emptied a follower that could not compare its history | Gone. It kept one cold start where the product keeps eight, and now keeps eight. That still failed 13 seeds in 5,000, by the [known issue](4409-three-waits-that-stay.md#a-follower-that-was-away-very-long). So a lone voter there now remembers all 256 terms, as the product does |
 | An update of a slow replica's machine took almost no time | It takes an eighth of a load, as [measured](3808-a-second-load-applies-only-the-changes.md) |
 | The edge that times a move had two seconds to warm up | Gone. It still shuns followers, as a real one does |
 | A salvage could report any digest if the clock had moved | It must be the one that its file verifies to |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
@@ -17,7 +18,11 @@ import (
 // RunFollowers is Run with followers, which half of the faults are aimed at.
 func RunFollowers(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(randomShape(rng), rng, trace)
+	s := randomShape(rng)
+	if s.replicas == 1 {
+		s.recentTerms = paxos.RecentTerms // each of its restarts is a term and a cold start, and a storm has dozens
+	}
+	w := newWorld(s, rng, trace)
 	return w.run(seed, w.followThroughStorm)
 }
 

@@ -97,3 +97,21 @@ func TestAKillAfterAnOverloadThatLeftAReplicaBehind(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAFollowerThatFellBehindInAnOverload(t *testing.T) {
+	t.Parallel()
+	d := newFrontEnd(t, 1, false)
+	f, g := d.addFollower(), d.newGateways(4, gateways{loaders: true, insist: true})
+	d.healFollowers()
+	g.load(100)
+	f.executorStalledUntil = d.now + 1500*ms
+	d.runFor(1500 * ms)
+	knownbug.Expect(t, "A follower may stay behind for as long as its voters are overloaded.", `it is "behind"`, func() error {
+		if !d.runUntil(2*time.Second, f.ready) {
+			return fmt.Errorf("it is %q", f.process.node.NotReady())
+		}
+		return nil
+	})
+	g.loaders = false
+	d.healFollowers()
+}
