@@ -4,15 +4,12 @@ The proof of [3219](3219-a-fork-of-a-few-milliseconds.md) covers only one of its
 
 ## A replica that has only voted
 
-Of three replicas, A syncs its vote on a command, and then loses its power. Take two runs.
+In any program, one of three replicas is the first to sync anything of a command. Call it A, and let it then lose its power. Take two runs.
 
 1. B and C are a majority, so they answer the command (P35). Their disks are then put back to before it.
 2. B and C lose their power before they have synced anything of it. Nobody was answered.
 
 In both, B and C start again and go on. All disks and messages are then the same, and in the second A must rejoin with no operator (P38). So it does in the first.
-
-A program could let A vote only after B has synced. Then let B's disk alone be put back in the second run, which must do no harm (P97).
-If A votes only after both have, its vote is a record that the command is chosen. But then the same two runs exist for whichever voted first.
 
 So this is an assumption.
 
