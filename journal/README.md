@@ -910,3 +910,9 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4403: [Checks that are strict again](4403-checks-that-are-strict-again.md)
 - 4703: [`activate` waited for ever](4703-activate-waited-for-ever.md)
 - 4704: [A salvage of a half-promoted folder](4704-a-salvage-of-a-half-promoted-folder.md)
+- 4404: [An edge dropped a restored cluster's voters](4404-an-edge-dropped-a-restored-clusters-voters.md)
+- 4405: [A retired voter's return stopped an edge](4405-a-retired-voters-return-stopped-an-edge.md)
+- 4406: [members set took silence for consent](4406-members-set-took-silence-for-consent.md)
+- 4407: [A fork of a few milliseconds, again](4407-a-fork-of-a-few-milliseconds-again.md)
+- 4408: [Slowing down for a laggard](4408-slowing-down-for-a-laggard.md)
+- 4409: [Three waits that stay](4409-three-waits-that-stay.md)
