@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
@@ -27,4 +29,26 @@ func TestTheStartOfASecretIsNoneWhileItsWriterStalls(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAStalledWriterIsNoticedInAnotherUsersFile(t *testing.T) {
+	defer func(real func(int) error) { takeLease = real }(takeLease)
+	takeLease = func(int) error { return unix.EACCES }
+	for _, isRemovedFirst := range []bool{false, true} {
+		path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
+		users, secretFile := must(LoadUsers(path)), filepath.Join(filepath.Dir(path), "s")
+		if isRemovedFirst {
+			os.Remove(secretFile)
+		}
+		writer := must(os.Create(secretFile))
+		writer.WriteString(otherSecret[:minSecretBytes])
+		users.Reload()
+		if _, err := users.Authenticate("ann", otherSecret[:minSecretBytes]); err == nil {
+			t.Error("the start of the new secret logs in")
+		}
+		writer.WriteString(otherSecret[minSecretBytes:])
+		writer.Close()
+		users.Reload()
+		must(users.Authenticate("ann", otherSecret))
+	}
 }
