@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -64,7 +65,7 @@ func (c redisClient) resendsByDefault() bool {
 
 // needsBalancer is true of those that the guide says cannot outlive an edge without one.
 func (c redisClient) needsBalancer() bool {
-	return c.library == "redisson" || c.mode == "sentinel" && (c.library == "jedis" || strings.HasPrefix(c.library, "redis-py"))
+	return c.library == "redisson" || c.String() == "jedis/sentinel"
 }
 
 // charge is one action on a key of its own, and how it ended for the client.
@@ -190,6 +191,7 @@ func TestRedisClients(t *testing.T) {
 	t.Run("resend nothing for an error", all.resendNothingForAnError)
 	t.Run("outlive edges behind a balancer", func(t *testing.T) { all.outliveEdges(t, true) })
 	t.Run("outlive edges that they list", func(t *testing.T) { all.without("single").outliveEdges(t, false) })
+	t.Run("leave a dead edge for one that they list", all.leaveADeadEdge)
 }
 
 // expectToWork tries each action until it has no passing error.
@@ -398,5 +400,28 @@ func (all redisClients) outliveEdges(t *testing.T, balanced bool) {
 		l.expectOnce(t, record...)
 		total := len(record)
 		t.Logf("%d of %d charges failed", len(slices.DeleteFunc(record, func(c charge) bool { return c.err == nil })), total)
+	})
+}
+
+// Jedis moves only on news from a Sentinel, or when it connects to one again.
+func (all redisClients) leaveADeadEdge(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Replicas: 1, Edges: 2, Announce: true, EdgeFlags: masterName})
+	jedis := all[slices.IndexFunc(all, func(c redisClient) bool { return c.String() == "jedis/sentinel" })]
+	knownbug.Expect(t, "In Sentinel mode, some clients stay with an edge that has died.", "Failed to connect", func() error {
+		for i := range 30 { // it may have chosen the other edge
+			c := jedis.with("addrs", local.Join(cluster.Edges, local.RESP)).with("test", fmt.Sprint(t.Name(), i))
+			c.await(t)
+			cluster.Edges[i%2].Kill()
+			err := c.do("incr", newKey()).err
+			for try := 0; err != nil && try < 30; try++ {
+				time.Sleep(100 * time.Millisecond)
+				err = c.do("incr", newKey()).err
+			}
+			if err != nil {
+				return err
+			}
+			must(t, cluster.Start(localtest.Context(t)))
+		}
+		return nil
 	})
 }

@@ -35,6 +35,13 @@ class CarefulCluster(redis.RedisCluster):
         return pipeline
 
 
+class FixedOrder(list):
+    """redis-py swaps the Sentinel that answers with its first. If two callers do that at once, the first is lost for good."""
+
+    def __setitem__(self, index, sentinel):
+        pass
+
+
 @functools.cache
 def connect(query):
     settings = dict(parse_qsl(query))
@@ -54,7 +61,9 @@ def connect(query):
         cluster = CarefulCluster if "careful" in settings and library is redis else library.RedisCluster
         return wait(cluster(startup_nodes=[library.cluster.ClusterNode(*addr) for addr in addrs], **options))
     if settings["mode"] == "sentinel":
-        return library.Sentinel(addrs, sentinel_kwargs=options, **options).master_for("quotas")
+        sentinel = library.Sentinel(addrs, sentinel_kwargs=options, **options)
+        sentinel.sentinels = FixedOrder(sentinel.sentinels)
+        return sentinel.master_for("quotas")
     return library.Redis(host=addrs[0][0], port=addrs[0][1], **options)
 
 
