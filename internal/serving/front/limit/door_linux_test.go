@@ -113,21 +113,30 @@ func TestADoorThatClosesRefusesNewCallersAndKeepsItsQueue(t *testing.T) {
 	}
 }
 
-// Such as `echo PING | nc`. MSG_MORE keeps a busy host from parting its write from its close.
+// Such as `echo PING | nc`.
 func TestAClientThatHasOnlyFinishedWritingGetsIn(t *testing.T) {
-	d := newDoor(t)
-	conn := call(t, d, "")
-	raw, _ := conn.SyscallConn()
+	inOnePacket := newDoor(t)
+	raw, _ := call(t, inOnePacket, "").SyscallConn()
 	raw.Control(func(fd uintptr) {
 		unix.Sendto(int(fd), []byte("finished"), unix.MSG_MORE, nil)
 		unix.Shutdown(int(fd), unix.SHUT_WR)
 	})
-	for range crowd {
-		call(t, d, "waiting")
-	}
-	time.Sleep(4 * leastPatienceMs * time.Millisecond)
-	if request := next(t, d); request != "finished" || backlog(d) == narrowest {
-		t.Errorf("%q got in first", request)
+	var inTwo *door
+	await(t, "the host lets a close follow its write at once", func() bool {
+		inTwo = newDoor(t)
+		conn, began := call(t, inTwo, ""), time.Now()
+		io.WriteString(conn, "finished")
+		conn.CloseWrite()
+		return time.Since(began) <= leastPatienceMs*time.Millisecond/3
+	})
+	for _, d := range []*door{inOnePacket, inTwo} {
+		for range crowd {
+			call(t, d, "waiting")
+		}
+		time.Sleep(4 * leastPatienceMs * time.Millisecond)
+		if request := next(t, d); request != "finished" || backlog(d) == narrowest {
+			t.Errorf("%q got in first", request)
+		}
 	}
 	if givenUp(&unix.TCPInfo{State: unix.BPF_TCP_CLOSE_WAIT, Last_data_recv: 100 + leastPatienceMs/3, Last_ack_recv: 100}) {
 		t.Error("a close just after the write counts as giving up")
