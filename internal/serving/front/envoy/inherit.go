@@ -163,7 +163,7 @@ func (r *reports) bequeath() {
 		case file == "":
 			r.countAndLog(&s, lostStopped, context.Canceled)
 		case s.isBudget():
-			r.log.Error("reported usage is left to the edge's next process, and is lost if none takes it over in time",
+			r.log.Error("reported usage is left to the edge's next process, and is lost if none takes it over in time; delete the file before you charge it by hand",
 				"domain", s.Domain, "key", s.shownKey(), "hits", s.Op.N, "file", file, "until", now.Add(timeouts.LeftUsage))
 		}
 	}
