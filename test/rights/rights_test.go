@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
 func commandsIn(list string) (all []string) {
@@ -90,6 +91,20 @@ func TestDenialsBehindAnOldEdgeAreAuditedAndHideNoneOfItsOwn(t *testing.T) {
 	err := natively(makeCall, frame.Program{})(p, "reader", "DEL t:k")
 	if lines := p.newLines(); !isDenial(err) || len(lines) != 1 {
 		t.Errorf("its user's own error is %v, and leaves the lines %v", err, lines)
+	}
+}
+
+func TestAStrangersScriptHasNoPlansBehindAnOldEdge(t *testing.T) {
+	p := start(t, loadUsers(t))
+	ofAStranger := func(cmd string) command.Command {
+		calls := script.Builder{Owner: command.OwnerOf("stranger")}
+		return calls.Eval([]byte(callArguments), words("t:k"), words(cmd), false)
+	}
+	for instance, isOld := range []bool{true, false} {
+		err := natively(ofAStranger, frame.Program{Edge: "host:1", Instance: uint64(instance)})(p, "root", "TH.SPEND t:k 1 PLAN pro")
+		if isDenial(err) != isOld {
+			t.Errorf("the edge is old: %v, and the error is %v", isOld, err)
+		}
 	}
 }
 

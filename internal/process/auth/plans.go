@@ -77,12 +77,28 @@ func (u *User) PlansOfScripts(database int) (plans command.PlanList, needed bool
 // ConfinePlans is for a command that came ready made. If its calls claim plans that the user lacks, it returns a copy without those, and otherwise nil.
 func (u *User) ConfinePlans(cmd command.Command) (confined command.Command) {
 	r := u.current()
+	return r.confinePlans(cmd, r.clientsPlans)
+}
+
+// ConfineOldEdgesPlans is ConfinePlans for what an edge of version 0.2 passes on. A client whom
+// only that edge knows may be a spender, and so has no plans.
+func (u *User) ConfineOldEdgesPlans(cmd command.Command) (confined command.Command) {
+	r := u.current()
+	return r.confinePlans(cmd, func(call command.Call) command.PlanList {
+		if hasUsersFile := r.owners != nil; hasUsersFile && r.owners[call.Owner] == nil && !r.upgrade.pending() {
+			return nil
+		}
+		return r.clientsPlans(call)
+	})
+}
+
+func (r *rights) confinePlans(cmd command.Command, clientsPlans func(command.Call) command.PlanList) command.Command {
 	if !cmd.HasCall() {
 		return nil
 	}
 	for part := range cmd.Parts() {
-		if call, ok := part.Call(); ok && (r.plansFor(call).Lacks(call.UsablePlans()) != nil || r.clientsPlans(call).Lacks(call.UsablePlans()) != nil) {
-			return cmd.Relist(func(call command.Call) command.PlanList { return r.clientsPlans(call).Within(r.plansFor(call)) })
+		if call, ok := part.Call(); ok && (r.plansFor(call).Lacks(call.UsablePlans()) != nil || clientsPlans(call).Lacks(call.UsablePlans()) != nil) {
+			return cmd.Relist(func(call command.Call) command.PlanList { return clientsPlans(call).Within(r.plansFor(call)) })
 		}
 	}
 	return nil

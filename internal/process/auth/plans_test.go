@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -79,22 +78,19 @@ func TestACallThatAnOldEdgePassesOnHasItsClientsPlans(t *testing.T) {
 	edge := must(must(LoadUsers(usersFile(t,
 		"{name: edge, role: admin, secret_file: s}",
 		"{name: gateway, role: spend, prefixes: [], owns: ['own:'], plans: [free], secret_file: s}"))).Authenticate("edge", secret))
-	for client, want := range map[string]string{"gateway": "free", "edge": "*"} {
+	for client, want := range map[string]string{"gateway": "free", "edge": "*", "stranger": ""} {
 		if got := plansOfCall(edge, client); got != want {
 			t.Errorf("a call of %s has the plans %s", client, got)
 		}
 	}
-	knownbug.Expect(t, "An edge of version 0.2 lets a spender that the replicas do not know name other plans in a script.", `^it has \*$`, func() error {
-		if got := plansOfCall(edge, "stranger"); got == "*" {
-			return fmt.Errorf("it has %s", got)
-		}
-		return nil
-	})
+	if call := (command.Call{Owner: command.OwnerOf("stranger")}).Append(nil, nil); edge.ConfinePlans(call) != nil {
+		t.Error("an admin whom only a later edge knows has lost its plans")
+	}
 }
 
 func plansOfCall(edge *User, client string) string {
 	cmd := command.Call{Owner: command.OwnerOf(client)}.Append(nil, [][]byte{[]byte("own:k")})
-	if confined := edge.ConfinePlans(cmd); confined != nil {
+	if confined := edge.ConfineOldEdgesPlans(cmd); confined != nil {
 		cmd = confined
 	}
 	call, _ := cmd.Call()

@@ -29,3 +29,10 @@ func (c *serverConn) submitConfined(tag uint64, cmd command.Command) error {
 	c.submitRun(submit.Pack(nil).Append(tag, cmd), free)
 	return nil
 }
+
+func (c *serverConn) confinePlans(cmd command.Command) command.Command {
+	if c.isOldEdge {
+		return c.user.ConfineOldEdgesPlans(cmd)
+	}
+	return c.user.ConfinePlans(cmd)
+}

@@ -85,7 +85,8 @@ type serverConn struct {
 	background sync.WaitGroup
 	browsers   atomic.Int32
 
-	isEdge, auditsItself bool
+	// An old edge is of release 0.2 or earlier.
+	isEdge, isOldEdge bool
 }
 
 // Serve takes over a connection whose TH.NATIVE has just been answered, with
@@ -109,7 +110,7 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	program, err := c.greet()
 	if err == nil {
 		c.isEdge = program.Edge != ""
-		c.auditsItself = c.isEdge && program.Instance != 0
+		c.isOldEdge = c.isEdge && program.Instance == 0
 		defer s.Roster.add(user.Name(), program)()
 		defer s.clients.add(c)()
 		c.tellVoters()
@@ -134,9 +135,9 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	return c.out.Close(err)
 }
 
-// auditReplies leaves an edge's to that edge, which knows whose they are. But up to release 0.2 an edge overlooks some.
+// auditReplies leaves an edge's to that edge, which knows whose they are. But an old one overlooks some.
 func (c *serverConn) auditReplies(replies submit.Pack) {
-	if c.auditsItself || !auth.MayHaveDenial(replies) {
+	if c.isEdge && !c.isOldEdge || !auth.MayHaveDenial(replies) {
 		return
 	}
 	caller := c.caller()
