@@ -151,6 +151,7 @@ type Client struct {
 	own         account
 	guests      guests
 	clockAtZero time.Time     // the cluster's time when now was 0
+	withheld    time.Duration // of the lead of the link that told it
 	clockSince  time.Duration // when that was first heard
 	readings    readings
 	scratch     []byte

@@ -65,6 +65,11 @@ func (c *Client) hearPong(now time.Duration, l *link, pong Pong) {
 // believe acts on a link's last pong.
 func (c *Client) believe(now time.Duration, l *link) {
 	usable, was := c.usable(l), l.ready
+	if usable && !was {
+		usable = c.measureLead(now, l)
+	} else {
+		l.lead.isInDoubt = false
+	}
 	if c.setReady(now, l, usable); usable {
 		c.setClock(l) // only a replica in touch with a majority knows the time
 	}
@@ -77,6 +82,7 @@ func (c *Client) believe(now time.Duration, l *link) {
 // Otherwise a pong that a partition had held up would date new commands before they were sent.
 func (c *Client) setClock(l *link) {
 	said, mostDelay := l.said.Clock.Add(-l.saidAt), l.distance.mostDelay(l.saidAt)
+	c.letLeadIn(l, l.saidAt-l.latest.until)
 	c.noteLeap(l, said, mostDelay)
 	if lag := l.clockAtZero.Sub(said); lag < 0 || lag > mostDelay {
 		l.clockAtZero = said
@@ -87,7 +93,7 @@ func (c *Client) setClock(l *link) {
 		} else {
 			c.readings.add(reading{c.clockAtZero, l.saidAt})
 		}
-		c.clockAtZero = said
+		c.clockAtZero, c.withheld = said, l.lead.withheld
 	}
 }
 

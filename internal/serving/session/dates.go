@@ -119,15 +119,3 @@ func (cmd *pending) awaitsTimeFrom(l *link) bool {
 func (cmd *pending) mayBeMisdated() bool {
 	return cmd.misdated || cmd.sawLeap && cmd.awaitsTimeFrom(cmd.first)
 }
-
-// LatestClock is the cluster's time by the ready replica that is furthest ahead. It is what an edge tells its clients.
-// Clock moves to and fro between replicas that differ, and they would take each move forward for a leap.
-func (c *Client) LatestClock(now time.Duration) time.Time {
-	latest := c.Clock(now)
-	for i := range c.links {
-		if l := &c.links[i]; l.up && l.ready && l.clockAtZero.Add(now).After(latest) {
-			latest = l.clockAtZero.Add(now)
-		}
-	}
-	return latest
-}

@@ -246,29 +246,6 @@ func TestTheLatestClockDoesNotMoveBetweenReplicasThatDiffer(t *testing.T) {
 	hear(0, 0, 0)
 }
 
-// The edge's time moves forward, and its own client cannot tell that from having been frozen.
-func TestATryGetsItsReplyAsTheReplicaThatIsAheadReturnsToAnEdge(t *testing.T) {
-	tryThroughAnEdge := func(ahead time.Duration) command.Code {
-		edge, s := newScript(t, Config{Replicas: 2}), newScript(t, Config{Replicas: 1})
-		edge.LinkDown(edge.now, 1)
-		edge.LinkUp(edge.now, 1, Pong{Clock: epoch.Add(edge.now + ahead), Ready: true})
-		s.wait(100 * ms)
-		s.leap = edge.LatestClock(edge.now).Sub(epoch.Add(edge.now))
-		tag := s.submit(try())
-		s.reply(s.waitForOne(), ok)
-		return s.answers[tag].Code()
-	}
-	if got := tryThroughAnEdge(10 * ms); got != ok.Code() {
-		t.Fatalf("it gets %v even if the replicas agree", got)
-	}
-	knownbug.Expect(t, "A Go client behind an edge can get `UNKNOWN` when a replica that is ahead returns.", "nothing was frozen, and the try got UNKNOWN", func() error {
-		if tryThroughAnEdge(80*ms) == command.CodeUnknown {
-			return errors.New("nothing was frozen, and the try got UNKNOWN")
-		}
-		return nil
-	})
-}
-
 func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
 	s := newScript(t, Config{Replicas: 1})
 	s.wait(900 * ms)

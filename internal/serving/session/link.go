@@ -61,6 +61,7 @@ type link struct {
 	timeAskedAt time.Duration
 	// clockAtZero is as in Client, by this link's pongs alone.
 	clockAtZero time.Time
+	lead        lead
 
 	// boarded are the chained commands that the pack being filled has for it.
 	boarded []*pending
@@ -219,7 +220,7 @@ func (c *Client) setReady(now time.Duration, l *link, ready bool) {
 func (c *Client) LinkUp(now time.Duration, replica int, pong Pong) {
 	c.LinkDown(now, replica)
 	l := &c.links[replica]
-	l.up, l.ready = true, false
+	l.up, l.ready, l.lead = true, false, lead{}
 	l.pingAt, l.pingGap = now+timeouts.FirstPing, timeouts.FirstPing
 	l.suspicions, l.restUntil, l.distance = 0, 0, distance{}
 	l.beginProbation()

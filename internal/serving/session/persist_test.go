@@ -1,10 +1,12 @@
 package session
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -49,14 +51,35 @@ func TestAPersistentCommandThatOutlivesItsSessionIsNotRunAgain(t *testing.T) {
 	}
 }
 
+// persistentInDoubt has the first copy of command 1 lost with its connection.
+func persistentInDoubt(t *testing.T) (s *script, lost wired) {
+	s = newScriptIn(t, format.Eight, Config{Replicas: 2})
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, add("k")), submit.Terms{Persistent: true})
+	s.flush()
+	lost = s.takeOne()
+	s.LinkDown(s.now, lost.replica)
+	s.flush()
+	return s, lost
+}
+
+func TestAPersistentCommandInDoubtOutlastsAFullRoomForSessions(t *testing.T) {
+	s, _ := persistentInDoubt(t)
+	for ; s.answers[1] == nil && s.now < time.Minute; s.wait(10 * ms) {
+		for _, w := range s.take() {
+			s.reply(w, command.SessionsCrowded)
+		}
+	}
+	knownbug.Expect(t, "A report in doubt is given up while its user has no room for sessions.", "^UNKNOWN", func() error {
+		if got := s.answers[1]; got != nil {
+			return errors.New(got.String())
+		}
+		return nil
+	})
+}
+
 func TestAPersistentCommandThatAFullStoreLeftInDoubtOutlastsAnOutage(t *testing.T) {
 	for _, refusal := range []command.Reply{failure(command.CodeOOM), command.SessionsCrowded} {
-		s := newScriptIn(t, format.Eight, Config{Replicas: 2})
-		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, add("k")), submit.Terms{Persistent: true})
-		s.flush()
-		lost := s.takeOne()
-		s.LinkDown(s.now, lost.replica)
-		s.flush()
+		s, lost := persistentInDoubt(t)
 		s.reply(s.takeOne(), refusal)
 		s.LinkDown(s.now, 1-lost.replica)
 		s.wait(time.Minute)
