@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // maxBacklogBytes is shared by the domains. One may take as much as stays free, so
@@ -22,13 +24,15 @@ type backlog struct {
 	bySerial       map[uint64]*sum
 	bytes, reports int
 	domainBytes    map[string]int
+	// stuck has the targets of the sums that are.
+	stuck map[string]bool
 
 	lastSerial uint64
 	copy       backlogCopy
 }
 
 func newBacklog() *backlog {
-	b := &backlog{queues: map[string][]*sum{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{}, domainBytes: map[string]int{}}
+	b := &backlog{queues: map[string][]*sum{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{}, domainBytes: map[string]int{}, stuck: map[string]bool{}}
 	b.copy = newBacklogCopy(b.bySerial)
 	return b
 }
@@ -49,6 +53,7 @@ func (b *backlog) add(s *sum) bool {
 		b.enqueue(s)
 		b.hold(s, +1)
 	}
+	b.noteStuck(s)
 	b.count(s.Reports)
 	b.copy.update(holder, 0)
 	return true
@@ -97,6 +102,7 @@ func (b *backlog) putBack(s *sum) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.Sent = false
+	b.noteStuck(s)
 	later := b.byID[s.ID]
 	if later == nil || later.Op.N > math.MaxInt64-s.Op.N {
 		b.enqueue(s)
@@ -117,6 +123,7 @@ func (b *backlog) drop(s *sum) {
 }
 
 func (b *backlog) forget(s *sum) {
+	delete(b.stuck, s.ID.Target)
 	b.remove(s)
 	b.copy.update(nil, s.serial)
 	b.count(-s.Reports)
@@ -135,6 +142,18 @@ func (b *backlog) hold(s *sum, sign int) {
 func (b *backlog) count(reports int) {
 	b.reports += reports
 	b.copy.unfinished.Add(int64(reports))
+}
+
+func (b *backlog) noteStuck(s *sum) {
+	if s.isStuck {
+		b.stuck[s.ID.Target] = true
+	}
+}
+
+func (b *backlog) hasStuck(key []byte, sources []command.Source) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.stuck) > 0 && b.stuck[string(target(key, sources))]
 }
 
 func (b *backlog) hasQueued(domain string) bool {

@@ -102,3 +102,23 @@ func TestReportsThatGetNoAnswerHoldUpNoOthers(t *testing.T) {
 		t.Errorf("the balance is %s", f.balance(annsAccount))
 	}
 }
+
+func TestABudgetWhoseUsageCannotBeChargedAdmitsNoMore(t *testing.T) {
+	for _, refusal := range []command.Reply{nil, command.AppendError(nil, command.CodeNoPerm, "the edge's user lacks the plan")} {
+		f := start(t, "{domain: shop, descriptors: [{key: account, rate_limit: {algorithm: budget, charge: always, plan: free}}]}", Config{})
+		f.backend.Do(command.SetPlan([]byte("free"), &command.Plan{Calendar: command.Calendar{Unit: command.Daily}, Allowance: 100}).Append(nil))
+		f.backend.new, f.backend.noRoom = []string{annsAccount}, refusal
+		conn := dial(t, f.listen(t), nil)
+		callAs(conn, "", "shop", "account=ann hits=60")
+		for account, want := range map[string]string{"ann": "OVER_LIMIT", "bob": "OK"} {
+			if got := callAs(conn, "", "shop", "account="+account+" hits=0"); !strings.HasPrefix(got, want) {
+				t.Errorf("after %v, a look at %s got %s", refusal, account, got)
+			}
+		}
+		f.backend.change((*faulty).mend)
+		f.awaitReports(t)
+		if got := callAs(conn, "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "left=40") {
+			t.Errorf("once %v is over, a look got %s", refusal, got)
+		}
+	}
+}

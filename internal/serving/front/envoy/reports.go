@@ -94,6 +94,7 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		}
 		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(came))
 		s.ID.Store, _ = r.store()
+		s.isStuck = s.isBudget() && lasts(c.err)
 		if reason, err := vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if isUndated && r.sureHits(call, c) == 0 {
@@ -108,6 +109,17 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 	return kept
 }
 
+var errUsageIsStuck = &ask.Error{Code: command.CodeTryAgain, Text: "the budget's earlier usage cannot be charged yet, for want of room or of a right"}
+
+// barStuck refuses the looks at budgets whose usage is stuck. They would find an allowance that never falls.
+func (r *reports) barStuck(checks []*check) {
+	for _, c := range checks {
+		if c.limited() && !c.barred && c.looksAtBudget() && r.backlog.hasStuck(c.Key, c.Sources) {
+			c.bar(errUsageIsStuck)
+		}
+	}
+}
+
 // vetReport says why a report that failed must not be sent again, or nothing if it may be.
 func vetReport(user *auth.User, c *check, s *sum) (reason string, cause error) {
 	if c.keyIsLost {
@@ -116,13 +128,15 @@ func vetReport(user *auth.User, c *check, s *sum) (reason string, cause error) {
 	if err := ask.Vet(user, s.command()); err != nil {
 		return lostRefused, err
 	}
-	return whyLost(c.err), c.err
+	return whyLost(s, c.err), c.err
 }
 
 // whyLost returns nothing for an error which says that a command did not run, and may later.
-func whyLost(err error) string {
+func whyLost(s *sum, err error) string {
 	switch code := grpcCode(err); {
 	case err == errTooLarge, code == codes.Unavailable, code == codes.ResourceExhausted:
+		return ""
+	case code == codes.PermissionDenied && s.Sources != nil: // the edge's own user may yet be given the plan
 		return ""
 	case code == codes.Unknown:
 		return lostUnknown
@@ -201,7 +215,8 @@ func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || r.backlog.w
 func (r *reports) settle(s *sum, err error) {
 	if err == nil {
 		r.backlog.drop(s)
-	} else if reason := whyLost(err); reason == "" {
+	} else if reason := whyLost(s, err); reason == "" {
+		s.isStuck = s.isBudget() && lasts(err)
 		r.backlog.putBack(s)
 	} else {
 		r.lose(s, reason, err)

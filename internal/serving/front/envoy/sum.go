@@ -29,6 +29,8 @@ type sum struct {
 	Logged bool
 
 	serial uint64
+	// isStuck means that it is a budget's, and that a cluster which answers lacks the room or the right for it.
+	isStuck bool
 }
 
 type sumID struct {
