@@ -32,6 +32,10 @@ That fails too: two clients on separate networks can have the same private addre
 Take a connection that sends at an even rate through a stall, and names no deadline. If it is a loader, all must be served however late. If it is a gateway whose callers have given up, serving all keeps its later requests late, against P56 and P106.
 The bytes and their times are the same. A refusal is the safer side, since it charges nothing and the client is told.
 
+## A gateway that looks like a loader
+
+This is the same pair from the other side. A gateway gives up without a word, and its retries are commands like any other, so a loader could send the same bytes at the same times. Only refusals end the storm, and P59 forbids them for that loader.
+
 ## A loader's id that waits five seconds
 
 [864](864-three-limits-that-stay.md#a-loaders-id-that-waits-five-seconds) has the proof.
