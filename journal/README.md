@@ -916,3 +916,12 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4407: [A fork of a few milliseconds, again](4407-a-fork-of-a-few-milliseconds-again.md)
 - 4408: [Slowing down for a laggard](4408-slowing-down-for-a-laggard.md)
 - 4409: [Three waits that stay](4409-three-waits-that-stay.md)
+- 4504: [The proofs of the front ends, checked](4504-the-proofs-of-the-front-ends-checked.md)
+- 4505: [A stalled writer of another user's secret file](4505-a-stalled-writer-of-anothers-file.md)
+- 4506: [A stranger behind an old edge had every plan](4506-a-stranger-behind-an-old-edge.md)
+- 4507: [Reports of usage at a kill and at a stop](4507-reports-at-a-kill-and-at-a-stop.md)
+- 4508: [A returning replica looked like a freeze](4508-a-returning-replica-looked-like-a-freeze.md)
+- 4509: [Why clients in Sentinel mode stay with a dead edge](4509-why-clients-stay-with-a-dead-edge.md)
+- 4510: [A look never saw usage that was stuck](4510-a-look-never-saw-usage-that-was-stuck.md)
+- 4511: [ioredis loses its WATCH](4511-ioredis-loses-its-watch.md)
+- 4512: [An earlier verdict of overload](4512-an-earlier-verdict-of-overload.md)
