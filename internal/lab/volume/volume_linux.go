@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -25,11 +26,22 @@ func Main(m *testing.M) {
 		cmd := exec.Command("/proc/self/exe", os.Args[1:]...)
 		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), insideVariable+"=1"), os.Stdout, os.Stderr
 		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS, Pdeathsig: unix.SIGKILL}
-		if cmd.Run(); cmd.ProcessState != nil {
+		if cmd.Start() == nil {
+			go passInterruptsTo(cmd.Process)
+			cmd.Wait()
 			os.Exit(cmd.ProcessState.ExitCode())
 		}
 	}
 	m.Run()
+}
+
+// passInterruptsTo lets the tests thaw a file system that they have frozen.
+func passInterruptsTo(tests *os.Process) {
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt, unix.SIGTERM)
+	for interrupt := range interrupts {
+		tests.Signal(interrupt)
+	}
 }
 
 // Volume is mounted at Dir.
