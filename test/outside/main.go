@@ -78,8 +78,8 @@ func run(r round) error {
 	if broken := l.Broken(); len(broken) > 0 {
 		return fmt.Errorf("BROKEN: promises %v. The logs, the folders and the unexplained groups are in %s", broken, dir)
 	}
-	if undecided := l.Counted("groups undecided"); 100*undecided > l.Counted("groups held") {
-		return fmt.Errorf("the search gave up on %d groups, which is too many for a pass", undecided)
+	if undecided := l.Counted("groups undecided"); undecided > 0 {
+		return fmt.Errorf("UNDECIDED: the search gave up on %d groups, which are in %s", undecided, dir)
 	}
 	fmt.Println("the round has passed")
 	return os.RemoveAll(dir)

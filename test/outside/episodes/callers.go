@@ -131,7 +131,6 @@ return 0`
 }
 
 // noCoordinator freezes the coordinator where nobody will replace it for seconds. Additions must go on.
-// One that meets a barrier does wait. That explains some freezes, but not all five.
 func noCoordinator(s *Stage) {
 	s.killAll()
 	defer s.killAll() // to be rid of the flag
@@ -143,13 +142,9 @@ func noCoordinator(s *Stage) {
 		return
 	}
 	s.load.Lull(true)
-	eachFreeze, ever := s.ledger.Of(41).KnownIssue("Commands that commute can wait for a coordinator."), false
 	for range 5 {
-		if eachFreeze.Expect(s.addsWithoutCoordinator(key), "an addition waited for a frozen coordinator") {
-			ever = true
-		}
+		s.ledger.Of(41).Expect(s.addsWithoutCoordinator(key), "an addition waited for a frozen coordinator")
 	}
-	s.ledger.Of(41).Expect(ever, "in five freezes, additions always waited for the coordinator")
 }
 
 func (s *Stage) addsWithoutCoordinator(key string) bool {

@@ -55,9 +55,7 @@ func reboot(s *Stage) {
 	s.mustHide(s.aWhile(), s.majority())
 }
 
-// waitsForMore is the README's entry for a majority that has rebooted, and cannot prove its disks current.
-const waitsForMore = "With two replicas down, a reboot of a third stops service."
-
+// rebootAll may lose two disks. The other three then cannot show that they are current (journal/842).
 func rebootAll(s *Stage) {
 	w := s.witness(replicas, 1, 97)
 	s.Reboot(replicas...)
@@ -65,16 +63,32 @@ func rebootAll(s *Stage) {
 	s.Wipe(s.r[:lost]...)
 	if lost == 2 {
 		s.Start(replicas...)
-		s.judgeService(s.ledger.Of(37, 97).KnownIssue(waitsForMore), 0, s.r[2:])
+		s.mustWait(replicas)
 		s.vouch(s.r[2:])
+		s.mustServe(37, 0, s.r[2:]...)
 	}
 	w.mustSurvive()
 }
 
+// rebootAllAndLoseOne starts four. Two of their disks could be old, so they may serve only if told to resume early.
 func rebootAllAndLoseOne(s *Stage) {
+	w, four := s.witness(replicas, 1, 4), s.r[:4]
 	s.Reboot(replicas...)
-	s.Start(s.r[:4]...)
-	s.judgeService(s.ledger.Of(4).KnownIssue(waitsForMore), s.aWhile(), s.r[:4])
+	s.Start(four...)
+	s.mustWait(four)
+
+	s.Reboot(four...)
+	for _, id := range four {
+		s.StartWith(id, "--resume-early")
+	}
+	s.mustServe(4, s.aWhile(), four...)
+	s.Kill(four...) // to be rid of the flag
+	w.mustSurvive()
+}
+
+// mustWait wants no answer from replicas whose disks could be too old to have every command.
+func (s *Stage) mustWait(ids []int) {
+	s.silent(97, ids, func() { time.Sleep(3*time.Second + s.aWhile()) })
 }
 
 func rebootAllAndVouch(s *Stage) {

@@ -25,13 +25,12 @@ type Ledger struct {
 	episode  string
 	checks   map[int]int
 	failures map[int][]string
-	known    map[int][]string // failures that a known issue explains
 	counts   map[string]int
 }
 
 // New returns a ledger that tells out of each episode, and of each promise's first failure.
 func New(out io.Writer) *Ledger {
-	return &Ledger{out: out, episode: "start", checks: map[int]int{}, failures: map[int][]string{}, known: map[int][]string{}, counts: map[string]int{}}
+	return &Ledger{out: out, episode: "start", checks: map[int]int{}, failures: map[int][]string{}, counts: map[string]int{}}
 }
 
 // Begin names the episode under which failures are filed from now on.
@@ -46,18 +45,10 @@ func (l *Ledger) Begin(episode string, details ...any) {
 type Promises struct {
 	ledger  *Ledger
 	numbers []int
-	issue   string
 }
 
 // Of chooses promises by number.
 func (l *Ledger) Of(numbers ...int) Promises { return Promises{ledger: l, numbers: numbers} }
-
-// KnownIssue says that an entry of the README explains this one check's failures. They are
-// reported, but do not fail a round, and other checks of the same promises still can.
-func (p Promises) KnownIssue(title string) Promises {
-	p.issue = title
-	return p
-}
 
 // Expect records one check, and returns ok. The text says what went wrong if it is false.
 func (p Promises) Expect(ok bool, format string, args ...any) bool {
@@ -70,10 +61,6 @@ func (p Promises) Expect(ok bool, format string, args ...any) bool {
 			continue
 		}
 		failure := fmt.Sprintf("%.1fs, %s: %s", Now().Seconds(), l.episode, fmt.Sprintf(format, args...))
-		if p.issue != "" {
-			l.known[n] = append(l.known[n], fmt.Sprintf("%s (known issue: %s)", failure, p.issue))
-			continue
-		}
 		if len(l.failures[n]) == 0 {
 			fmt.Fprintf(l.out, "         broke P%d at %.400s\n", n, failure)
 		}
@@ -106,7 +93,7 @@ func (l *Ledger) Checks(promise int) int {
 	return l.checks[promise]
 }
 
-// Broken lists the promises that failed a check, for a reason that is no known issue.
+// Broken lists the promises that failed a check.
 func (l *Ledger) Broken() []int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -121,7 +108,7 @@ func (l *Ledger) Report(w io.Writer, failures int) {
 		fmt.Fprintf(w, "%10d %s\n", l.counts[what], what)
 	}
 	for _, n := range slices.Sorted(maps.Keys(l.checks)) {
-		failed := slices.Concat(l.failures[n], l.known[n])
+		failed := l.failures[n]
 		if len(failed) == 0 {
 			fmt.Fprintf(w, "P%-3d held in %d checks\n", n, l.checks[n])
 			continue

@@ -85,7 +85,7 @@ func (ld *Load) readTallies(at []int, got func(tally int, reply string)) {
 // maxUnexplained ends the judging of a wrecked cluster's groups, each of which takes long.
 const maxUnexplained = 20
 
-// Judge judges the record. It saves each group that no order explains in the cluster's folder.
+// Judge judges the record. It saves each group for which it finds no order in the cluster's folder.
 func (ld *Load) Judge() {
 	ld.Probes.judge(ld.ledger, ld.Config)
 	InParallel(runtime.GOMAXPROCS(0), len(ld.groups.all), func(i int) {
@@ -110,15 +110,17 @@ func (ld *Load) judgeGroup(g *group, file string) {
 	finding := history.Judge(g.record, ld.Tolerance)
 	ld.ledger.Count("groups "+string(finding.Verdict), 1)
 	promises := append([]int{7, 91}, g.promises...)
+	if finding.Verdict != history.Held {
+		if err := saveRecord(g.record, file); err != nil {
+			file = err.Error()
+		}
+	}
 	switch finding.Verdict {
 	case history.Held:
 		ld.ledger.Of(append(promises, 16, 27, 28)...).Held()
 	case history.Broken:
 		if finding.Promises != nil {
 			promises = finding.Promises
-		}
-		if err := saveRecord(g.record, file); err != nil {
-			file = err.Error()
 		}
 		ld.ledger.Of(promises...).Expect(false, "%s (%s)", finding.Why, file)
 	}
