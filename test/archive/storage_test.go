@@ -25,6 +25,7 @@ const bucket, keyID, secretKey = "backups", "tester", "the-testers-secret"
 type storage struct {
 	*minio.Client
 	process launch.Slot
+	binary  func(testing.TB) string
 }
 
 func startStorage(t *testing.T) *storage {
@@ -39,7 +40,7 @@ func startStorage(t *testing.T) *storage {
 		"-master.volumeSizeLimitMB=64", "-volume.max=50", "-volume.minFreeSpace=100MiB", "-filer.localSocket=filer.sock",
 		"-s3", "-s3.config", users, "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "TMPDIR="+dir)
-	s, log := &storage{}, filepath.Join(dir, "log")
+	s, log := &storage{binary: localtest.Binary}, filepath.Join(dir, "log")
 	must(t, s.process.Start(cmd, log, func(error) {}))
 	t.Cleanup(func() { s.process.Signal(syscall.SIGKILL); s.process.Wait() })
 
@@ -69,7 +70,7 @@ func (s *storage) has(t *testing.T, key string) bool {
 
 // command is tallyhouse with this storage's address and key.
 func (s *storage) command(t *testing.T, args ...string) *exec.Cmd {
-	cmd := exec.Command(localtest.Binary(t), args...)
+	cmd := exec.Command(s.binary(t), args...)
 	cmd.Env = []string{
 		"TALLYHOUSE_S3_ENDPOINT=" + s.EndpointURL().String(), "AWS_ACCESS_KEY_ID=" + keyID, "AWS_SECRET_ACCESS_KEY=" + secretKey,
 		"HOME=" + t.TempDir(), "TMPDIR=" + t.TempDir(),

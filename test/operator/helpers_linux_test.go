@@ -9,6 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/volume"
@@ -86,4 +87,19 @@ func addFollowers(t *testing.T, c *local.Cluster, count int) []*local.Process {
 func exists(path ...string) bool {
 	_, err := os.Stat(filepath.Join(path...))
 	return err == nil
+}
+
+func copyFolder(t *testing.T, to, from string) {
+	must(t, os.RemoveAll(to))
+	must(t, os.CopyFS(to, os.DirFS(from)))
+}
+
+func previousRelease(t *testing.T) (binary string) {
+	return localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse")
+}
+
+func formatAt(t *testing.T, p *local.Process) format.Number {
+	s, err := p.Status(t.Context())
+	must(t, err)
+	return s.Format
 }

@@ -36,17 +36,24 @@ type machines struct {
 
 func lastBackupOn(p *local.Process) string { return p.Dir + ".last.backup" }
 
+func settingsOn(p *local.Process) string { return p.LogPath + ".yaml" }
+func programOn(p *local.Process) string  { return p.LogPath + ".program" }
+func downloadOn(p *local.Process) string { return p.LogPath + ".download" }
+
 // run has the machine's paths stand for the runbook's, and does what systemctl is told.
 // It leaves out sync, which would flush a file system that other tests are using.
 func (m machines) run(p *local.Process, steps string) (string, error) {
 	config := fmt.Sprintf("id: %d\npeers: [%s]\ndata: %s\n", slices.Index(m.Replicas, p), strings.ReplaceAll(m.List(local.Peer), ",", ", "), p.Dir)
-	must(m.t, os.WriteFile(p.Dir+".yaml", []byte(config), 0o600))
+	if !exists(settingsOn(p)) {
+		must(m.t, os.WriteFile(settingsOn(p), []byte(config), 0o600))
+	}
 	stop := ":"
 	if p.Running() {
 		stop = fmt.Sprintf("kill %d; while kill -0 %[1]d 2>/dev/null; do sleep 0.02; done", p.PID())
 	}
-	standIns := fmt.Sprintf(`systemctl() { if [ $1 = stop ]; then %s; echo STOPPED; else echo STARTED; fi; }; chown() { :; }; sync() { :; }; tallyhouse() { %q "$@"; }`, stop, p.Binary)
-	paths := strings.NewReplacer("/var/lib/tallyhouse", p.Dir, "/etc/tallyhouse/replica.yaml", p.Dir+".yaml", "/var/tmp/last.backup", lastBackupOn(p))
+	standIns := fmt.Sprintf(`systemctl() { if [ $1 != start ]; then %s; echo STOPPED; fi; if [ $1 != stop ]; then echo STARTED; fi; }; chown() { :; }; sync() { :; }; tallyhouse() { %q "$@"; }`, stop, p.Binary)
+	paths := strings.NewReplacer("/var/lib/tallyhouse", p.Dir, "/etc/tallyhouse/replica.yaml", settingsOn(p), "/var/tmp/last.backup", lastBackupOn(p),
+		"/var/tmp/tallyhouse", downloadOn(p), "/usr/local/bin/tallyhouse", programOn(p))
 	running := p.Running()
 	out, err := run("bash", "-c", standIns+"\n"+paths.Replace(steps))
 	if running && strings.Contains(out, "STOPPED") {

@@ -65,8 +65,7 @@ func (t trial) atEachStep(args []string, check func(succeeded bool)) {
 	must(t.T, os.CopyFS(before, os.DirFS(t.dir)))
 	defer func() { t.Log("the last step was", t.fault.Step) }()
 	for struck := true; struck; {
-		must(t.T, os.RemoveAll(t.dir))
-		must(t.T, os.CopyFS(t.dir, os.DirFS(before)))
+		copyFolder(t.T, t.dir, before)
 		if t.fault.Step++; t.volume != nil {
 			t.volume.Sync()
 		}

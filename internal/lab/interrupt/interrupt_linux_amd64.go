@@ -18,7 +18,7 @@ import (
 type Fault struct {
 	// Step counts, from one, the calls that write to or sync something whose name begins with Under. That is a
 	// folder, or Sockets. With a folder, each call that makes, renames or removes a file counts too.
-	// Of like writes in a row, only the first, second, fourth, eighth and so on count.
+	// Of like writes to a file in a row, only the first, second, fourth, eighth and so on count.
 	Step  int
 	Under string
 	// Error is what that call returns, without running. If it is zero, the program is killed before the call.
@@ -120,5 +120,5 @@ func (t *tracer) note(thread int, r *unix.PtraceRegs) (isStep bool) {
 		t.last, t.times = this, 0
 	}
 	t.times++
-	return bits.OnesCount(t.times) == 1
+	return t.Under == Sockets || bits.OnesCount(t.times) == 1
 }
