@@ -276,7 +276,8 @@ func (s *splits) awaitChild(step replica.SplitStep, child []*machine) {
 				for _, m := range others {
 					if m.process != nil && m.process.votes() {
 						s.reach("emptied the folder of a child that had no majority")
-						if m.wipe(); m.id < s.replicas { // its flags are a first voter's
+						m.wipe()
+						if m.id < s.replicas || s.mostAreGivenAway(addressesOf(s.machines)) { // its flags are a first voter's, or lead to another group
 							m.follows = addressesOf(s.groups[0])
 						}
 						m.start()

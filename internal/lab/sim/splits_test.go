@@ -48,6 +48,15 @@ func TestPlansAndIDsInSplits(t *testing.T) {
 	}
 }
 
+func TestSeedsOfPlansThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1659, 10249, 10674, 10951} {
+		for _, err := range RunPlans(seed, nil).Failures {
+			t.Error(err)
+		}
+	}
+}
+
 // A child's checkpoint could otherwise be confirmed only while all its members run.
 func TestAFollowerThatHasFetchedItsStateBecomesAWitness(t *testing.T) {
 	err := withFollower(t, plainShape(3), func(w *world, _ *machine) {

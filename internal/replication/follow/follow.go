@@ -64,6 +64,11 @@ type Report struct {
 	asked      asking
 }
 
+// AwaitsVerdict reports that the follower is not ready until it has merged a checkpoint that most voters have merged too.
+func (m *Report) AwaitsVerdict() bool {
+	return m.NotReady == health.Unconfirmed || m.NotReady == health.StateDiffers
+}
+
 // asking is a time on one Watch's steady clock. watch is drawn at random, so that an answer to an earlier one is ignored.
 type asking struct {
 	watch uint64

@@ -146,14 +146,15 @@ func (f *follower) complete(m *follow.Report) {
 	if m.NotReady = f.NotReady(); f.mayVote() {
 		m.SpareAfter = f.SpareAfter
 	}
-	m.WantsCheckpoint = f.standing != blank && f.wantsCheckpoint(m.NotReady)
+	m.WantsCheckpoint = f.standing != blank && f.wantsCheckpoint(m)
+	f.hurryMergeFor(m)
 	f.logReadiness(m.NotReady)
 }
 
 // wantsCheckpoint waits for merges that are under way, since those may bring the verdict.
-func (f *follower) wantsCheckpoint(notReady health.Reason) bool {
+func (f *follower) wantsCheckpoint(m *follow.Report) bool {
 	merging := f.saved.manager.Status().Active || f.scout.watch.Count(f.now, func(b follow.Bulletin) bool { return b.Merging }) >= f.scout.majority()
-	return !merging && (notReady == health.Unconfirmed || notReady == health.StateDiffers || notReady == health.None && f.barriers.wanted)
+	return !merging && (m.AwaitsVerdict() || m.NotReady == health.None && f.barriers.wanted)
 }
 
 func (f *follower) logReadiness(is health.Reason) {

@@ -20,6 +20,7 @@ func (n *Node) hearFollower(from int, f *Frame) {
 	case *follow.Report:
 		if followable {
 			n.followers.Hear(n.now, from-roster.FirstSeat, m)
+			n.hurryMergeFor(m)
 		}
 		n.sender.sendBulletin(from, n.bulletin(m).Answering(m))
 	case *candidacy:
@@ -57,6 +58,13 @@ func (n voter) tendFollowers() {
 	if granted := n.followers.GrantCheckpoint(n.now, n.saved.manager.Status().Active); granted {
 		n.trace.Print("took a checkpoint for a follower")
 		n.referee.await(n.barriers.wantCheckpoint())
+	}
+}
+
+// hurryMergeFor hurries the merge that is under way, if a follower waits for that. Both it and the voters do so.
+func (n *Node) hurryMergeFor(m *follow.Report) {
+	if m.AwaitsVerdict() && n.saved.manager.Status().Active {
+		n.saved.manager.Await(n.saved.store.View().Merged.ID)
 	}
 }
 

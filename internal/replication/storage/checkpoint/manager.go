@@ -75,6 +75,8 @@ type Manager struct {
 	machine Machine
 	now     time.Duration
 	log     LogState
+	// loggedAt is when the log last grew.
+	loggedAt time.Duration
 
 	// waiting holds the cuts that are not saved yet, oldest first.
 	waiting      []*waitingDelta
@@ -289,6 +291,9 @@ func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
 	if log.Durable != k.log.Durable {
 		k.stride.noteSync(now, log.LastSync, k.store.WrittenBytes())
 	}
+	if log.End != k.log.End {
+		k.loggedAt = now
+	}
 	k.now, k.log = now, log
 	k.Totals.PeakChangesBytes = max(k.Totals.PeakChangesBytes, k.machine.ChangedBytes()+k.waitingBytes)
 	k.advanceScrub()
@@ -343,9 +348,9 @@ func (k *Manager) leastBytesSince(at time.Duration) int64 {
 // mayHurry lets awaited work run ahead of its schedule. While commands change the state, it goes
 // no faster than a full store's merges do anyway, and so costs those commands no more.
 func (k *Manager) mayHurry(p *pace, doneBytes int64) bool {
-	const timesTheLeastPace = 4
+	const timesTheLeastPace, lull = 4, 200 * time.Millisecond
 	rested := doneBytes-p.steppedFromBytes <= timesTheLeastPace*k.leastBytesSince(p.steppedAt)
-	return k.isAwaited() && (rested || k.machine.ChangedBytes() == 0)
+	return k.isAwaited() && (rested || k.machine.ChangedBytes() == 0 || k.now-k.loggedAt >= lull)
 }
 
 func (k *Manager) isAwaited() bool { return k.awaited > k.store.View().Merged.ID }

@@ -42,18 +42,30 @@ func TestAnAwaitedCheckpointIsNeverUrgent(t *testing.T) {
 // Time passes only in small ticks here, and the merge has no other reason to go on.
 func TestAnAwaitedMergeKeepsToItsPaceWhileCommandsCome(t *testing.T) {
 	t.Parallel()
+	if times := paceOfAnAwaitedMerge(t, 1); times < 3 || times > 4.2 {
+		t.Errorf("it merged at %.1f times the least pace", times)
+	}
+}
+
+func TestAnAwaitedMergeRunsFreelyOnceCommandsHaveStopped(t *testing.T) {
+	t.Parallel()
+	if times := paceOfAnAwaitedMerge(t, 0); times < 6 {
+		t.Errorf("it merged at %.1f times the least pace", times)
+	}
+}
+
+// paceOfAnAwaitedMerge is in times the least. The machine has unsaved changes, and the log grows by some bytes with each tick.
+func paceOfAnAwaitedMerge(t *testing.T, loggedBytes uint64) float64 {
 	n := newLargeNode(t)
 	k := n.manager
 	k.Await(n.checkpoint(largeKeys))
 	n.applyLargeDelta()
 	began, bytes := n.now, newMerge(n.View(), n.View().Head).totalBytes
-	for k.merging() {
+	for end := uint64(2); k.merging(); end += loggedBytes {
 		n.now += 10 * time.Millisecond
-		k.Advance(n.now, LogState{End: 2, Durable: 2}, false)
+		k.Advance(n.now, LogState{End: end, Durable: 2}, false)
 	}
-	if times := float64(bytes) / (n.now - began).Seconds() / float64(k.BytesPerSecond); times < 3 || times > 4.2 {
-		t.Errorf("it merged at %.1f times the least pace", times)
-	}
+	return float64(bytes) / (n.now - began).Seconds() / float64(k.BytesPerSecond)
 }
 
 // Each step at low priority takes an hour here, as if other programs had the cores.
