@@ -17,10 +17,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
-// cede leaves a split unfinished, with {a} in the child.
-func cede(t *testing.T, parent, child []*local.Process) {
+// cede leaves a split unfinished, with {a} in the child. Any flags take the place of --slots.
+func cede(t *testing.T, parent, child []*local.Process, flags ...string) {
+	if flags == nil {
+		flags = []string{"--slots", "8192-16383"}
+	}
 	for ctx, out := localtest.Context(t), ""; !strings.Contains(out, "the old one keeps them"); must(t, ctx.Err()) {
-		out = tool(t, false, "", splitOf(parent, "--slots", "8192-16383", "--wait", "1ns", "--to", local.Join(child, local.Peer))...)
+		out = tool(t, false, "", append(splitOf(parent, flags...), "--wait", "1ns", "--to", local.Join(child, local.Peer))...)
 	}
 }
 

@@ -168,9 +168,11 @@ func (s *splits) split(keys []string, child []*machine) {
 		s.replaceMember(pick(s.rand, child...), child)
 	}
 	s.tidy(child)
+	childsVersion := s.version
 	step.Verb = slot.VerbRelease
 	s.take(step, nil)
 	s.mendAll()
+	s.takeIn(child, &childsVersion, replica.SplitStep{Verb: slot.VerbConfirm}, nil)
 	s.tidy(s.groups[0])
 }
 
@@ -233,8 +235,13 @@ func (s *splits) awaitFollowers(failure string, restAfter time.Duration, conditi
 }
 
 func (s *splits) take(step replica.SplitStep, needless func() bool) {
-	step.From, step.Version = s.version, uint64(s.trueTime())
-	s.drive("the step "+string(step.Verb)+" is not taken", s.groups[0], func() func(*replica.Node) bool {
+	s.takeIn(s.groups[0], &s.version, step, needless)
+}
+
+// takeIn takes a step in a group that has some version, and updates that.
+func (s *splits) takeIn(group []*machine, version *uint64, step replica.SplitStep, needless func() bool) {
+	step.From, step.Version = *version, uint64(s.trueTime())
+	s.drive("the step "+string(step.Verb)+" is not taken", group, func() func(*replica.Node) bool {
 		a := &replica.Amendment{SplitStep: step}
 		return func(n *replica.Node) bool {
 			switch err := a.Advance(n); {
@@ -244,9 +251,9 @@ func (s *splits) take(step replica.SplitStep, needless func() bool) {
 				s.tracef("the step %s waits: %v", step.Verb, err)
 			default:
 				s.reach("took the step " + string(step.Verb))
-				s.version = step.Version
+				*version = step.Version
 			}
-			return s.version == step.Version
+			return *version == step.Version
 		}
 	}, needless)
 }

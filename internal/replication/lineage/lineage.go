@@ -42,6 +42,11 @@ func (n Name) Foreign(other Name) bool {
 	return differ(n.Founding, other.Founding) || differ(n.Cluster, other.Cluster)
 }
 
+// Denotes reports whether a name, which may lack its Founding, is that of some cluster.
+func (n Name) Denotes(cluster Name) bool {
+	return n.Complete() && n.Cluster == cluster.Cluster && !n.Foreign(cluster)
+}
+
 func (n Name) String() string {
 	if !n.Complete() {
 		return fmt.Sprintf("not yet founded (from %016x)", n.Founding)

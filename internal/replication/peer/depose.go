@@ -73,7 +73,7 @@ func (t *Transport) hearSuccessor(conn net.Conn) error {
 		return err
 	}
 	answer := []byte{no}
-	if theirs.name.Complete() && theirs.name == t.card.Load().name && t.config.Deposed != nil {
+	if theirs.name.Denotes(t.card.Load().name) && t.config.Deposed != nil {
 		notice := t.ties.Load().notice
 		answer = appendFrame([]byte{yes}, notice, checksum(notice))
 		defer t.config.Deposed()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Change is a request to make the processes at some addresses the voters.
@@ -54,6 +55,8 @@ func (c *Change) Advance(n *Node) error {
 		return fmt.Errorf("a change of members needs format %d: finish the upgrade with 'tallyhouse activate'; %w", follow.LeastFormat, ErrUnchanged)
 	case n.Ownership().Splitting():
 		return fmt.Errorf("a split is under way, so finish that first; %w", ErrUnchanged)
+	case n.Ownership() != nil && n.Ownership().Provisional:
+		return fmt.Errorf("%w; %w", slot.ErrProvisional, ErrUnchanged)
 	case voters.Epoch == roster.MaxEpoch:
 		return fmt.Errorf("a cluster can change its members only %d times: restore a backup into a new one; %w", roster.MaxEpoch, ErrUnchanged)
 	}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -34,11 +35,10 @@ func (n *Node) branchOff(before *slot.Ownership) (cover paxos.Cover, named bool)
 	name := n.Name().OfChild(ownership.Born)
 	n.trace.Print(tracelog.Founded, slog.Uint64("cluster", name.Cluster))
 	cover = n.paxos.Cover().Under(members)
+	ownership.Provisional = cover.Format >= format.Nine
 	cover.Identity.Cluster, cover.Identity.Ownership = name.Cluster, ownership.Encode()
 
-	if replaced := founders(before); replaced.Members != nil {
-		n.succeed(n.Name().OfChild(before.Leaving().Born), replaced.Addresses())
-	}
+	n.succeedFormerChildren(before)
 	n.fetcher.leaveParent()
 	n.place.adopt(cover.Identity.Ownership, cover.Base)
 	n.executor.Do((*quota.Machine).ForgetEvents, nil)
@@ -48,6 +48,18 @@ func (n *Node) branchOff(before *slot.Ownership) (cover paxos.Cover, named bool)
 	n.background(LogWorker, func() error { return birth.write(n.Folder) }, func() {}) // ahead of the child's first vote
 	n.Handover.newest, n.Handover.child, n.labelled, n.saved.foundedAt = roster.Roster{}, name, 0, cover.Base
 	return cover, true
+}
+
+// succeedFormerChildren has only a part of each one's name, since the parent may have been restored.
+// The last is known in any format, and gets its whole name, which a replica of release 0.2 needs.
+func (n *Node) succeedFormerChildren(before *slot.Ownership) {
+	for _, former := range before.Former {
+		members, _ := roster.Parse([]byte(former.Members))
+		n.succeed(lineage.Name{Cluster: former.Cluster}, members.Addresses())
+	}
+	if last := founders(before); last.Members != nil {
+		n.succeed(n.Name().OfChild(before.Leaving().Born), last.Addresses())
+	}
 }
 
 // leaveParent drops the history that it has read ahead, and any chunks of a transfer that it had given up.

@@ -71,7 +71,7 @@ func (a *Amendment) Advance(n *Node) error {
 
 func (a *Amendment) propose(n *Node) error {
 	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}}
-	step.KeepMembers = a.KeepMembers && n.votersCanConclude()
+	step.KeepMembers, step.KeepFormer = a.KeepMembers && n.votersCanConclude(), n.paxos.Format() >= format.Nine
 	if a.Verb.NamesMembers() {
 		members, obstacle := a.gather(n)
 		if obstacle != nil {

@@ -22,6 +22,8 @@ type Shift struct {
 	By command.Time
 	// Clock is the state's agreed clock before the move. LastWrite is the latest of that and every entry's Time.
 	Clock, LastWrite command.Time
+	// KeepsVersions is for plans that come from a group which runs on.
+	KeepsVersions bool
 }
 
 // Apply moves an entry, and reports whether it is still part of the state. It leaves alone the bytes that the entry pointed to.
@@ -63,7 +65,7 @@ func (s Shift) applyToID(e *Entry) error {
 		e.Deadline = s.moved(e.Deadline) // a repeat gets the very same reply
 	case command.TypePlan:
 		// It never ends. Its version is compared with other groups', so it stays, unless it would outrank the changes to come.
-		if s.By < 0 {
+		if s.By < 0 && !s.KeepsVersions {
 			e.Fingerprint = min(e.Fingerprint, uint64(s.moved(s.LastWrite)))
 		}
 	case command.TypeBooks:

@@ -53,9 +53,13 @@ func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
 		return nil, fmt.Errorf("that group belongs to store %s, and this one to %s", other.Name, next.Name)
 	}
 	younger := other.Born > next.Born
-	gift := SetOf(func(s Slot) bool {
-		return next.Owns(s) && (other.Owns(s) || younger && slices.ContainsFunc(other.Children, func(c Child) bool { return c.Ranges.Has(s) }))
+	theirs := SetOf(func(s Slot) bool {
+		return other.Owns(s) || younger && slices.ContainsFunc(other.Children, func(c Child) bool { return c.Ranges.Has(s) })
 	})
+	if o.Stage() == StageCeded && other.Born >= o.Leaving().Born && slices.Equal(theirs, o.Leaving().Ranges) {
+		return o.besideChild(other), nil
+	}
+	gift := SetOf(func(s Slot) bool { return next.Owns(s) && theirs.Has(s) })
 	if len(gift) == 0 {
 		return o, nil
 	}
@@ -72,4 +76,15 @@ func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
 	}
 	next.Children = slices.Insert(slices.Clone(next.Children), at, Child{Born: other.Born, State: Released, Ranges: gift})
 	return &next, nil
+}
+
+// besideChild is Beside for the child that has the frozen slots by now. It may have replaced a lost one, and may have been released.
+func (o *Ownership) besideChild(child *Ownership) *Ownership {
+	next := *o
+	next.Version, next.Children = max(o.Version, child.Born)+1, slices.Clone(o.Children)
+	next.Leaving().Born = child.Born
+	if !child.Provisional {
+		next.Leaving().State, next.Former = Released, nil
+	}
+	return &next
 }

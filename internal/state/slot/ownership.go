@@ -37,6 +37,10 @@ type Ownership struct {
 	Ranges Set
 	// Children are the groups that it has given slots to, oldest first. All but the last are Released.
 	Children []Child
+	// Provisional means that its parent may yet give its slots to another child.
+	Provisional bool
+	// Former are the children that it has replaced in the split that is under way, or has lost sight of by a restore.
+	Former []Former
 }
 
 // NewOwnership is for a group that is being founded. It takes the ranges in any order.
@@ -115,6 +119,7 @@ func (o *Ownership) Encode() string {
 		writeTexts(&w, c.Addresses)
 		w.Bytes([]byte(c.Members))
 	}
+	o.writeUnfinished(&w)
 	return string(w)
 }
 
@@ -131,6 +136,7 @@ func ParseOwnership(encoded string) (*Ownership, error) {
 	for range r.Count(5) {
 		o.Children = append(o.Children, Child{r.Uint(), State(r.Below(int(statesEnd))), readSet(r), readTexts(r), string(r.Bytes())})
 	}
+	o.readUnfinished(r)
 	if err := cmp.Or(r.End(), o.check()); err != nil {
 		return nil, fmt.Errorf("a group's slots: %w", err)
 	}

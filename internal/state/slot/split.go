@@ -118,6 +118,8 @@ const (
 	VerbConclude Verb = "conclude"
 	VerbUndo     Verb = "undo"
 	VerbReplace  Verb = "replace"
+	// VerbConfirm is the child's one step. It follows the parent's release.
+	VerbConfirm Verb = "confirm"
 )
 
 // NamesMembers reports whether a Step needs its Child's Members and Addresses.
@@ -131,6 +133,7 @@ var stagesBefore = map[Verb][]Stage{
 	VerbRelease:  {StageCeded},
 	VerbReplace:  {StageCeded},
 	VerbConclude: {StageSettled},
+	VerbConfirm:  {StageSettled},
 	VerbUndo:     {StageCounted, StageTried, StagePlanned},
 }
 
@@ -139,12 +142,12 @@ type Step struct {
 	Verb Verb
 	// Version is the next. It should follow the time, so that children of different parents can be put in order.
 	Version uint64
-	// Cluster and Prefixes are for VerbCount.
-	Cluster  uint64
+	Cluster uint64
+	// Prefixes are for VerbCount.
 	Prefixes []string
 	Child    Child
-	// KeepMembers is for VerbRelease.
-	KeepMembers bool
+	// KeepMembers is for VerbRelease, and KeepFormer for VerbReplace.
+	KeepMembers, KeepFormer bool
 }
 
 // After returns the ownership that follows a step, or why that cannot be taken.
@@ -154,6 +157,9 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 	}
 	if step.Version <= o.VersionOrZero() || step.Version > math.MaxInt64 {
 		return nil, fmt.Errorf("version %d cannot follow %d", step.Version, o.VersionOrZero())
+	}
+	if step.Verb == VerbPlan && o.Provisional {
+		return nil, ErrProvisional
 	}
 	next := *cmp.Or(o, &Ownership{Ranges: Set{Part(0, 1)}})
 	next.Version, next.Children = step.Version, slices.Clone(next.Children)
@@ -173,9 +179,12 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 			err = fmt.Errorf("the edges were told of %q, and the followers now listen at %q", child.Addresses, step.Child.Addresses)
 		}
 	case VerbReplace:
+		if step.KeepFormer {
+			next.Former = o.WithChildAsFormer(step.Cluster)
+		}
 		child.Born, child.Addresses, child.Members = next.Version, step.Child.Addresses, step.Child.Members
 	case VerbRelease:
-		child.State = Released
+		child.State, next.Former = Released, nil
 		if !step.KeepMembers {
 			child.Members = ""
 		}
@@ -183,6 +192,8 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 		for i := range next.Children {
 			next.Children[i].Members = ""
 		}
+	case VerbConfirm:
+		next.Provisional = false
 	case VerbUndo:
 		next.Children = slices.DeleteFunc(next.Children, isPlanned)
 		if next.Rule != Final {
@@ -237,7 +248,7 @@ func (o *Ownership) Kept() string {
 }
 
 // Restored returns the ownership of a cluster that is founded from this one's backup. That has
-// no split in hand, and no addresses: it may be a copy for a drill, whose edges must not find the real children.
+// no split in hand, and its Children have no addresses: it may be a copy for a drill, whose edges must not find the real children.
 func (o *Ownership) Restored() *Ownership {
 	if !o.IsGroup() {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -54,6 +55,10 @@ func giveWayTo(path string, ours *slot.Ownership, cover paxos.Cover) (*slot.Owne
 		return nil, errors.New("that group was split from another cluster")
 	case other.Format > cover.Format:
 		return nil, fmt.Errorf("that group is in format %d, so leave out --keep-format", other.Format)
+	}
+	isKnown := func(f slot.Former) bool { return f.Cluster == other.Identity.Cluster }
+	if left != ours && left.Splitting() && left.Leaving().Born == theirs.Born && other.Roster.Members != nil && !slices.ContainsFunc(left.Former, isKnown) {
+		left.Former = append(slices.Clip(left.Former), slot.Former{Cluster: other.Identity.Cluster, Members: string(other.Roster.Encode())})
 	}
 	return left, nil
 }

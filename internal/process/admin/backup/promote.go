@@ -2,9 +2,11 @@ package backup
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
@@ -48,7 +50,11 @@ func (r Restore) Promote(path string, partial bool) (Summary, Loss, error) {
 		old.Base = old.Readable
 	}
 	r.replaces, r.Alone = &old, true // each group of a store has followers of its own
-	r.KeepFormat = true              // the others may not have been upgraded yet
+	// The other followers may not have been upgraded yet. But if a group that runs on has the newest format, all must have it.
+	r.KeepFormat = !slices.ContainsFunc(r.Beside, func(path string) bool {
+		cover, _ := coverIn(path) // the restore reports a file that cannot be read
+		return cover.Format == format.Supported.Newest
+	})
 	summary, err := r.FromFile(path)
 	loss := Loss{
 		Cluster: old.Name.String(), Fenced: old.Voters, Extensions: old.Furthest - min(old.Furthest, summary.CheckpointID),

@@ -100,7 +100,11 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
+	former := ownership.WithChildAsFormer(cover.Identity.Cluster)
 	ownership = ownership.Restored()
+	if former != nil && cover.Format >= format.Nine {
+		ownership.Former = former
+	}
 	if len(r.Beside) > 0 {
 		if ownership, err = r.slotsBeside(ownership, cover); err != nil {
 			return summary, err
@@ -117,7 +121,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	}
 	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
-	shift := quota.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite)}
+	shift := quota.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite), KeepsVersions: len(r.Beside) > 0}
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
 			summary.Taken.Format(time.RFC3339), by)

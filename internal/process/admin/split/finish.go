@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -39,6 +40,9 @@ func (s *run) finish(ctx context.Context) error {
 
 // conclude follows the release. Its last step keeps a later run from taking this split for unfinished.
 func (s *run) conclude(ctx context.Context, child *group) error {
+	if err := s.confirm(ctx, child); err != nil {
+		return fmt.Errorf("the new group has not heard that its slots are its own for good: start its replicas and run this again, with --child-http if they have moved: %w", err)
+	}
 	s.say("freeing the room of the keys that have moved")
 	if err := s.parent.await(ctx, s.Wait, func() error { return s.parent.save(ctx, s.Wait) }); err != nil {
 		return err
@@ -59,6 +63,25 @@ Before a machine is replaced, also give
 		return nil
 	}
 	return s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbConclude})
+}
+
+// confirm tells a child that its parent has released it.
+func (s *run) confirm(ctx context.Context, child *group) error {
+	return child.await(ctx, timeouts.SplitStep, func() error {
+		switch {
+		case !s.hasReleased(child):
+			return fmt.Errorf("%s is of no group that has been split from this one", child.speaker)
+		case child.ownership.Provisional:
+			return child.step(ctx, replica.SplitStep{Verb: slot.VerbConfirm})
+		}
+		return nil
+	})
+}
+
+func (s *run) hasReleased(g *group) bool {
+	ours, theirs := s.parent.ownership, g.ownership
+	return ours != nil && theirs != nil && ours.Name == theirs.Name &&
+		slices.ContainsFunc(ours.Children, func(c slot.Child) bool { return c.State == slot.Released && c.Born == theirs.Born })
 }
 
 // child returns the group that has the ceded slots, which has yet to be looked at, and its first members.

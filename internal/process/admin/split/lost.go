@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // whyNotLost looks for any sign of life of the child. A process that is paused answers nothing, but its port still takes connections.
@@ -15,6 +18,10 @@ func (s *run) whyNotLost(ctx context.Context) error {
 	child, members := s.child()
 	if len(child.addrs) == 0 {
 		return errors.New("this group has been restored, and no longer knows where the new group ran: name that one's replicas in --child-http")
+	}
+	if unnamed := s.unnamedFormer(); members.Members == nil && len(unnamed) > 0 {
+		return fmt.Errorf("this group has been restored, and its backup knows of a new group at %s, which this would stop for good. "+
+			"Unless this is a drill, add those addresses to --child-http", strings.Join(unnamed, ","))
 	}
 	if child.look(ctx) == nil && s.isChild(child) {
 		return fmt.Errorf("the new group is not lost, since it serves at %s: run this without --child-lost, which would lose what it has answered", child.speaker)
@@ -31,10 +38,21 @@ func (s *run) whyNotLost(ctx context.Context) error {
 			return fmt.Errorf("the new group may only be paused, since %s takes connections: %s", a.HTTP, remedy)
 		}
 	}
-	if members.Members == nil {
-		s.say("a restored group cannot stop its lost child if that comes back: erase those replicas' folders")
+	if members.Members == nil && len(s.parent.ownership.Former) == 0 {
+		s.say("a group that was restored in format 8 cannot stop its lost child if that comes back: erase those replicas' folders")
 	}
 	return ctx.Err()
+}
+
+// unnamedFormer returns the addresses of the last former child that --child-http lacks.
+func (s *run) unnamedFormer() []string {
+	former := s.parent.ownership.Former
+	if len(former) == 0 {
+		return nil
+	}
+	members, _ := roster.Parse([]byte(former[len(former)-1].Members))
+	_, addresses := members.OtherPorts()
+	return slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(s.ChildHTTP, address) })
 }
 
 func takesConnections(ctx context.Context, addr string) bool {

@@ -34,3 +34,12 @@ func (s *run) asksForOtherThan(given slot.Set, followers []string) bool {
 	return len(s.To) > 0 && len(followers) > 0 && !s.ChildLost &&
 		!slices.Equal(slices.Sorted(slices.Values(s.To)), slices.Sorted(slices.Values(followers)))
 }
+
+// confirmLate is for a split of which only the child knows that it is unfinished, as after a restore of either side.
+func (s *run) confirmLate(ctx context.Context) error {
+	err := s.confirm(ctx, &group{client: s.parent.client, addrs: s.ChildHTTP})
+	if err == nil {
+		s.say("The split is done.")
+	}
+	return err
+}

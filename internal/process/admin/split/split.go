@@ -52,6 +52,8 @@ func (r Request) Run(ctx context.Context, client status.Client, out io.Writer) e
 		return s.undo(ctx)
 	case stage == slot.StageCeded, s.parent.ownership.Unconcluded() && !r.Check:
 		return s.resume(ctx)
+	case len(r.ChildHTTP) > 0 && !r.Check && r.Slots == "" && r.Tenant == "" && len(r.To) == 0:
+		return s.confirmLate(ctx)
 	}
 	if err := s.begin(ctx); s.parent.ownership.Stage() != slot.StageCeded {
 		return err

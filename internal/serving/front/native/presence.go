@@ -50,7 +50,7 @@ func (c *serverConn) sendHello() {
 		c.told.prefixes = shown.Prefixes
 		c.told.ownership.Store(p.Ownership)
 		tail.Byte(frame.OwnershipMark)
-		tail.Bytes([]byte(shown.Encode()))
+		tail.Bytes([]byte(shown.ForClients().Encode()))
 	}
 	c.told.cluster, c.told.successions, c.told.served = p.Cluster, p.Successions, ready
 	c.out.Send(frame.Hello, withGroups(tail, p), c.version, oneIf(ready), c.micros(), p.Cluster, uint64(c.allowance.most()))

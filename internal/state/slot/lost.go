@@ -1,0 +1,64 @@
+package slot
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+)
+
+// A parent may take its child for lost until it has released the slots. The next child must then be able to stop all that
+// might still serve them. So from format 9 on, the parent remembers every such child, and a child stays where it is until its release.
+
+// Former is a child that has had its parent's frozen slots.
+type Former struct {
+	Cluster uint64
+	// Members is as in Child.
+	Members string
+}
+
+// ErrProvisional is why such a group neither splits nor changes its voters.
+var ErrProvisional = errors.New("the split that made this group is unfinished: run 'tallyhouse split' with its parent in --http, and this group in --child-http")
+
+// WithChildAsFormer returns the Former children of a cluster, followed by the one that has its frozen slots now, if that is known.
+func (o *Ownership) WithChildAsFormer(cluster uint64) []Former {
+	if o.Stage() != StageCeded {
+		return nil
+	}
+	child := o.Leaving()
+	if child.Members == "" {
+		return o.Former
+	}
+	return append(slices.Clip(o.Former), Former{ChildName(cluster, child.Born), child.Members})
+}
+
+// ForClients leaves out what only replicas need, and release 0.2 cannot read.
+func (o *Ownership) ForClients() *Ownership {
+	shown := *o
+	shown.Provisional, shown.Former = false, nil
+	return &shown
+}
+
+// writeUnfinished writes nothing once a split has ended.
+func (o *Ownership) writeUnfinished(w *wire.Writer) {
+	if !o.Provisional && len(o.Former) == 0 {
+		return
+	}
+	w.Bool(o.Provisional)
+	w.Int(len(o.Former))
+	for _, f := range o.Former {
+		w.Uint(f.Cluster)
+		w.Bytes([]byte(f.Members))
+	}
+}
+
+func (o *Ownership) readUnfinished(r *wire.Reader) {
+	if len(r.Rest()) == 0 {
+		return
+	}
+	o.Provisional = r.Bool()
+	for range r.Count(2) {
+		o.Former = append(o.Former, Former{r.Uint(), string(r.Bytes())})
+	}
+	r.Require(o.Provisional || len(o.Former) > 0)
+}

@@ -1,0 +1,117 @@
+package groups
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
+
+// unfinishedSplit returns a parent and a child of one replica each. The child serves.
+func unfinishedSplit(t *testing.T) (c *local.Cluster, parent, child *local.Process) {
+	longtest.Mark(t)
+	t.Parallel()
+	c = localtest.Start(t, oneCluster(1))
+	followers := follow(t, c, c.Replicas)
+	cede(t, c.Replicas, followers)
+	connect(t, followers[0]).await("SET {a} 70", "OK")
+	return c, c.Replicas[0], followers[0]
+}
+
+// addFollower starts no other process.
+func addFollower(t *testing.T, c *local.Cluster, voter *local.Process) *local.Process {
+	t.Helper()
+	followers, err := c.AddFollowers([]*local.Process{voter}, 1)
+	must(t, err)
+	bringUp(t, followers[0])
+	return followers[0]
+}
+
+func bringUp(t *testing.T, p *local.Process) {
+	t.Helper()
+	must(t, p.Start())
+	must(t, p.WaitReady(localtest.Context(t)))
+}
+
+// replaceChild leaves the split unfinished.
+func replaceChild(t *testing.T, c *local.Cluster, lost *local.Process) (next *local.Process) {
+	lost.Kill()
+	next = addFollower(t, c, c.Replicas[0])
+	cede(t, c.Replicas, []*local.Process{next}, "--child-lost")
+	connect(t, next).await("SET {a} 70", "OK")
+	return next
+}
+
+func expectToBeStopped(t *testing.T, lost *local.Process) {
+	t.Helper()
+	must(t, lost.Start())
+	for ctx := localtest.Context(t); !strings.Contains(lost.LogTail(20), "has given its slots to others"); time.Sleep(10 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("%s is not stopped", lost.Name)
+		}
+	}
+}
+
+func restoreFrom(t *testing.T, p *local.Process, file string, flags ...string) {
+	t.Helper()
+	must(t, p.Wipe())
+	tool(t, true, "", append(restoreOf(p, file, "--alone"), flags...)...)
+	bringUp(t, p)
+}
+
+func TestEveryLostChildIsStopped(t *testing.T) {
+	c, _, first := unfinishedSplit(t)
+	second := replaceChild(t, c, first)
+	replaceChild(t, c, second)
+	expectToBeStopped(t, first) // before the second runs, which would stop it too
+	expectToBeStopped(t, second)
+}
+
+func TestARestoredParentStopsItsLostChild(t *testing.T) {
+	c, parent, child := unfinishedSplit(t)
+	child.Kill()
+	restoreFrom(t, parent, backUpAlone(t, parent), "--whole-store")
+	next := addFollower(t, c, parent)
+	lost := splitOf(c.Replicas, "--child-lost", "--to", next.Peer, "--child-http")
+	tool(t, false, "Unless this is a drill", append(lost, next.HTTP)...)
+	tool(t, true, "is done", append(lost, child.HTTP)...)
+	expectToBeStopped(t, child)
+}
+
+func TestAParentIsRestoredBesideTheSuccessorOfItsChild(t *testing.T) {
+	c, parent, first := unfinishedSplit(t)
+	file := backUpAlone(t, parent)
+	second := replaceChild(t, c, first)
+	restoreFrom(t, parent, file, "--beside", backUpAlone(t, second))
+	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", second.HTTP)...)
+
+	restoreFrom(t, parent, file, "--beside", backUpAlone(t, second))
+	tool(t, false, "keeps no keys for a child", splitOf(c.Replicas, "--child-lost")...)
+}
+
+func TestAChildNeitherMovesNorSplitsUntilItIsReleased(t *testing.T) {
+	c, _, child := unfinishedSplit(t)
+	move := []string{"members", "set", addFollower(t, c, child).Peer, "--http", child.HTTP}
+	tool(t, false, "the split that made this group is unfinished", move...)
+	tool(t, false, "the split that made this group is unfinished", splitOf([]*local.Process{child})...)
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	tool(t, true, "", move...)
+}
+
+func TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain(t *testing.T) {
+	c, parent, child := unfinishedSplit(t)
+	file := backUpAlone(t, child)
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	child.Kill()
+	other := localtest.Start(t, oneCluster(1))
+	restored := other.Replicas[0]
+	restoreFrom(t, restored, file, "--beside", backUpAlone(t, parent))
+	other.Edges[0].Kill()
+	move := []string{"members", "set", addFollower(t, other, restored).Peer, "--http", restored.HTTP}
+	tool(t, false, "the split that made this group is unfinished", move...)
+	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", restored.HTTP)...)
+	tool(t, true, "", move...)
+}
