@@ -88,3 +88,36 @@ func TestAHoldThatWasOpenAtASplitIsForgottenOnceItIsClosed(t *testing.T) {
 	must(t, c.Start(localtest.Context(t)))
 	connect(t, c.Edges[0]).expect("TH.CLOSE kept DEBIT {a} 1", "[1", "GET {a}", "64", "TH.ONCE call 60000 INCR {b}", "1")
 }
+
+func TestAScriptSpendsByNoOldPlan(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, threeGroups(1))
+	edge := connect(t, c.Edges[0])
+	edge.expect("TH.PLAN SET pro ALLOWANCE 100", "OK")
+	file := backUpAlone(t, c.Replicas[0])
+	edge.expect("TH.PLAN SET pro ALLOWANCE 5", "OK")
+	c.Edges[0].Kill()
+	restoreFrom(t, c.Replicas[0], file, "--whole-store") // which is untrue, and leaves it as a promotion would
+	bringUp(t, c.Edges[0])
+	edge = connect(t, c.Edges[0])
+	edge.await("EVAL return(redis.call('SET',KEYS[1],0)) 1 {b}runs", "OK")
+	edge.await("EVAL redis.call('INCR',KEYS[2])return(redis.pcall('TH.SPEND',KEYS[1],50,'PLAN','pro')) 2 {b} {b}runs", "[0 5 ")
+	edge.expect("GET {b}runs", "1")
+}
+
+func TestARewindKeepsTheVersionsOfPlansThatComeFromBeside(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, threeGroups(1))
+	edge := connect(t, c.Edges[0])
+	edge.expect("TH.PLAN SET pro ALLOWANCE 100", "OK")
+	older := backUpAlone(t, c.Replicas[1])
+	edge.expect("TH.PLAN SET pro ALLOWANCE 5", "OK")
+	c.Edges[0].Kill()
+	restoreFrom(t, c.Replicas[0], backUpAlone(t, c.Replicas[0]), "--rewind", "1h", "--beside", backUpAlone(t, c.Replicas[1]))
+	restoreFrom(t, c.Replicas[1], older, "--whole-store")
+	c.Replicas[2].Kill()
+	must(t, c.Edges[0].Start())
+	connect(t, c.Replicas[1]).await("TH.SPEND {c} 0 PLAN pro", "[1 5 ")
+}

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -176,21 +174,22 @@ func TestTheNameOfAHoldThatIsOpenInOneGroupIsRefusedForGood(t *testing.T) {
 	w.expect(w.send(command.KindForget, "call"), "ERR the id is an open hold")
 }
 
-func TestAScriptDoesNotReachAPromotedGroupBeforeItsPlans(t *testing.T) {
-	w, reached := newPlanned(t), false
+func TestOnlyAPromotedGroupsScriptsMustShunPlans(t *testing.T) {
+	w, shuns := newPlanned(t), map[int]bool{}
 	restoreWithAnOldPlan(w, 1)
-	w.groups[1].ignores = func(cmd command.Command) bool {
-		reached = reached || cmd.HasCall()
-		return cmd.HasCall()
-	}
-	w.submit(command.Call{Program: []byte("a spend under the plan")}.Append(nil, [][]byte{[]byte(keys[1])}))
-	w.run(20 * time.Millisecond)
-	knownbug.Expect(t, "A script can spend by an old plan just after its group's standby is promoted.", "it would run under the allowance that the standby had", func() error {
-		if reached {
-			return errors.New("it would run under the allowance that the standby had")
+	for i, g := range w.groups {
+		g.ignores = func(cmd command.Command) bool {
+			if call, ok := cmd.Call(); ok {
+				shuns[i] = call.ShunsPlans
+			}
+			return cmd.HasCall()
 		}
-		return nil
-	})
+		w.submit(command.Call{Program: []byte("a spend under the plan")}.Append(nil, [][]byte{[]byte(keys[i])}))
+	}
+	w.run(20 * time.Millisecond)
+	if len(shuns) != 3 || shuns[0] || !shuns[1] || shuns[2] {
+		t.Errorf("by group: %v", shuns)
+	}
 }
 
 func refusingCopies(code command.Code, reads bool) func(command.Command) command.Reply {

@@ -13,7 +13,7 @@ import (
 // Pongs have a hash of each group's plans, and an edge levels every plan if those stay apart (edge/plans.go).
 //
 // That takes a while. So from the moment at which a Router meets a cluster, or finds one again, until it has seen the hashes agree, it
-// levels each plan before it lets the first command use it.
+// levels each plan before it lets the first command use it. It cannot tell which plans a script will use, so it forbids that any.
 
 // mostLevelled bounds the names that are remembered, since a client may make them up.
 const mostLevelled = 1 << 14
@@ -27,6 +27,8 @@ type plansSeen struct {
 	format format.Number
 	// suspect tells reviewPlans to begin one.
 	suspect bool
+	// matched means that the hash has once been that of all the other groups.
+	matched bool
 }
 
 // heldBack is a source's commands that wait for plans to be levelled, and those behind them.
@@ -70,7 +72,15 @@ func (r *Router) reviewPlans() {
 	}
 	if r.levelled != nil && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.plans.fresh || g.plans.hash != r.inUse[0].plans.hash }) {
 		r.levelled = nil
+		for _, g := range r.inUse {
+			g.plans.matched = true
+		}
 	}
+}
+
+// mayHaveOldPlans reports a cluster that may have been promoted or restored without an acknowledged change.
+func (r *Router) mayHaveOldPlans(g *Group) bool {
+	return !g.plans.matched && g.successions > 0 && r.ordersPlans() && (!g.plans.told || r.PlanDifferences() != nil)
 }
 
 // doubtedPlans returns the names of those that some commands must wait for.

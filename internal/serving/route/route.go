@@ -198,6 +198,9 @@ func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) 
 		return replyPlansDiffer
 	}
 	r.add(g, tag, cmd)
+	if r.levelled != nil && cmd.HasCall() && r.mayHaveOldPlans(g) {
+		command.Command(g.pack[len(g.pack)-len(cmd):]).ShunPlans(true)
+	}
 	return nil
 }
 

@@ -59,7 +59,7 @@ func codeOf(reply command.Reply) command.Code {
 		return command.CodeNoPerm // one replica's rule, which another may not have yet
 	case reply.IsHurried(), reply.IsGroupDown():
 		return command.CodeOOM // one tenant's or one group's trouble, and no sign that the replica is shedding
-	case reply.IsHeldUp(), reply.IsWithdrawn(), reply.IsChainBroken():
+	case reply.IsHeldUp(), reply.IsWithdrawn(), reply.IsChainBroken(), reply.IsPlansInDoubt():
 		return command.CodeOOM // this command's trouble, which no later try of it can escape
 	default:
 		return code

@@ -23,6 +23,8 @@ type Call struct {
 	// ListsPlans means that it may spend only under Plans. That needs format 9.
 	ListsPlans bool
 	Plans      PlanList
+	// ShunsPlans means that its group's plans may be out of date, so that it must not run if it uses one. See [Command.ShunPlans].
+	ShunsPlans bool
 
 	declarations []byte
 }
@@ -90,6 +92,7 @@ func (r *Reader) callHead() (c Call) {
 	if head := r.Take(4 + 1 + arrivalBytes + trailBytes); head != nil {
 		c.Owner, c.Trail = Owner(le.Uint32(head)), le.Uint64(head[len(head)-trailBytes:])
 		c.ReadOnly, c.ListsPlans = head[4]&callReadOnly != 0, head[4]&callListsPlans != 0
+		c.ShunsPlans = head[4]&callShunsPlans != 0
 	}
 	c.Program = r.Bytes()
 	if c.ListsPlans {

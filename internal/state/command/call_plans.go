@@ -53,6 +53,7 @@ const (
 
 	callReadOnly   = 1
 	callListsPlans = 2 // a PlanList follows the program
+	callShunsPlans = 4
 )
 
 // UsablePlans are those under which the call may spend.
@@ -94,14 +95,35 @@ func appendRelisted(dst []byte, call Command, plans PlanList) []byte {
 	return append(dst, r.Rest()...)
 }
 
-// WithoutPlanLists returns a valid command as a release before format 9 spells it. It copies only one that has a list.
+// ShunPlans sets ShunsPlans for the calls in a valid command, in place. It is still the same command to its session.
+func (c Command) ShunPlans(shuns bool) {
+	for part := range c.Parts() {
+		switch {
+		case part.Kind() != KindCall:
+		case shuns:
+			part[callFlagsAt] |= callShunsPlans
+		default:
+			part[callFlagsAt] &^= callShunsPlans
+		}
+	}
+}
+
+// PlansInDoubt is the reply to a call that uses a plan though it must shun them.
+var PlansInDoubt = AppendError(nil, CodeTryAgain, "the groups have different plans, so this script, which uses one, did not run; an edge whose user is an admin repairs that")
+
+// IsPlansInDoubt reports that reply.
+func (r Reply) IsPlansInDoubt() bool { return bytes.Equal(r, PlansInDoubt) }
+
+// WithoutPlanLists returns a valid command as a release before format 9 spells it. It copies only one that has a list, or shuns plans.
 func (c Command) WithoutPlanLists() Command {
 	if !c.HasCall() {
 		return c
 	}
 	for part := range c.Parts() {
-		if part.Kind() == KindCall && part[callFlagsAt]&callListsPlans != 0 {
-			return c.Relist(func(Call) PlanList { return EveryPlan })
+		if part.Kind() == KindCall && part[callFlagsAt]&(callListsPlans|callShunsPlans) != 0 {
+			plain := c.Relist(func(Call) PlanList { return EveryPlan })
+			plain.ShunPlans(false)
+			return plain
 		}
 	}
 	return c

@@ -36,12 +36,13 @@ type worker struct {
 	task  *task
 	steps int
 	// abortion is set once it has passed a limit, and unread once it wants a record that the draft lacks.
-	abortion command.Reply
-	unread   bool
-	readOnly bool
-	plans    command.PlanList
-	arrival  command.Time
-	doubt    time.Duration
+	abortion   command.Reply
+	unread     bool
+	readOnly   bool
+	plans      command.PlanList
+	shunsPlans bool
+	arrival    command.Time
+	doubt      time.Duration
 	// wants are the keys that it lacks, part is which of its parts is running, and guesses means that the redis.call in hand lacks one.
 	wants   wants
 	part    int
@@ -233,7 +234,7 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 		return w.apply(dst, part) // its sender's rights were checked on the way
 	}
 	w.keys.open(call)
-	w.plans = call.UsablePlans()
+	w.plans, w.shunsPlans = call.UsablePlans(), call.ShunsPlans
 	var kind byte
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
@@ -369,6 +370,10 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 			if plan := w.plans.Lacks(op.Facts); plan != nil {
 				return failure(dst, "NOPERM this user has no permissions to spend under the plan '%s': see its plans and plan_databases in the users file, and those of its edge", plan)
 			}
+		}
+		if w.shunsPlans && op.Flags.Any(command.FlagPlan) {
+			w.abortion = command.PlansInDoubt
+			return dst
 		}
 	}
 	if cmd.Kind() == command.KindOnce {
