@@ -925,3 +925,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4510: [A look never saw usage that was stuck](4510-a-look-never-saw-usage-that-was-stuck.md)
 - 4511: [ioredis loses its WATCH](4511-ioredis-loses-its-watch.md)
 - 4512: [An earlier verdict of overload](4512-an-earlier-verdict-of-overload.md)
+- 4300: [A follower waited for paced merges](4300-a-follower-waited-for-paced-merges.md)
+- 4301: [Lost children were forgotten](4301-lost-children-were-forgotten.md)
+- 4302: [A child moved or split before its release](4302-a-child-moved-before-its-release.md)
+- 4303: [A script spent by an old plan](4303-a-script-spent-by-an-old-plan.md)
+- 4304: [A rewind let an older plan win](4304-a-rewind-let-an-older-plan-win.md)
