@@ -97,6 +97,16 @@ func (s *storage) datesASalvageByItsState(t *testing.T) {
 	s.run(t, "backup", archive, "--salvage", p.Dir)
 	s.run(t, "backup", archive, "--salvage", oldCopy)
 	requireNewest(300)
+
+	successor := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small}).Replicas[0]
+	set(t, successor, "budget", 40)
+	s.run(t, "backup", archive, "--http", successor.HTTP)
+	s.run(t, "backup", archive, "--salvage", oldCopy)
+	if out, err := s.command(t, "export", archive).CombinedOutput(); err == nil || !strings.Contains(string(out), "so name one") {
+		t.Errorf("it has compared the times of two clusters: %v, %s", err, out)
+	}
+	s.run(t, "backup", archive, "--http", successor.HTTP)
+	requireNewest(40)
 }
 
 func (s *storage) passesAnUnreadableOneBy(t *testing.T) {

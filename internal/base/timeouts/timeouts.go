@@ -53,6 +53,8 @@ const (
 	// BackupLook is how often `backup` asks after the replica that it waits for, and BackupSilent how
 	// long that may fail to answer, or be unready, before the next is tried.
 	BackupLook, BackupSilent = time.Second, 10 * time.Second
+	// StorageSilent is how long a connection to S3 may move no byte. Its library waits as long for an answer to begin.
+	StorageSilent = time.Minute
 	// BackupStalled is how long that replica may neither merge nor send. A working one does one or the other many times a second.
 	BackupStalled = time.Minute
 	// ScheduledBackup ends a scheduled backup that hangs, unless the interval is longer. A full store of the default size needs 1 MB a second.

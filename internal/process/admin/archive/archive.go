@@ -55,7 +55,11 @@ func (s Service) connect(keys *credentials.Credentials) (*minio.Client, error) {
 	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, errors.New("there is no key for the storage: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a file in AWS_SHARED_CREDENTIALS_FILE")
 	}
-	return minio.New(u.Host, &minio.Options{Creds: keys, Secure: u.Scheme == "https", Region: s.Region})
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	return minio.New(u.Host, &minio.Options{Creds: keys, Secure: u.Scheme == "https", Region: s.Region, Transport: endingStalls(transport)})
 }
 
 // Archive is the backups under one prefix of a bucket.

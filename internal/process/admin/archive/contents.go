@@ -29,6 +29,17 @@ func (c contents) goesBeyond(other contents) bool {
 	return len(other) > 0
 }
 
+// isForeignTo reports that every file of another names a different cluster. A restore may have moved the time between them.
+func (c contents) isForeignTo(other contents) bool {
+	own := c[clusterFile].Cluster
+	for _, part := range other {
+		if part.Cluster == "" || part.Cluster == own {
+			return false
+		}
+	}
+	return own != "" && len(other) > 0
+}
+
 // slots is empty for a whole cluster or store.
 func (c contents) slots() string {
 	if alone := c[clusterFile]; !alone.IsWholeStore() {

@@ -108,12 +108,18 @@ func (a *Archive) choose(ctx context.Context) (Stored, error) {
 // newestOf never lets the backup of one group pass for the store's. A salvage counts by its state, and not by when it was stored.
 func (a *Archive) newestOf(whole []Stored) (newest Stored, err error) {
 	for _, s := range whole {
-		if s.Slots == "" && (!s.Salvaged || !newest.isWhole || s.contents.goesBeyond(newest.contents)) {
+		switch {
+		case s.Slots != "":
+		case !s.Salvaged || !newest.isWhole:
+			newest, err = s, nil
+		case s.contents.isForeignTo(newest.contents):
+			err = fmt.Errorf("%s is a salvage of another cluster than that of %s, as before or after a restore. Either may be the later, so name one", s.Place, newest.Place)
+		case s.contents.goesBeyond(newest.contents):
 			newest = s
 		}
 	}
 	if newest.isWhole {
-		return newest, nil
+		return newest, err
 	}
 	if len(whole) > 0 {
 		return Stored{}, fmt.Errorf("%s holds only backups of single groups, so name one; see: tallyhouse backup %[1]s --list", a)

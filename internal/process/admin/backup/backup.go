@@ -27,6 +27,8 @@ import (
 // Summary describes a backup that was read to its end and found whole.
 type Summary struct {
 	CheckpointID uint64 `json:"checkpoint_id"`
+	// Cluster is empty if the state names none.
+	Cluster string `json:"cluster,omitempty"`
 	// Digest is the one that replicas show for the same state.
 	Digest string `json:"digest"`
 	// Taken is the cluster's agreed clock at the barrier.
@@ -130,6 +132,9 @@ func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Su
 	s.CheckpointID, s.Digest, s.Taken = cut.ID, fmt.Sprintf("%016x", digest), utc(cut.Clock)
 	cover, _ := paxos.ParseCover(cut.Cover) // only a restore needs all of it
 	s.Format, s.LagMs = cover.Format, b.lag.by.Milliseconds()
+	if cover.Identity.Cluster != 0 {
+		s.Cluster = fmt.Sprintf("%016x", cover.Identity.Cluster)
+	}
 	s.Group = replica.DescribeGroup(b.ownership)
 	return cut, s, err
 }
