@@ -930,3 +930,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4302: [A child moved or split before its release](4302-a-child-moved-before-its-release.md)
 - 4303: [A script spent by an old plan](4303-a-script-spent-by-an-old-plan.md)
 - 4304: [A rewind let an older plan win](4304-a-rewind-let-an-older-plan-win.md)
+- 4705: [A stalled download held a restore](4705-a-stalled-download-held-a-restore.md)
+- 4706: [The times of two clusters were compared](4706-the-times-of-two-clusters-were-compared.md)
