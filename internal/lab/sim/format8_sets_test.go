@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -87,6 +88,44 @@ func TestInFormat8AHoldThatASetDropsInOneBatchStaysDropped(t *testing.T) {
 				w.failf("the settle on key %d got %s", key, settled)
 			}
 		}
+	})
+	for _, err := range result.Failures {
+		t.Error(err)
+	}
+}
+
+// Version 0.2 ran these, and no commit has room for them.
+func TestInFormat8ALargeTransactionWithASetRunsJustBehindItsStep(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	s := plainShape(3).withRealBounds(rng)
+	s.foundedIn = format.Eight
+	w := newWorld(s, rng, nil)
+	plan := setPlan("pro", 100, 0, command.MaxPeriodMs)
+	result := w.run(1, func() {
+		w.healAll()
+		w.insist(w.machines[0], func() spoken { return plan })
+		const adds = 600
+		large := append(command.AppendGroup(nil, command.KindMulti, 2+adds), slices.Concat(typed("SET j 1").command, typed("SET k 100").command)...)
+		for i := range adds {
+			large = append(large, typed("INCR %d", i).command...)
+		}
+		var reply string
+		w.submitRaw(w.machines[0], []command.Command{large}, func(replies []command.Reply) { reply = replies[0].String() })
+		w.runUntil(recoveryLimit, func() bool { return reply != "" })
+		if reply != "[OK OK"+strings.Repeat(" 1", adds)+"]" {
+			w.failf("it got %.200s", reply)
+			return
+		}
+		steps := w.oracle.loggedOnKeysOf(large)
+		if len(steps) != 3 || steps[0].position != steps[2].position || !command.ConflictOnAKey(steps[0].Command, steps[1].Command) {
+			w.failf("its step could be chosen fast, and a hold come behind that: %v", steps)
+			return
+		}
+		m := quota.NewMachine(quota.Config{Chunks: 1})
+		m.SetFormat(format.Eight)
+		m.ReportStrays(func([]byte) { t.Error("it makes a stray") })
+		a, b := typed("TH.HOLD a 60000 SPEND k 50 PLAN pro"), typed("TH.HOLD b 70000 SPEND k 5 PLAN pro")
+		m.Apply([]command.Command{plan.command, steps[0].Command, a.command, steps[1].Command, steps[2].Command, b.command}, steps[2].time, nil)
 	})
 	for _, err := range result.Failures {
 		t.Error(err)

@@ -3,10 +3,12 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"log/slog"
 	"math"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
@@ -50,6 +52,7 @@ type intake struct {
 	unsettled  unsettledChanges
 	builder    paxos.BatchBuilder
 	inHand     command.Decoded // the command that is being admitted
+	steps      quota.Steps     // what goes before it
 	touches    []command.Touch // scratch
 	proposedAt time.Duration
 	// outOfCredit means that commands had to wait for credit in this turn.
@@ -293,10 +296,19 @@ func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command
 	return nil
 }
 
+// prepare gives the command in hand the step that a SET of format 8 lacks, and sees whether the batch and the lane have room.
+func (in *intake) prepare() (instead quota.Decision, held bool) {
+	in.admission.WrapSets(&in.inHand)
+	in.steps = in.admission.StepsBefore(&in.inHand, max(in.Bounds.LaneBytes, command.MaxCommandBytes), cmp.Or(in.unsettled.mostBytes, math.MaxInt))
+	if in.builder.Len()+len(in.steps.Commands) >= paxos.MaxBatchCommands {
+		return instead, true
+	}
+	return in.unsettled.holdBack(&in.inHand, in.steps.ChangeBytes)
+}
+
 // admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.
 func (in *intake) admit(f *flight, c *admit.Command) bool {
-	in.admission.WrapSets(&in.inHand)
-	if d, held := in.unsettled.holdBack(&in.inHand); held {
+	if d, held := in.prepare(); held {
 		return in.follow(d, f, c)
 	}
 	decide := func() quota.Decision { return in.admission.Admit(&in.inHand) }
@@ -357,8 +369,7 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 
 func (in *intake) admitFound(c *lookup) quota.Decision {
 	in.inHand.Decode(c.Body)
-	in.admission.WrapSets(&in.inHand)
-	if d, held := in.unsettled.holdBack(&in.inHand); held {
+	if d, held := in.prepare(); held {
 		return d
 	}
 	decide := func() quota.Decision { return in.admission.AdmitFound(&in.inHand, c.finding, c.ticket) }
@@ -413,6 +424,8 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 		w.source = nil
 	case d.Propose == nil:
 		return false
+	default:
+		in.addSteps(f, c)
 	}
 	if d.Propose != nil {
 		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(in.decodeProposal(d.Propose)), d.GrowthBytes)
@@ -420,6 +433,15 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 		f.add(w, c.Holding, c.Cost)
 	}
 	return true
+}
+
+func (in *intake) addSteps(f *flight, c *admit.Command) {
+	in.unsettled.fillingBytes += in.steps.ChangeBytes
+	for _, step := range in.steps.Commands {
+		in.trace.Print(tracelog.Stepped, slog.Any("watch", step))
+		in.builder.Add(step)
+		f.add(waiter{}, c.Holding, 0)
+	}
 }
 
 // decodeProposal does nothing unless the admission has put another command in place of the one in hand.

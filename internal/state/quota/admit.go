@@ -59,6 +59,8 @@ type Admission struct {
 	finding Finding
 	found   bool
 	decoded command.Decoded // scratch
+	// hasSteps is set by StepsBefore.
+	hasSteps bool
 }
 
 // decode is for a command that is off the usual way.
@@ -281,7 +283,7 @@ func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 		a.bids.keepForNextRun(a.stamp)
 		return Decision{Refusal: command.AppendNeedsRunner(nil)}
 	}
-	if a.lacksStep(inner) {
+	if a.lacksStep(inner) && !a.hasSteps {
 		return Decision{Refusal: command.AppendNeedsRunner(nil)}
 	}
 	if a.shares.any() && !a.rule.ample(inner) {

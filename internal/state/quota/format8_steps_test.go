@@ -1,9 +1,14 @@
 package quota
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // A replica of the earlier release may propose another copy, as it was sent.
@@ -64,4 +69,46 @@ func TestATransactionThatTakesAStepAnywayIsLoggedAsItIs(t *testing.T) {
 		apply(m, d.Propose, at(1))
 		apply(m, parse("hold b 9000 debit k 5"), at(1))
 	}
+}
+
+// A command that gets no steps goes to a runner.
+func TestATransactionThatIsTooSmallForStepsFitsInACommit(t *testing.T) {
+	m := machineIn(format.Eight)
+	apply(m, parse("plan set p 99 0 month1"), epoch)
+	for _, part := range []string{"incrby %059d 1", "reserve %[1]028d %[1]028d 0 99", "once %[1]080d 99 spend 1 %[1]080d=p", "get %0500d"} {
+		a, line := m.NewAdmission(0, 1), "0#1/0 multi set k 5"
+		a.Begin(new(Allotment), epoch, m.Summary())
+		var c command.Command
+		for i := 0; a.StepsBefore(parse(line).Decoded(), math.MaxInt, math.MaxInt).Commands == nil; i++ {
+			c, line = parse(line), line+"; "+fmt.Sprintf(part, i)
+		}
+		d := draftOf(m, epoch, c)
+		var reply command.Reply
+		for part := range c.Decoded().Body().Parts() {
+			reply = d.Apply(reply, part)
+		}
+		if _, fits := d.Commit(nil, c, reply); !fits {
+			t.Errorf("one of %q does not fit", part)
+		}
+	}
+}
+
+// Those are the lanes of five replicas with the least bounds.
+func TestALargeTransactionWithSetsHasItsStepsInTheLeastBounds(t *testing.T) {
+	m, line := machineIn(format.Eight), "multi incrby k 1"
+	apply(m, parse("plan set p 99 0 month1"), epoch)
+	for i := range 600 {
+		line += fmt.Sprintf("; set %060d 1", i)
+	}
+	a, c := m.NewAdmission(0, 1), parse(line).Decoded()
+	a.Begin(new(Allotment), epoch, m.Summary())
+	if a.StepsBefore(c, 1<<20, 1<<20); a.Admit(c).Propose == nil {
+		t.Error("it is not logged in larger bounds")
+	}
+	knownbug.Expect(t, "Until format 9 is activated, a tiny store can refuse a transaction of very many SETs.", `goes to a runner`, func() error {
+		if a.StepsBefore(c, command.MaxCommandBytes, 160<<10); a.Admit(c).Refusal.NeedsRunner() {
+			return errors.New("it goes to a runner, whose commit cannot hold it")
+		}
+		return nil
+	})
 }
