@@ -84,6 +84,8 @@ type fields struct {
 	format8 bool
 	// borrowed means that such a hold has taken the counter below zero, and that it has had holds ever since.
 	borrowed bool
+	// endedList is of books. A SPEND whose last key is theirs has drawn on the allowance.
+	endedList bool
 }
 
 type hold struct {

@@ -23,7 +23,7 @@ type spend struct {
 // source has indexes into the command's keys.
 type source struct {
 	key, books, plan int32
-	planned          bool
+	planned, last    bool
 	// advances is zero if the key can have neither allowance nor overdraft.
 	advances int32
 	// constant takes the place of plan, unless it is nil.
@@ -49,6 +49,7 @@ func (p *parser) spend(r reply) (actions []action) {
 		}
 	}
 	sp.words = words[:len(words)-len(p.args)]
+	sp.sources[len(sp.sources)-1].last = true
 	hasPlan := false
 	for i, src := range sp.sources {
 		hasPlan = hasPlan || src.planned
@@ -159,10 +160,11 @@ func (src *source) unheldAllowance(s state) int64 {
 
 // useAllowance changes the state in place, and returns what the balance must pay of a cost.
 // The allowance that others hold pays only what is beyond payable.
-func (src *source) useAllowance(s state, cost, payable int64, now span) (due int64) {
+func (src *source) useAllowance(s state, cost, payable int64, format8 bool, now span) (due int64) {
 	covered := min(cost, src.allowanceLeft(s), max(src.unheldAllowance(s), cost-payable))
 	if covered > 0 {
-		s[src.books].fields = fields{kind: books, value: s[src.books].value.plus(covered), mortal: true, deadline: src.periodEnd(s, now)}
+		old := s[src.books]
+		s[src.books].fields = fields{kind: books, value: old.value.plus(covered), mortal: true, deadline: src.periodEnd(s, now), endedList: old.endedList || src.last && !format8}
 	}
 	return cost - covered
 }
@@ -183,7 +185,7 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	}
 	s := slices.Clone(before)
 	for i, src := range sp.sources {
-		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), now); due > 0 {
+		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), format8, now); due > 0 {
 			s[src.key] = s[src.key].credit(-due)
 		}
 	}
@@ -271,6 +273,12 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		shares[i], more[i] = shares[i]-advanced[i]+backed, max(more[i]-backed, 0)
 	}
 	short := a.spend.divide(more, shares)
+	for i, src := range a.spend.sources {
+		if src.planned && s[src.books].endedList { // a SPEND that ended there owes what it took of this hold
+			owed := min(short, max(advanced[i]-funds[i], 0))
+			more[i], short = more[i]+owed, short-owed
+		}
+	}
 	more[len(more)-1] += short
 	unpaid := a.n
 	for i, src := range a.spend.sources {
@@ -278,7 +286,7 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		shares[i] = min(shares[i]+more[i], unpaid)
 		paid := min(ofBalances.amount-held, max(shares[i]-advanced[i], 0)) // by a balance that has gone
 		payable := min(s[src.key].value.plus(held).amount(), max(shares[i]-paid-advanced[i], 0))
-		s[src.key] = ofBalances.settleCounter(paid+src.useAllowance(s, shares[i]-paid, payable, now), s[src.key], c.joint.holdName)
+		s[src.key] = ofBalances.settleCounter(paid+src.useAllowance(s, shares[i]-paid, payable, at.format8, now), s[src.key], c.joint.holdName)
 		unpaid -= shares[i]
 	}
 	return a.showsSpent(s, true, shares, at.format8, now)

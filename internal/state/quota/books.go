@@ -57,7 +57,20 @@ type books struct {
 	slower    slowerPeriods
 	// closed are the periods before it in which anything was used, encoded, the latest first.
 	closed []byte
+	// endedList means that a SPEND whose last key this is has drawn on the allowance. See placeDebt.
+	endedList bool
+	// inFormat8 is not stored. It says by which rules they turn and are written.
+	inFormat8 bool
 }
+
+// The shape of books is one byte: twice the number of their slower periods, and one for endedList.
+const mostShape = 0x7f
+
+// pastBytes is the room of the closed and the slower periods together. One of the latter takes three bytes or more.
+const (
+	pastBytes = keptPeriods*maxPeriodBytes + maxSlowerBytes - 1
+	_         = uint(mostShape/2 - pastBytes/3)
+)
 
 const (
 	maxPeriodBytes = 2*7 + 3*9
@@ -68,14 +81,25 @@ const (
 func (b *books) decode(contents []byte) {
 	r := command.NewReader(contents)
 	b.carried, b.longestMs = int64(r.Uvarint()), int64(r.Uvarint())
-	b.slower.decode(&r)
+	shape := r.Uvarint()
+	b.slower, b.endedList = b.slower[:0], shape <= mostShape && shape%2 == 1
+	if shape <= mostShape {
+		b.slower.decode(&r, shape/2)
+	} else {
+		b.slower.decodeInFormat8(&r, shape)
+	}
 	b.open.decode(&r)
 	b.closed = append(b.closed[:0], r.Rest()...)
 }
 
 func (b *books) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.carried)), uint64(b.longestMs))
-	return append(b.open.append(b.slower.append(dst)), b.closed...)
+	if b.inFormat8 {
+		dst = b.slower.appendInFormat8(dst)
+	} else {
+		dst = b.slower.append(append(dst, byte(2*len(b.slower))+byte(oneIf(b.endedList))))
+	}
+	return append(b.open.append(dst), b.closed...)
 }
 
 // periods yields those in which anything was used, the latest first.
@@ -99,7 +123,10 @@ func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 	var next period
 	next.start, next.end = calendar.Period(nowMs)
 	if b.slower.forget(nowMs); calendar.LongestMs() < b.longestMs {
-		b.slower.add(slowerPeriod{b.open.end + b.longestMs, b.open.end, b.drawn()})
+		b.slower = append(b.slower, slowerPeriod{b.open.end + b.longestMs, b.open.end, b.drawn()})
+	}
+	if b.inFormat8 && len(b.slower) > slowerPeriodsOfFormat8 {
+		b.slower.join(slowerPeriodsOfFormat8 - 1)
 	}
 	carried := b.slower.carriedInto(next.start, nowMs)
 	if next.start < b.open.end && b.open.end <= nowMs {
@@ -112,6 +139,8 @@ func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 		}
 	}
 	b.open, b.carried, b.longestMs, b.closed = next, carried, calendar.LongestMs(), append(b.closed[:0], closed...)
+	b.endedList = b.endedList && carried > 0
+	b.slower.fit(pastBytes - len(closed))
 }
 
 // lengthen makes the open period last as long as that of a slower calendar. Otherwise a key whose
@@ -149,11 +178,12 @@ func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
 		record = remembered{}
 	}
 	a.decode(record.contents(command.TypeBooks))
+	a.inFormat8 = ks.format < format.Nine
 	a.found, a.hadPeriod, a.tried = record.deadline, a.open.end != 0, 0
 	// Only a restore that puts the time back can make it earlier than the open period.
 	now := c.nowMs()
 	a.turned = now >= a.open.end || now < a.open.start
-	if a.turned && ks.format >= format.Nine {
+	if a.turned && !a.inFormat8 {
 		a.turnOrResume(&p.Calendar, now)
 	} else if a.turned {
 		a.turnTo(&p.Calendar, now)

@@ -63,7 +63,7 @@ func (b *books) takeAhead(nowMs int64) (ahead []period) {
 // keepAhead puts them back beside the keptPeriods, in the room that those would take with the largest figures.
 func (b *books) keepAhead(ahead []period) {
 	for _, p := range ahead {
-		room := keptPeriods*maxPeriodBytes + maxSlowerBytes - len(b.slower.append(nil))
+		room := pastBytes - len(b.slower.append(nil))
 		if closed := append(p.append(nil), b.closed...); len(closed) <= room {
 			b.closed = closed
 		}

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -13,28 +14,38 @@ type slowerPeriod struct {
 	until, end, drawn int64
 }
 
-// slowerPeriods has those that still matter, and then zeros. The last stands for any number, and errs towards carrying too much.
-type slowerPeriods [2]slowerPeriod
+// slowerPeriods has those that still matter, the oldest first.
+type slowerPeriods []slowerPeriod
 
+// maxSlowerBytes holds any two. More take what the closed periods leave of their room.
 const maxSlowerBytes = 2 * (2*7 + 9)
 
-func (s *slowerPeriods) add(p slowerPeriod) {
-	to := &s[oneIf(s[0].until != 0)]
-	*to = slowerPeriod{max(to.until, p.until), max(to.end, p.end), max(to.drawn, p.drawn)}
+// join has one stand for itself and the next. That errs towards carrying too much.
+func (s *slowerPeriods) join(i int) {
+	p, q := (*s)[i], (*s)[i+1]
+	*s = slices.Replace(*s, i, i+2, slowerPeriod{max(p.until, q.until), max(p.end, q.end), max(p.drawn, q.drawn)})
+}
+
+// fit joins those that err least by it, until they take no more than so many bytes.
+func (s *slowerPeriods) fit(bytes int) {
+	excess := func(i int) int64 { return (*s)[i].drawn - (*s)[i+1].drawn }
+	for len(*s) > 1 && len(s.append(nil)) > bytes {
+		least := 0
+		for i := range len(*s) - 1 {
+			if excess(i) < excess(least) {
+				least = i
+			}
+		}
+		s.join(least)
+	}
 }
 
 func (s *slowerPeriods) forget(nowMs int64) {
-	var kept slowerPeriods
-	for _, p := range s {
-		if p.until > nowMs {
-			kept.add(p)
-		}
-	}
-	*s = kept
+	*s = slices.DeleteFunc(*s, func(p slowerPeriod) bool { return p.until <= nowMs })
 }
 
 // carriedInto is what counts against a calendar's present period, given its start.
-func (s *slowerPeriods) carriedInto(start, nowMs int64) (carried int64) {
+func (s slowerPeriods) carriedInto(start, nowMs int64) (carried int64) {
 	for _, p := range s {
 		if start < p.end && p.end <= nowMs {
 			carried = max(carried, p.drawn)
@@ -43,22 +54,19 @@ func (s *slowerPeriods) carriedInto(start, nowMs int64) (carried int64) {
 	return carried
 }
 
-func (s *slowerPeriods) append(dst []byte) []byte {
+func (s slowerPeriods) append(dst []byte) []byte {
+	var end int64
 	for _, p := range s {
-		if dst = binary.AppendUvarint(dst, uint64(p.until)); p.until == 0 {
-			break
-		}
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.end)), uint64(p.drawn))
+		dst = binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(dst, p.end-end), uint64(p.until-p.end)), uint64(p.drawn))
+		end = p.end
 	}
 	return dst
 }
 
-func (s *slowerPeriods) decode(r *command.Reader) {
-	*s = slowerPeriods{}
-	for i := range s {
-		if s[i].until = int64(r.Uvarint()); s[i].until == 0 {
-			break
-		}
-		s[i].end, s[i].drawn = int64(r.Uvarint()), int64(r.Uvarint())
+func (s *slowerPeriods) decode(r *command.Reader, count uint64) {
+	var end int64
+	for range count {
+		end += r.Varint()
+		*s = append(*s, slowerPeriod{end + int64(r.Uvarint()), end, int64(r.Uvarint())})
 	}
 }

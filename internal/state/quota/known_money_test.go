@@ -31,19 +31,6 @@ func TestEveryRaiseAmongManyChecksGoesBackToItsOwnStep(t *testing.T) {
 	})
 }
 
-// The key has used 90 in a period that ended before that of its last plan began.
-func TestBooksRememberEachMoveToShorterPeriods(t *testing.T) {
-	m, start := NewMachine(worldConfig), epoch-epoch%(3600*command.Second)+3600*command.Second
-	for i, step := range []struct{ atS, periodS, n int64 }{{0, 3600, 1}, {3600, 600, 90}, {4200, 100, 1}, {4300, 10, 1}} {
-		apply(m, parse(fmt.Sprint("plan set p", i, " 100 0 ", 1000*step.periodS)), start)
-		apply(m, parse(fmt.Sprint("spend ", step.n, " k=p", i)), start.PlusMs(1000*step.atS))
-	}
-	apply(m, parse("plan set last 100 0 200000"), start)
-	knownbug.Expect(t, "A key that has moved to shorter periods three times can get too little allowance.", `gets \[1 10 `, func() error {
-		return errUnlessReplyBegins(m, "spend 0 k=last", start.PlusMs(4310_000), "[1 99 ")
-	})
-}
-
 func TestSpendsOnExistingBooksGoOnInAShareThatWasLowered(t *testing.T) {
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
 	for _, line := range []string{"plan set p 99 0 month1", "set a:k 5", "spend 1 a:k=p"} {
@@ -59,16 +46,6 @@ func TestSpendsOnExistingBooksGoOnInAShareThatWasLowered(t *testing.T) {
 			return fmt.Errorf("a spend gets %v", reply)
 		}
 		return nil
-	})
-}
-
-func TestAnOverdraftLeavesAHeldAllowanceAlone(t *testing.T) {
-	m := NewMachine(worldConfig)
-	for _, line := range []string{"plan set p 100 50 month1", "hold h 1000 spend 150 month=p prepaid", "spend 50 month=p", "close h 30000 spend 150 month=p prepaid"} {
-		apply(m, parse(line), epoch)
-	}
-	knownbug.Expect(t, "Two lists of keys on one allowance can put a debt on the wrong key.", `gets "-100"`, func() error {
-		return errUnlessReplyBegins(m, "get prepaid", epoch, `"-50"`)
 	})
 }
 

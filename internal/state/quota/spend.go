@@ -298,6 +298,7 @@ func (s *spending) enter(i int, cost int64) (due int64) {
 	case s.all.ops[i].UsesBooks():
 		a.enter(&a.open.allowance, covered)
 		a.enter(&a.open.balance, cost-covered)
+		a.endedList = a.endedList || covered > 0 && i == src.end-1 && !s.ofFormat8
 	case a != nil:
 		a.enter(&a.open.others, cost)
 	}
@@ -316,7 +317,7 @@ func (s *spending) settle() {
 		for i := first; i < end; i++ {
 			s.claim(i)
 		}
-		short := s.divide(first, s.all.cells)
+		short := s.placeDebt(first, s.divide(first, s.all.cells))
 		s.all.ops[end-1].N += short
 		for i := first; i < end; i++ {
 			op, src := &s.all.ops[i], &s.sources[i]
@@ -324,6 +325,18 @@ func (s *spending) settle() {
 			op.N, unpaid = s.enter(i, src.share), unpaid-src.share
 		}
 	}
+}
+
+// placeDebt is for a close that finds too little in all its keys, and returns what the last must owe. A SPEND that ends at an
+// earlier key makes no debt while any allowance is left, even if that is held. What it so took of this hold is that key's debt.
+func (s *spending) placeDebt(first int, short int64) (left int64) {
+	for i := first; i < s.sources[first].end-1; i++ {
+		if op, src := &s.all.ops[i], &s.sources[i]; op.UsesBooks() && src.account.endedList {
+			taken := min(short, s.draws[i].advanced-src.claimed)
+			op.N, short = op.N+taken, short-taken
+		}
+	}
+	return short
 }
 
 // claim begins a source's share with what its hold has. The allowance may have been cut since.
