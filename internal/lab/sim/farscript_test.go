@@ -9,13 +9,27 @@ import (
 )
 
 func TestAScriptThatUsesTheTimeRunsAtADistantReplica(t *testing.T) {
+	for _, lag := range []time.Duration{120 * ms, 200 * ms, 250 * ms} {
+		if err := runScriptsAtADistance(t, lag, time.Second); err != nil {
+			t.Error(err)
+		}
+	}
+	if err := runScriptsAtADistance(t, 350*ms, 3*time.Second); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "At a distant replica, a script that uses the time needs a deadline for two runs.", "got TRYAGAIN", func() error {
+		return runScriptsAtADistance(t, 350*ms, time.Second)
+	})
+}
+
+func runScriptsAtADistance(t *testing.T, lag, deadline time.Duration) error {
 	shape := plainShape(5)
-	shape.deadline, shape.electionTimeout, shape.barrierEvery = time.Second, 100*ms, time.Second
+	shape.deadline, shape.electionTimeout, shape.barrierEvery = deadline, 100*ms, time.Second
 	s := newStory(shape)
 	s.heal(s.machines)
 	s.requireAnswers(s.machines)
 	far := s.machines[(s.coordinator().id+1)%len(s.machines)]
-	s.do(fmt.Sprint("lag ", far.id, " <> * 200ms"))
+	s.do(fmt.Sprint("lag ", far.id, " <> * ", lag))
 	s.runFor(4 * time.Second)
 	ask := func(c spoken) *request {
 		r := s.dial(far).send(c.args, c.command)
@@ -25,10 +39,10 @@ func TestAScriptThatUsesTheTimeRunsAtADistantReplica(t *testing.T) {
 	if plain := ask(window("w", 1, 9, dayMs)); !plain.ran() || s.err != nil {
 		t.Fatal(outcome(plain), s.err)
 	}
-	knownbug.Expect(t, "A script that uses the time never runs at a distant replica.", "got TRYAGAIN", func() error {
-		if r := ask(inScript(window("w", 1, 9, dayMs))); !r.ran() {
-			return fmt.Errorf("it got %s", outcome(r))
+	for range 5 {
+		if r := ask(inScript(window("w", 1, 9, dayMs))); !r.ran() || s.err != nil {
+			return fmt.Errorf("at %v it got %s: %v", lag, outcome(r), s.err)
 		}
-		return nil
-	})
+	}
+	return nil
 }

@@ -41,10 +41,7 @@ func TestAScriptNeedsNoRoomForWhatOnlyAnOldValueWouldWrite(t *testing.T) {
 	s.ask(0, command.Op{Kind: command.KindSet, Key: budget}.Append(nil))
 	source := "if redis.call('get', KEYS[1]) == '0' then return 0 end redis.call('set', KEYS[2], string.rep('x', 500)) return 1"
 	reply := s.ask(4, new(script.Builder).Eval([]byte(source), [][]byte{budget, []byte("a:receipt")}, nil, false))
-	knownbug.Expect(t, "A script can get `OOM` for a write that only an old value leads to.", `gets OOM`, func() error {
-		if reply != "0" {
-			return fmt.Errorf("it gets %s", reply)
-		}
-		return nil
-	})
+	if reply != "0" {
+		t.Errorf("it gets %s", reply)
+	}
 }

@@ -39,6 +39,9 @@ func InsistFor(ms int64) Insistence {
 	return i
 }
 
+// IsRounded reports one of over 250 ms. Only a runner that is far from the other replicas asks for so long.
+func (i Insistence) IsRounded() bool { return i > exactInsistence }
+
 // Ms is how long it lasts.
 func (i Insistence) Ms() int64 {
 	if i <= exactInsistence {

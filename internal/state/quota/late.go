@@ -35,12 +35,20 @@ const lateCommit, lateInsistingCommit = 30 * command.Second / 1000, 100 * comman
 func (cm *committer) stampOfCommit(h *command.CommitHead) command.Time {
 	allowed := lateCommit
 	if h.Insists != 0 && !h.Timeless {
-		allowed = lateInsistingCommit
+		allowed = lateInsistingCommit + cm.distanceOf(h)
 	}
 	if cm.format >= format.Eight && cm.stamp > h.Stamp+allowed && (h.Timeless || cm.late.by > 0) {
 		return cm.stamp
 	}
 	return h.Stamp
+}
+
+// distanceOf is at most the round trip of a distant runner, which insists for eight of those, rounded up to twice that.
+func (cm *committer) distanceOf(h *command.CommitHead) command.Time {
+	if cm.format < format.Nine || !h.Insists.IsRounded() {
+		return 0
+	}
+	return command.Time(h.Insists.Ms()) * command.Millisecond / 16
 }
 
 // IsStaleCommit reports whether a valid command is a commit that should run again, and not be proposed at that

@@ -330,19 +330,31 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 	r.holdResult(t, -1)
 	if reply.NeedsRunner() {
 		r.totals.Conflicts++
-		if t.reply, t.commit, t.overtaken = nil, nil, t.command.IsRead(); t.runs >= politeRuns && !t.overtaken {
+		if t.reply, t.commit, t.overtaken = nil, nil, t.command.IsRead(); t.runs >= r.politeRuns() && !t.overtaken {
 			t.insists = r.insistence(r.now - t.startedAt)
 		}
 		r.waiting.release(t, false)
 		return
 	}
-	if reply.Code() == command.CodeOOM && t.couldSpareRoom && t.lackOfRoom == nil {
-		r.trace.Print(tracelog.Spared)
-		t.reply, t.commit, t.lackOfRoom = nil, nil, slices.Clone(reply)
+	// The replica has read the keys before it refused, so another run no longer goes by old values.
+	if reply.Code() == command.CodeOOM && t.lackOfRoom == nil && (t.couldSpareRoom || !t.refused) {
+		if t.couldSpareRoom {
+			r.trace.Print(tracelog.Spared)
+			t.lackOfRoom = slices.Clone(reply)
+		}
+		t.reply, t.commit, t.refused = nil, nil, true
 		r.waiting.release(t, false)
 		return
 	}
 	r.finish(t, t.answer(reply))
+}
+
+// politeRuns are fewer at a distant replica, where a caller's patience lasts for few runs.
+func (r *Runner) politeRuns() int {
+	if r.host.Distance() > mostInsist {
+		return 1
+	}
+	return politeRuns
 }
 
 // insistence follows from how long a run has taken. A slow script gains nothing beyond mostInsist, but a distant one does.

@@ -56,6 +56,8 @@ type task struct {
 	// couldSpareRoom is of its latest run. lackOfRoom is the refusal since which it spares what it can.
 	couldSpareRoom bool
 	lackOfRoom     command.Reply
+	// refused means that one of its commits has found no room.
+	refused bool
 	place
 
 	// What its latest run came to.
