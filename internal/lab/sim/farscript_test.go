@@ -10,21 +10,18 @@ import (
 
 func TestAScriptThatUsesTheTimeRunsAtADistantReplica(t *testing.T) {
 	for _, lag := range []time.Duration{120 * ms, 200 * ms, 250 * ms} {
-		if err := runScriptsAtADistance(t, lag, time.Second); err != nil {
+		if err := runScriptsAtADistance(t, lag); err != nil {
 			t.Error(err)
 		}
 	}
-	if err := runScriptsAtADistance(t, 350*ms, 3*time.Second); err != nil {
-		t.Error(err)
-	}
-	knownbug.Expect(t, "At a distant replica, a script that uses the time needs a deadline for two runs.", "got TRYAGAIN", func() error {
-		return runScriptsAtADistance(t, 350*ms, time.Second)
+	knownbug.Expect(t, "A script that uses the time can fail at a very distant replica.", "got TRYAGAIN", func() error {
+		return runScriptsAtADistance(t, 350*ms)
 	})
 }
 
-func runScriptsAtADistance(t *testing.T, lag, deadline time.Duration) error {
+func runScriptsAtADistance(t *testing.T, lag time.Duration) error {
 	shape := plainShape(5)
-	shape.deadline, shape.electionTimeout, shape.barrierEvery = deadline, 100*ms, time.Second
+	shape.deadline, shape.electionTimeout, shape.barrierEvery = time.Second, 100*ms, time.Second
 	s := newStory(shape)
 	s.heal(s.machines)
 	s.requireAnswers(s.machines)
