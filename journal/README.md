@@ -932,3 +932,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4304: [A rewind let an older plan win](4304-a-rewind-let-an-older-plan-win.md)
 - 4705: [A stalled download held a restore](4705-a-stalled-download-held-a-restore.md)
 - 4706: [The times of two clusters were compared](4706-the-times-of-two-clusters-were-compared.md)
+- 4200: [A large transaction gets its step from a WATCH](4200-a-large-transaction-gets-its-step-from-a-watch.md)
+- 4201: [Books keep more moves to shorter periods](4201-books-keep-more-moves-to-shorter-periods.md)
+- 4202: [A debt falls on the key whose overdraft was used](4202-a-debt-falls-on-the-key-whose-overdraft-was-used.md)
+- 4203: [A script runs again before it gets OOM](4203-a-script-runs-again-before-it-gets-oom.md)
+- 4204: [A distant replica runs scripts that use the time](4204-a-distant-replica-runs-scripts-that-use-the-time.md)
