@@ -65,6 +65,17 @@ func (w *world) copyOfPool(copied []*machine) *world {
 	return after
 }
 
+// rebootTwinsOf is for a copy of the pool that some machines are in.
+func (w *world) rebootTwinsOf(machines []*machine) (twins []*machine) {
+	for _, m := range machines {
+		twin := w.addressee(m.id)
+		twin.crash()
+		twin.start()
+		twins = append(twins, twin)
+	}
+	return twins
+}
+
 // updateFlags is an operator who brings those of some machines up to date. They count from the next start.
 func (c *changes) updateFlags() {
 	for _, m := range c.all {
@@ -134,13 +145,7 @@ func (w *world) rehearseInPool() {
 	}
 	w.reached["rehearsed the loss of a minority"]++
 	after := w.copyOfPool(kept)
-	var twins []*machine
-	for _, m := range kept {
-		twin := after.addressee(m.id)
-		twin.crash()
-		twin.start()
-		twins = append(twins, twin)
-	}
+	twins := after.rebootTwinsOf(kept)
 	var serving []*machine
 	recovered := after.runUntil(recoveryLimit, func() bool {
 		serving = slices.DeleteFunc(slices.Clone(after.voters()), func(m *machine) bool { return !slices.Contains(twins, m) })

@@ -55,13 +55,7 @@ func (s *splits) rehearseInGroups(groups [][]*machine) {
 	}
 	s.reached["rehearsed the loss of a minority of each group"]++
 	after := s.copyOfStore(kept)
-	var twins []*machine
-	for _, m := range kept {
-		twin := after.addressee(m.id)
-		twin.crash()
-		twin.start()
-		twins = append(twins, twin)
-	}
+	twins := after.rebootTwinsOf(kept)
 	childHasServed := s.hasServed(groups[len(groups)-1])
 	for _, key := range slices.Concat(plainKeys, richKeys) {
 		after.readFromOwner(key, twins, !childHasServed)

@@ -97,7 +97,11 @@ func majorityTimeOf(voters []*machine) command.Time {
 
 // distance is the longest that any replica takes its round trip to a majority to be.
 func (w *world) distance() (longest time.Duration) {
-	for _, m := range w.voters() {
+	voters := w.voters()
+	if w.children != nil { // each group has its own
+		voters = slices.DeleteFunc(slices.Concat(w.machines, w.followers), func(m *machine) bool { return m.process == nil || !m.process.votes() })
+	}
+	for _, m := range voters {
 		if p := m.process; p != nil && p.node != nil {
 			longest = max(longest, p.node.Distance())
 		}
