@@ -16,7 +16,7 @@ func isMarked(prefix string) bool { return strings.HasPrefix(prefix, mark) }
 // meet reports whether a key can have both prefixes.
 func meet(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
 
-// Screened returns the ownership for a user who sees only the keys under some prefixes. If those do not fit a list, nothing is hidden.
+// Screened returns the ownership for a user who sees only the keys under some prefixes.
 func (o *Ownership) Screened(seen []string) *Ownership {
 	hides := func(prefix string) bool {
 		return !slices.ContainsFunc(seen, func(own string) bool { return meet(own, prefix) })
@@ -32,9 +32,7 @@ func (o *Ownership) Screened(seen []string) *Ownership {
 		}
 	}
 	slices.Sort(screened.Prefixes)
-	if screened.Prefixes = slices.Compact(screened.Prefixes); screened.Store.check() != nil {
-		return o
-	}
+	screened.Prefixes = slices.Compact(screened.Prefixes)
 	return &screened
 }
 

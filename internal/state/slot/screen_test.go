@@ -1,6 +1,8 @@
 package slot
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -24,6 +26,20 @@ func TestGroupsMayShowAUserDifferentPartsOfOneListOfPrefixes(t *testing.T) {
 	} {
 		if _, err := NewMap(claims); err == nil {
 			t.Errorf("%q and %q pass for one list", claims[0].Ownership.Prefixes, claims[1].Ownership.Prefixes)
+		}
+	}
+}
+
+func TestAUserWithManyPrefixesIsShownNoOthers(t *testing.T) {
+	o, _ := NewOwnership(Store{Name: "eu", Prefixes: []string{"own7:", "secret:"}}, Part(0, 1))
+	var own []string
+	for i := range 1000 {
+		own = append(own, fmt.Sprintf("own%d:", i))
+	}
+	for _, shown := range []*Ownership{o.Screened(own), o.Screened(own).Unmarked()} {
+		got, err := ParseOwnership(shown.Encode())
+		if err != nil || slices.Contains(got.Prefixes, "secret:") || !got.KeepsTogether([]byte("own7:")) || !got.Knows("own999:") {
+			t.Errorf("the user is shown %.100q: %v", shown.Encode(), err)
 		}
 	}
 }

@@ -49,6 +49,9 @@ const (
 // NewStore takes the prefixes in any order.
 func NewStore(name string, prefixes []string) (Store, error) {
 	s := Store{Name: name, Prefixes: slices.Compact(slices.Sorted(slices.Values(prefixes)))}
+	if s.isScreened() {
+		return s, fmt.Errorf("%q cannot be a prefix", mark+mark)
+	}
 	return s, s.check()
 }
 
@@ -58,7 +61,7 @@ func (s *Store) check() error {
 	if s.Name == "" || len(s.Name) > maxNameBytes || strings.ContainsFunc(s.Name, unprintable) {
 		return fmt.Errorf("a store's name is 1 to %d ASCII characters without spaces, and not %q", maxNameBytes, s.Name)
 	}
-	if len(strings.Join(s.Prefixes, ",")) > maxPrefixesBytes {
+	if !s.isScreened() && len(strings.Join(s.Prefixes, ",")) > maxPrefixesBytes {
 		return fmt.Errorf("the prefixes that stay together may take %d bytes in all; put the others in braces, as in {acme}", maxPrefixesBytes)
 	}
 	for i, prefix := range s.Prefixes {
