@@ -121,3 +121,16 @@ func TestARewindKeepsTheVersionsOfPlansThatComeFromBeside(t *testing.T) {
 	must(t, c.Edges[0].Start())
 	connect(t, c.Replicas[1]).await("TH.SPEND {c} 0 PLAN pro", "[1 5 ")
 }
+
+func TestARestoredGroupKeepsThePlansThatItsNeighbourHasMissed(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, threeGroups(1))
+	edge := connect(t, c.Edges[0])
+	edge.expect("TH.PLAN SET pro ALLOWANCE 100", "OK", "TH.PLAN SET ended ALLOWANCE 1", "OK")
+	older := backUpAlone(t, c.Replicas[1])
+	edge.expect("TH.PLAN SET pro ALLOWANCE 5", "OK", "TH.PLAN SET new ALLOWANCE 7", "OK", "TH.PLAN DEL ended", "1")
+	c.Edges[0].Kill()
+	restoreFrom(t, c.Replicas[0], backUpAlone(t, c.Replicas[0]), "--beside", older)
+	connect(t, c.Replicas[0]).expect("TH.SPEND {b} 0 PLAN pro", "[1 5 ", "TH.SPEND {b} 0 PLAN new", "[1 7 ", "TH.SPEND {b} 0 PLAN ended", "ERR no plan")
+}

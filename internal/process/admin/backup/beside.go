@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -68,8 +69,8 @@ func isPlan(e *quota.Entry) bool {
 	return ok && e.Kind == quota.EntryOnce
 }
 
-// plansIn returns those that replace all of a restored group's own. One of them may have been deleted before a first split, which leaves no record.
-func plansIn(path string) (plans restored, err error) {
+// plansBeside returns the plans in a file, but for those of which the restored group has a later version. The other group may have missed a change too.
+func plansBeside(path string, own restored) (plans restored, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return plans, err
@@ -79,11 +80,27 @@ func plansIn(path string) (plans restored, err error) {
 	if err != nil {
 		return plans, err
 	}
+	entries, versions := map[string][]byte{}, map[string]uint64{}
+	take := func(e *quota.Entry) { entries[string(e.Key)], versions[string(e.Key)] = e.Append(nil), e.Fingerprint }
 	_, _, err = b.read(func(int, int) {}, func(e *quota.Entry, _ bool) error {
 		if isPlan(e) {
-			plans.add(e)
+			take(e)
 		}
 		return nil
 	})
+	for _, block := range own.blocks {
+		err = errors.Join(err, quota.ReadEntries(block, func(e *quota.Entry) error {
+			if e.Fingerprint > versions[string(e.Key)] {
+				take(e)
+			}
+			return nil
+		}))
+	}
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		err = errors.Join(err, quota.ReadEntries(entries[name], func(e *quota.Entry) error {
+			plans.add(e)
+			return nil
+		}))
+	}
 	return plans, err
 }

@@ -57,10 +57,12 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if r.Rewind != nil {
 		by = *r.Rewind
 	}
-	var s restored
+	var s, ownPlans restored
 	cut, summary, err := b.read(progress, func(e *quota.Entry, _ bool) error {
 		if len(r.Beside) == 0 || !isPlan(e) {
 			s.add(e)
+		} else {
+			ownPlans.add(e)
 		}
 		return nil
 	})
@@ -106,10 +108,14 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		ownership.Former = former
 	}
 	if len(r.Beside) > 0 {
+		// A deletion before a first split leaves no record, and versions from a time that was ahead prove nothing.
+		if ownership == nil || by > 0 {
+			ownPlans = restored{}
+		}
 		if ownership, err = r.slotsBeside(ownership, cover); err != nil {
 			return summary, err
 		}
-		plans, err := plansIn(r.Beside[0])
+		plans, err := plansBeside(r.Beside[0], ownPlans)
 		if err != nil {
 			return summary, fmt.Errorf("--beside %s: %w", r.Beside[0], err)
 		}
