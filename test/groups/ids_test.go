@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -55,4 +56,25 @@ func TestAHoldOnALongKeyThatWasOpenAtASplitIsForgotten(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAGoClientBehindAnEdgeUsesIDsInAGroupWhoseTimeIsAhead(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, threeGroups(1))
+	c.Edges[0].Kill()
+	restoreFrom(t, c.Replicas[2], backUpAlone(t, c.Replicas[2]), "--rewind=-1m", "--whole-store")
+	bringUp(t, c.Edges[0])
+	connect(t, c.Edges[0]).await("DBSIZE", "0")
+	native := dial(t, c.Edges[0].Addr)
+	for _, key := range []string{"a", "a", "b", "b"} {
+		ctx := localtest.Context(t)
+		got, err := native.Once("id", 10*time.Minute).Incr(ctx, key, 1)
+		for err != nil && ctx.Err() == nil {
+			got, err = native.Once("id", 10*time.Minute).Incr(ctx, key, 1)
+		}
+		if got != 1 || err != nil {
+			t.Fatalf("%s is %d: %v", key, got, err)
+		}
+	}
 }

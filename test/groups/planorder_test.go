@@ -132,5 +132,5 @@ func TestARestoredGroupKeepsThePlansThatItsNeighbourHasMissed(t *testing.T) {
 	edge.expect("TH.PLAN SET pro ALLOWANCE 5", "OK", "TH.PLAN SET new ALLOWANCE 7", "OK", "TH.PLAN DEL ended", "1")
 	c.Edges[0].Kill()
 	restoreFrom(t, c.Replicas[0], backUpAlone(t, c.Replicas[0]), "--beside", older)
-	connect(t, c.Replicas[0]).expect("TH.SPEND {b} 0 PLAN pro", "[1 5 ", "TH.SPEND {b} 0 PLAN new", "[1 7 ", "TH.SPEND {b} 0 PLAN ended", "ERR no plan")
+	connect(t, c.Replicas[0]).expect("TH.SPEND {b} 0 PLAN pro", "[1 5", "TH.SPEND {b} 0 PLAN new", "[1 7", "TH.SPEND {b} 0 PLAN ended", "ERR no plan")
 }

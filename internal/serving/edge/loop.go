@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 )
@@ -97,6 +98,7 @@ func (e *Edge) publish(now time.Duration) {
 	if clock := e.router.ClockAtZero(now); !clock.IsZero() {
 		e.clockOffset.Store(clock.UnixNano())
 	}
+	e.presentSkews(upstream.EncodeSkews(e.router.Skews(now)))
 	e.ready.Store(ready)
 	e.hasOldGroup.Store(slices.ContainsFunc(e.groupsInUse(), (*group).isOld))
 	e.chains.Store(!slices.ContainsFunc(e.groupsInUse(), func(g *group) bool { return g.Client().Format() < format.Eight }))

@@ -52,7 +52,16 @@ func (e *Edge) present(view *route.View) {
 
 	p := presenceOf(view, e.groups[0].cluster, e.presence.Load())
 	p.Members, p.Successions = upstream.EncodeMembers(view.Members), view.Successions
+	p.Skews = e.presence.Load().Skews
 	e.presence.Store(p)
+}
+
+func (e *Edge) presentSkews(skews string) {
+	if last := e.presence.Load(); skews != last.Skews {
+		p := *last
+		p.Skews = skews
+		e.presence.Store(&p)
+	}
 }
 
 func presenceOf(view *route.View, lone uint64, last *submit.Presence) *submit.Presence {

@@ -1,31 +1,45 @@
 package route
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
-func TestAGoClientsIDEndsOnTimeInAGroupWhoseTimeIsAhead(t *testing.T) {
-	w := newWorld(t, "")
-	w.groups[2].skew = 3 * time.Second
-	w.connect(0, 1, 2)
-	try := func(number uint64) (tag int) {
-		once := w.translate("TH.ONCE id 1000 INCR a")
-		once.SetArrival(command.Time(w.router.ClockAtZero(w.now).Add(w.now).UnixNano()))
-		return w.submit(command.AppendNumbered(nil, once, command.NewSessionID(command.Time(zero.UnixNano()), 1), number, 0))
-	}
-	w.expect(try(1), "1")
-	w.run(2 * time.Second)
-	again := try(2)
-	w.run(5 * time.Millisecond)
-	knownbug.Expect(t, "Behind an edge, a Go client's ids go by other groups' time.", "still gets the reply 1", func() error {
-		if w.replies[again] != "2" {
-			return fmt.Errorf("a second after its end it still gets the reply %s", w.replies[again])
-		}
-		return nil
+// sayAsGoClient has a new client, which takes the world's router for an edge, number and date a command.
+func (w *world) sayAsGoClient(line string) (tag int) {
+	edge := NewGroup("the edge", session.Config{Replicas: 1, Seed: [32]byte{1: byte(1 + len(w.replies))}})
+	client := New([]*Group{edge}, "")
+	pong := session.Pong{Clock: w.router.ClockAtZero(w.now).Add(w.now), Ready: true, Cluster: 9, Format: format.First}
+	pong.Skews.Groups = w.router.Skews(w.now)
+	edge.LinkUp(w.now, 0, pong, &slot.Ownership{Store: w.router.View().Map.Store, Ranges: slot.Set{slot.Part(0, 1)}})
+	client.Submit(w.now, new(Source), submit.Pack(nil).Append(0, w.translate(line)), submit.Terms{})
+	tag = -1
+	client.Flush(w.now, func(_ int, out *session.Effects) {
+		_, numbered, _, _ := out.Sends[0].Commands.Next()
+		w.terms.Date = out.Sends[0].Date
+		tag = w.submit(numbered)
 	})
+	return tag
+}
+
+func TestAGoClientsIDsAndHoldsGoByTheirOwnGroupsTime(t *testing.T) {
+	for _, skew := range []time.Duration{3 * time.Second, 20 * time.Second, -3 * time.Second} {
+		for _, key := range keys {
+			w := newWorld(t, "")
+			w.groups[2].skew = skew
+			w.connect(0, 1, 2)
+			once := "TH.ONCE id 1000 INCR " + key
+			w.expect(w.sayAsGoClient(once), "1")
+			w.run(900 * time.Millisecond)
+			w.expect(w.sayAsGoClient(once), "1")
+			w.run(200 * time.Millisecond)
+			w.expect(w.sayAsGoClient(once), "2")
+			w.expect(w.sayAsGoClient("TH.RESERVE "+key+" h 1 1000"), "[1 1")
+		}
+	}
 }

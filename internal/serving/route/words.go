@@ -38,6 +38,9 @@ func (g *Group) vet(now time.Duration, replica int, pong session.Pong, o *slot.O
 	if g.isTorn(pong.Cluster, o) || g.parent != nil && !g.mayBeChild(pong.Cluster, o) {
 		pong.Cluster, pong.Ready = 0, false
 	}
+	if o != nil {
+		pong.Skews.Store = &o.Store
+	}
 	return pong
 }
 

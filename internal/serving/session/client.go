@@ -154,6 +154,7 @@ type Client struct {
 	withheld    time.Duration // of the lead of the link that told it
 	clockSince  time.Duration // when that was first heard
 	readings    readings
+	skews       Skews
 	scratch     []byte
 	linking     linking
 

@@ -66,7 +66,7 @@ func (c *Client) date(body command.Command, arrivedAt time.Duration) {
 		if gain <= mostJitter {
 			latest, gain = latest.Add(-gain), 0
 		}
-		part.SetDoubtfulArrival(command.Time(latest.UnixNano()), gain)
+		part.SetDoubtfulArrival(command.Time(latest.Add(c.skews.aheadFor(body)).UnixNano()), gain)
 	}
 }
 
@@ -78,8 +78,9 @@ func (c *Client) dateOfReserve(now time.Duration, next admit.Command) (date comm
 	if next.Date == 0 && next.Earliest < c.clockSince {
 		return 0, false
 	}
-	next.DateBy(command.Time(c.Clock(next.Earliest).Add(-c.gainSince(next.Earliest)).UnixNano()))
-	return next.Date - next.Date%reserveDateStep, !next.ReservesLate(command.Time(c.Clock(now).UnixNano()))
+	ahead := c.skews.aheadFor(next.Body)
+	next.DateBy(command.Time(c.Clock(next.Earliest).Add(ahead - c.gainSince(next.Earliest)).UnixNano()))
+	return next.Date - next.Date%reserveDateStep, !next.ReservesLate(command.Time(c.Clock(now).Add(ahead).UnixNano()))
 }
 
 // cameBeforeTheTime reports a try that may have come before the first pong. None can date it, since a freeze until then leaves no trace.
@@ -101,11 +102,15 @@ func (c *Client) noteLeap(l *link, said time.Time, mostDelay time.Duration) {
 	if last := l.latest; !last.clockAtZero.IsZero() && said.Sub(last.clockAtZero) > mostJitter+(l.saidAt-last.until)/driftPart {
 		for _, r := range c.flying {
 			if cmd := r.command; r.live() && cmd.hasID && said.Sub(cmd.datedBy) > mostJitter {
-				cmd.sawLeap, cmd.misdated = true, cmd.misdated || cmd.awaitsTimeFrom(l)
+				cmd.noteLeap(l)
 			}
 		}
 	}
 	l.latest, l.timeAskedAt = reading{said.Add(mostDelay), l.saidAt}, l.saidAt-mostDelay
+}
+
+func (cmd *pending) noteLeap(l *link) {
+	cmd.sawLeap, cmd.misdated = true, cmd.misdated || cmd.awaitsTimeFrom(l)
 }
 
 // awaitsTimeFrom reports whether a try has gone to a link, and no pong has yet borne out its date. One that left

@@ -27,6 +27,7 @@ type Pong struct {
 	Election time.Duration
 	// Members are the groups that an edge has heard, if its store has any.
 	Members []Member
+	Skews   Skews
 }
 
 // Health is the client's opinion of a replica. Lower is better.

@@ -20,6 +20,8 @@ type Presence struct {
 	// Members is an edge's session.Members, as a pong has them. Its clients must connect again when Successions changes.
 	Members     string
 	Successions int
+	// Skews is an edge's session.Skews, as a pong has them.
+	Skews string
 	// Serves means that it takes that cluster's commands.
 	Serves bool
 }

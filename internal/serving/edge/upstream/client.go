@@ -157,6 +157,8 @@ func readPong(payload []byte) (Pong, error) {
 			for range r.Count(9) {
 				pong.Members = append(pong.Members, session.Member{Rank: r.Uint(), Cluster: r.Fixed()})
 			}
+		case frame.SkewsMark:
+			pong.Skews.Groups, err = readSkews(r)
 		case frame.NineMark:
 			pong.IsOldEdge = false
 		case frame.ElectionMark:

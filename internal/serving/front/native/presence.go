@@ -112,6 +112,9 @@ func withGroups(tail wire.Writer, p *submit.Presence) wire.Writer {
 	if format.Number(tail[0]) >= format.Nine {
 		tail.Byte(frame.NineMark)
 	}
+	if p.Skews != "" {
+		tail = append(append(tail, frame.SkewsMark), p.Skews...)
+	}
 	return tail
 }
 

@@ -38,8 +38,9 @@
 // In a hello, a replica of a group follows that with OwnershipMark, a length and its slot.Ownership. If that changes, the
 // new one comes ahead of any later pong or answer. So no client takes a part of the store for the whole.
 // A hello or a pong of a group may go on with PlansMark and the hash of its plans, in 8 bytes, and with ElectionMark and that timeout, in ns.
-// That of an edge with groups ends with MembersMark, their count, and each one's rank and its cluster's name, in 8 bytes.
-// NineMark comes last if the format is 9 or later. An edge of version 0.2 passes that format on without knowing it, and lacks the mark.
+// That of an edge with groups goes on with MembersMark, their count, and each one's rank and its cluster's name, in 8 bytes.
+// NineMark follows if the format is 9 or later. An edge of version 0.2 passes that format on without knowing it, and lacks the mark.
+// If an edge's groups differ in their times, SkewsMark comes last, with a count, and for each such group its slots as text and its lead in ns, in 8 bytes.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
 //
@@ -113,7 +114,7 @@ const (
 )
 
 // A mark says what comes next in the tail of a hello or a pong. A reader stops at one that it does not know.
-const OwnershipMark, PlansMark, MembersMark, ElectionMark, NineMark = 1, 2, 3, 4, 5
+const OwnershipMark, PlansMark, MembersMark, ElectionMark, NineMark, SkewsMark = 1, 2, 3, 4, 5, 6
 
 // ErrMalformed ends the connection of a peer that breaks the rules.
 var ErrMalformed = errors.New("malformed frame")

@@ -1,0 +1,49 @@
+package session
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// An edge with groups tells their median time, but each group judges a date by its own. So the edge also tells which groups differ.
+
+// Skew is how far the time of a group is ahead of that in an edge's pong.
+type Skew struct {
+	Slots slot.Set
+	Ahead time.Duration
+}
+
+// Skews has those of the groups that differ.
+type Skews struct {
+	Store  *slot.Store
+	Groups []Skew
+}
+
+// aheadFor returns the skew of a command's group.
+func (all Skews) aheadFor(body command.Command) time.Duration {
+	if len(all.Groups) == 0 || all.Store == nil {
+		return 0
+	}
+	at := all.Store.Of(body)
+	for _, s := range all.Groups {
+		if at < slot.Count && s.Slots.Has(at) {
+			return s.Ahead
+		}
+	}
+	return 0
+}
+
+// takeSkews takes those of a link's last pong. One that has grown is a leap for the tries that are on their way to that group.
+func (c *Client) takeSkews(l *link) {
+	if len(c.skews.Groups)+len(l.said.Skews.Groups) == 0 {
+		return
+	}
+	for _, r := range c.flying {
+		if cmd := r.command; r.live() && cmd.hasID && l.said.Skews.aheadFor(cmd.body)-c.skews.aheadFor(cmd.body) > mostJitter {
+			cmd.noteLeap(l)
+		}
+	}
+	c.skews = l.said.Skews
+}
