@@ -13,3 +13,5 @@
 **The tests.** `sim.TestSeedsOfPlansThatHaveFailed`, `checkpoint.TestAnAwaitedMergeRunsFreelyOnceCommandsHaveStopped`. The test of the pace under commands now lets its log grow, as commands would. Its limits are the same.
 
 **The cost.** While a follower is unconfirmed, the voters merge as fast as for a backup.
+
+**Seed 20601 was the oracle's mistake.** It allows a stamp to be as old as 30 ms and the replicas' round trip. In a store it asked only the first voters for that, also after they had been replaced, and so took 17 ms for none. It now asks those who vote.

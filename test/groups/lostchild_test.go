@@ -1,10 +1,12 @@
 package groups
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -114,4 +116,21 @@ func TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain(t *testing.T) {
 	tool(t, false, "the split that made this group is unfinished", move...)
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", restored.HTTP)...)
 	tool(t, true, "", move...)
+}
+
+func TestARestoredChildIsNotTakenForLostWhileItServes(t *testing.T) {
+	c, parent, child := unfinishedSplit(t)
+	file := backUpAlone(t, child)
+	child.Kill()
+	restored := localtest.Start(t, oneCluster(1)).Replicas[0]
+	restoreFrom(t, restored, file, "--beside", backUpAlone(t, parent))
+	replaceChild(t, c, child)
+	knownbug.Expect(t, "A child that is restored or promoted before its split has ended can be taken for lost.", "both serve", func() error {
+		old := connect(t, restored)
+		old.ask("TH.DEADLINE 0")
+		if old.ask("SET {a} 70") == "OK" {
+			return errors.New("both serve the key")
+		}
+		return nil
+	})
 }

@@ -114,7 +114,7 @@ func TestAGroupKeepsItsSlotsThroughNewDisksAndRestarts(t *testing.T) {
 	config := threeGroups(3)
 	config.Groups = 2
 	c := localtest.Start(t, config)
-	connect(t, c.Edges[0]).await("SET {b} 1", "OK") // an edge gives up on a group after 0.4 s
+	connect(t, c.Group(0)[0]).expect("TH.DEADLINE 0", "OK", "SET {b} 1", "OK")
 	for _, p := range c.Group(0) {
 		must(t, p.Wipe())
 		must(t, c.Start(localtest.Context(t)))
