@@ -937,3 +937,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4202: [A debt falls on the key whose overdraft was used](4202-a-debt-falls-on-the-key-whose-overdraft-was-used.md)
 - 4203: [A script runs again before it gets OOM](4203-a-script-runs-again-before-it-gets-oom.md)
 - 4204: [A distant replica runs scripts that use the time](4204-a-distant-replica-runs-scripts-that-use-the-time.md)
+- 4305: [Ids went by other groups' time](4305-ids-went-by-other-groups-time.md)
+- 4306: [A restore dropped the newer plan](4306-a-restore-dropped-the-newer-plan.md)
+- 4307: [Many prefixes showed all tenants](4307-many-prefixes-showed-all-tenants.md)
+- 4308: [Three limits of groups that no program escapes](4308-three-limits-of-groups.md)
