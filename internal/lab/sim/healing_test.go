@@ -57,6 +57,18 @@ func TestAVoterThatWasAwayAtAHealingKeepsItsDisk(t *testing.T) {
 	}
 }
 
+func TestASpareHealsThoughALinkBetweenTwoVotersIsBroken(t *testing.T) {
+	withPool(t, func(c *changes) { c.spareAfter, c.leastSilence = time.Second, c.electionTimeout }, func(c *changes) {
+		c.mustSet(0, 1, 2, 3, 4)
+		voters, spare := c.keepOneSpare()
+		c.sever(voters[1].id, voters[2].id)
+		voters[4].crash()
+		c.await("the spare takes no place", func() bool { return slices.Contains(c.voters(), spare) })
+		c.requireAnswers(c.voters())
+		c.mendAll()
+	})
+}
+
 func TestHealingWaitsUntilMostOfTheNextVotersCanServe(t *testing.T) {
 	withPool(t, func(c *changes) {
 		c.spareAfter, c.barrierEvery, c.logBytes, c.checkpointBytes = 10*time.Second, time.Hour, 64<<10, 1<<10

@@ -55,12 +55,22 @@ func (m *muster) advance(n *Node) (roster.Roster, error) {
 		plan = roster.Of(n.seat.voters.Epoch+1, m.addresses)
 	}
 	m.invite(n, plan)
-	for _, member := range plan.Members {
+	for id, member := range plan.Members {
 		if obstacle == nil && member.Process != 0 {
-			obstacle = m.answerOf(n, member.Address).check(plan)
+			obstacle = m.answerOf(n, member.Address).check(plan, m.mustReach(plan, id))
 		}
 	}
 	return plan, obstacle
+}
+
+// mustReach returns those to whom one of a plan needs a link. A healing does without those between voters
+// that stay, but for the leader's: if one is broken, it is so already.
+func (m *muster) mustReach(plan roster.Roster, id int) (needed rejoin.Set) {
+	stays := func(id int) bool { return m.heals && id != plan.Leader && plan.Members[id].Was != roster.Nobody }
+	for other := range plan.Members {
+		needed.Put(other, !stays(id) || !stays(other))
+	}
+	return needed
 }
 
 func (m *muster) invite(n *Node, plan roster.Roster) {
@@ -145,8 +155,8 @@ func (n *Node) whySilent(address string) error {
 	return fmt.Errorf("%s is neither a voter nor a follower, which are %s: start it with 'serve --follow' first", address, strings.Join(known, ","))
 }
 
-func (c *candidacy) check(plan roster.Roster) error {
-	switch unreached := c.unreached & rejoin.Everybody(len(plan.Members)); {
+func (c *candidacy) check(plan roster.Roster, needed rejoin.Set) error {
+	switch unreached := c.unreached & needed; {
 	case c.notReady != health.None:
 		return fmt.Errorf("%s is not ready (%s)", c.Address, c.notReady.Explain())
 	case c.key != plan.Key():
