@@ -941,3 +941,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4306: [A restore dropped the newer plan](4306-a-restore-dropped-the-newer-plan.md)
 - 4307: [Many prefixes showed all tenants](4307-many-prefixes-showed-all-tenants.md)
 - 4308: [Three limits of groups that no program escapes](4308-three-limits-of-groups.md)
+- 4410: [A broken link stopped a healing](4410-a-broken-link-stopped-a-healing.md)
