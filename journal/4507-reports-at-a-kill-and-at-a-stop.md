@@ -13,4 +13,4 @@ A real Envoy stood before two edges and two groups, with up to 144 visitors, and
 No program can count what it has not read. Nor may Envoy send them again, since a call has no id, and a broken connection looks the same whether or not the edge had charged it.
 Envoy's count of failed calls bounded the loss in every round, so the guide now names it.
 
-**The 330 did not repeat,** and stay unexplained.
+**The 330 did not repeat,** nor in 15 more stops under up to 864 visitors who never paused. They stay unexplained.
