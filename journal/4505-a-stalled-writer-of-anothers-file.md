@@ -4,10 +4,10 @@
 
 **The cause.** Linux gives a lease only to a file's owner, and secret files often belong to root. So the start of a secret logged in while its writer stalled.
 
-**The mend.** Where a lease is forbidden, the process follows the file's folder with inotify. A file that has been written to, and not closed since, counts as open.
+**The mend.** Where a lease is forbidden, the process follows the file and its folder with inotify. A file that has been written to, and not closed since, counts as open.
 
-**What is left.** A write from before the process first read the file is not reported. Nor is one in a folder that it may not list, or from another machine.
+**Two faults of its first form,** found by an independent check. It watched only the folder, and missed a write through a hard link. And a change of the file's time alone passed for a write without end, which blocked every reload.
 
-**The test** is `auth.TestAStalledWriterIsNoticedInAnotherUsersFile`.
+**What is left.** A write from before the process could watch the file is not reported. Nor is one from another machine.
 
-**The cost** is one inotify instance in such a process. If only the time of such a file is set, without opening it, the file passes for open until it is written again. That matters only if its last line is unended, and the log says so.
+**The tests** are `auth.TestAStalledWriterIsNoticedInAnotherUsersFile` and `TestSettingAFilesTimeIsNoWrite`. **The cost** is one inotify instance in such a process.

@@ -66,7 +66,7 @@ func readSecrets(path string) (secrets, warnings []string, err error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("secret file: %w", err)
 	}
-	if isOpen := hasWriter(path); isOpen && !bytes.HasSuffix(text, []byte("\n")) {
+	if isOpen := hasWriter(path, sha256.Sum256(text)); isOpen && !bytes.HasSuffix(text, []byte("\n")) {
 		return nil, nil, fmt.Errorf("%s is still being written: close it, or end its last line", path)
 	}
 	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {

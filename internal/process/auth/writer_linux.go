@@ -10,7 +10,7 @@ var takeLease = func(fd int) error {
 
 // hasWriter reports that some program has the file open for writing. Linux tells that only to root and to the
 // file's owner, by refusing them a lease. Others learn only of the writers that come after their first call.
-func hasWriter(path string) bool {
+func hasWriter(path string, content digest) bool {
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return false
@@ -25,5 +25,5 @@ func hasWriter(path string) bool {
 		return false
 	}
 	err = takeLease(fd)
-	return err == unix.EAGAIN || err == unix.EACCES && writesToOthersFiles().isUnfinished(path)
+	return err == unix.EAGAIN || err == unix.EACCES && writesToOthersFiles().isUnfinished(path, content)
 }

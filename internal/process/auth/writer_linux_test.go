@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,16 +32,34 @@ func TestTheStartOfASecretIsNoneWhileItsWriterStalls(t *testing.T) {
 	})
 }
 
-func TestAStalledWriterIsNoticedInAnotherUsersFile(t *testing.T) {
-	defer func(real func(int) error) { takeLease = real }(takeLease)
+// loadAsAnotherUser has one user, ann.
+func loadAsAnotherUser(t *testing.T) (users *Users, secretFile string) {
+	real := takeLease
+	t.Cleanup(func() { takeLease = real })
 	takeLease = func(int) error { return unix.EACCES }
-	for _, isRemovedFirst := range []bool{false, true} {
-		path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
-		users, secretFile := must(LoadUsers(path)), filepath.Join(filepath.Dir(path), "s")
-		if isRemovedFirst {
-			os.Remove(secretFile)
+	path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
+	return must(LoadUsers(path)), filepath.Join(filepath.Dir(path), "s")
+}
+
+func TestSettingAFilesTimeIsNoWrite(t *testing.T) {
+	users, secretFile := loadAsAnotherUser(t)
+	os.WriteFile(secretFile, []byte(otherSecret), 0o600)
+	for range 2 {
+		if err := errors.Join(os.Chtimes(secretFile, time.Time{}, time.Now()), users.Reload()); err != nil {
+			t.Error(err)
 		}
-		writer := must(os.Create(secretFile))
+	}
+	must(users.Authenticate("ann", otherSecret))
+}
+
+func TestAStalledWriterIsNoticedInAnotherUsersFile(t *testing.T) {
+	for _, nameToWrite := range []func(string) string{
+		func(path string) string { return path },
+		func(path string) string { os.Remove(path); return path },
+		func(path string) string { link := filepath.Join(t.TempDir(), "link"); os.Link(path, link); return link },
+	} {
+		users, secretFile := loadAsAnotherUser(t)
+		writer := must(os.Create(nameToWrite(secretFile)))
 		writer.WriteString(otherSecret[:minSecretBytes])
 		users.Reload()
 		if _, err := users.Authenticate("ann", otherSecret[:minSecretBytes]); err == nil {

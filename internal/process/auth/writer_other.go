@@ -2,4 +2,4 @@
 
 package auth
 
-func hasWriter(string) bool { return false }
+func hasWriter(string, digest) bool { return false }

@@ -8,35 +8,61 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// writes follows which files of some folders have been written to, and not closed since.
+// writes follows which files have been written to, and not closed since.
+//
+// A change of a file's time alone is reported as a write too, and no close follows it. So that
+// counts only if the file has been opened since its last writer, and its content has changed.
 type writes struct {
-	mu         sync.Mutex
-	events     int // -1 if the kernel gives none
-	unfinished map[watchedFile]bool
+	mu     sync.Mutex
+	events int // -1 if the kernel gives none
+	states map[watchedFile]writeState
+	// finished has what each path held when it last had no writer.
+	finished map[string]digest
 }
 
+// watchedFile has a name if the watch is its folder's.
 type watchedFile struct {
-	folder int32
-	name   string
+	watch int32
+	name  string
 }
+
+type writeState uint8
+
+const (
+	mayBeOpen writeState = iota
+	written
+	closed
+)
 
 var writesToOthersFiles = sync.OnceValue(func() *writes {
 	events, _ := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	return &writes{events: events, unfinished: map[watchedFile]bool{}}
+	return &writes{events: events, states: map[watchedFile]writeState{}, finished: map[string]digest{}}
 })
 
-// isUnfinished also begins to follow the file's folder.
-func (w *writes) isUnfinished(path string) bool {
-	const ends = unix.IN_CLOSE_WRITE | unix.IN_MOVE | unix.IN_DELETE
-	path, err := filepath.EvalSymlinks(path)
+// isUnfinished also begins to follow the file, for writes by any of its names, and its folder, for a file that takes its place.
+func (w *writes) isUnfinished(path string, content digest) bool {
+	target, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return false
 	}
-	folder, err := unix.InotifyAddWatch(w.events, filepath.Dir(path), unix.IN_MODIFY|ends|unix.IN_EXCL_UNLINK)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	itself, inFolder := w.follow(target, ""), w.follow(filepath.Dir(target), filepath.Base(target))
 	w.readEvents()
-	return err == nil && w.unfinished[watchedFile{int32(folder), filepath.Base(path)}]
+	if w.states[itself] != written && w.states[inFolder] != written {
+		w.finished[path] = content
+	}
+	return w.finished[path] != content
+}
+
+func (w *writes) follow(path, name string) watchedFile {
+	const events = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_MOVE | unix.IN_DELETE | unix.IN_EXCL_UNLINK
+	watch, _ := unix.InotifyAddWatch(w.events, path, events) // without one, no write is seen
+	file := watchedFile{int32(watch), name}
+	if _, isFollowed := w.states[file]; !isFollowed {
+		w.states[file] = mayBeOpen
+	}
+	return file
 }
 
 func (w *writes) readEvents() {
@@ -57,12 +83,16 @@ func (w *writes) readEvents() {
 }
 
 func (w *writes) note(event uint32, file watchedFile) {
-	switch event {
-	case unix.IN_MODIFY:
-		w.unfinished[file] = true
-	case unix.IN_Q_OVERFLOW: // a close may be among those that are lost
-		clear(w.unfinished)
-	default:
-		delete(w.unfinished, file)
+	switch state, isFollowed := w.states[file]; {
+	case event == unix.IN_Q_OVERFLOW: // a close may be among those that are lost
+		clear(w.states)
+	case !isFollowed, event == unix.IN_IGNORED:
+		delete(w.states, file)
+	case event == unix.IN_OPEN && state == closed:
+		w.states[file] = mayBeOpen
+	case event == unix.IN_MODIFY && state == mayBeOpen:
+		w.states[file] = written
+	case event != unix.IN_OPEN && event != unix.IN_MODIFY:
+		w.states[file] = closed
 	}
 }
