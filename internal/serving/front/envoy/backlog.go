@@ -150,6 +150,13 @@ func (b *backlog) noteStuck(s *sum) {
 	}
 }
 
+// mayAwaitRight is true of only a few sums, since they may wait for ever, and must not crowd out the others.
+func (b *backlog) mayAwaitRight(s *sum) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.stuck[s.ID.Target] || len(b.stuck) < sumsAtOnce/2
+}
+
 func (b *backlog) hasStuck(key []byte, sources []command.Source) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

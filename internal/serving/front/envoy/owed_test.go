@@ -1,6 +1,8 @@
 package envoy
 
 import (
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -103,11 +106,45 @@ func TestReportsThatGetNoAnswerHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+// startUnableToChargeAnn takes nil for OOM.
+func startUnableToChargeAnn(t *testing.T, refusal command.Reply) *fixture {
+	f := start(t, "{domain: shop, descriptors: [{key: account, rate_limit: {algorithm: budget, charge: always, plan: free}}]}", Config{})
+	f.backend.Do(command.SetPlan([]byte("free"), &command.Plan{Calendar: command.Calendar{Unit: command.Daily}, Allowance: 100}).Append(nil))
+	f.backend.new, f.backend.noRoom = []string{annsAccount}, refusal
+	return f
+}
+
+func TestAnotherEdgeAdmitsNoMoreOfABudgetThatCannotBeCharged(t *testing.T) {
+	f := startUnableToChargeAnn(t, nil)
+	other := &fixture{server: New(f.server.config), backend: f.backend}
+	callAs(dial(t, f.listen(t), nil), "", "shop", "account=ann hits=100")
+	knownbug.Expect(t, "With several edges, Envoy admits an account whose usage cannot be charged.", "^OK", func() error {
+		if got := callAs(dial(t, other.listen(t), nil), "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
+			return errors.New(got)
+		}
+		return nil
+	})
+	f.backend.change((*faulty).mend)
+}
+
+func TestFewReportsWaitForARight(t *testing.T) {
+	f := startUnableToChargeAnn(t, nil)
+	for i := range sumsAtOnce {
+		f.backend.broken[fmt.Sprint("shop:account=", i)] = command.CodeNoPerm
+	}
+	conn := dial(t, f.listen(t), nil)
+	for i := range sumsAtOnce {
+		callAs(conn, "", "shop", fmt.Sprint("account=", i))
+	}
+	if lost := f.lost(lostRefused); lost != sumsAtOnce/2 {
+		t.Errorf("%d of %d were given up", lost, sumsAtOnce)
+	}
+	f.backend.change((*faulty).mend)
+}
+
 func TestABudgetWhoseUsageCannotBeChargedAdmitsNoMore(t *testing.T) {
 	for _, refusal := range []command.Reply{nil, command.AppendError(nil, command.CodeNoPerm, "the edge's user lacks the plan")} {
-		f := start(t, "{domain: shop, descriptors: [{key: account, rate_limit: {algorithm: budget, charge: always, plan: free}}]}", Config{})
-		f.backend.Do(command.SetPlan([]byte("free"), &command.Plan{Calendar: command.Calendar{Unit: command.Daily}, Allowance: 100}).Append(nil))
-		f.backend.new, f.backend.noRoom = []string{annsAccount}, refusal
+		f := startUnableToChargeAnn(t, refusal)
 		conn := dial(t, f.listen(t), nil)
 		callAs(conn, "", "shop", "account=ann hits=60")
 		for account, want := range map[string]string{"ann": "OVER_LIMIT", "bob": "OK"} {

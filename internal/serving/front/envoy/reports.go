@@ -95,7 +95,7 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(came))
 		s.ID.Store, _ = r.store()
 		s.isStuck = s.isBudget() && lasts(c.err)
-		if reason, err := vetReport(user, c, s); reason != "" {
+		if reason, err := r.vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if isUndated && r.sureHits(call, c) == 0 {
 			r.lose(s, lostUndated, errUndated)
@@ -121,22 +121,22 @@ func (r *reports) barStuck(checks []*check) {
 }
 
 // vetReport says why a report that failed must not be sent again, or nothing if it may be.
-func vetReport(user *auth.User, c *check, s *sum) (reason string, cause error) {
+func (r *reports) vetReport(user *auth.User, c *check, s *sum) (reason string, cause error) {
 	if c.keyIsLost {
 		return lostUnread, c.err
 	}
 	if err := ask.Vet(user, s.command()); err != nil {
 		return lostRefused, err
 	}
-	return whyLost(s, c.err), c.err
+	return r.whyLost(s, c.err), c.err
 }
 
 // whyLost returns nothing for an error which says that a command did not run, and may later.
-func whyLost(s *sum, err error) string {
+func (r *reports) whyLost(s *sum, err error) string {
 	switch code := grpcCode(err); {
 	case err == errTooLarge, code == codes.Unavailable, code == codes.ResourceExhausted:
 		return ""
-	case code == codes.PermissionDenied && s.Sources != nil: // the edge's own user may yet be given the plan
+	case code == codes.PermissionDenied && s.Sources != nil && r.backlog.mayAwaitRight(s): // the edge's own user may yet be given the plan
 		return ""
 	case code == codes.Unknown:
 		return lostUnknown
@@ -215,7 +215,7 @@ func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || r.backlog.w
 func (r *reports) settle(s *sum, err error) {
 	if err == nil {
 		r.backlog.drop(s)
-	} else if reason := whyLost(s, err); reason == "" {
+	} else if reason := r.whyLost(s, err); reason == "" {
 		s.isStuck = s.isBudget() && lasts(err)
 		r.backlog.putBack(s)
 	} else {
