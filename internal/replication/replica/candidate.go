@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
@@ -71,7 +72,7 @@ func (n *Node) consider(from int, plan roster.Roster) *candidacy {
 		c.from, c.invitedAt = from, n.now
 		n.prepareFor(plan)
 	}
-	if plan.Find(n.Self.Address) == roster.Nobody {
+	if plan.Find(n.Self.Address) == roster.Nobody && !n.mayBeMisnamedIn(plan) {
 		return nil
 	}
 	if n.process == 0 {
@@ -88,6 +89,15 @@ func (n *Node) consider(from int, plan roster.Roster) *candidacy {
 		answer.unreached.Put(id, m.Process != 0 && id != n.plannedID() && !n.env.Linked(roster.FirstPlanned+id))
 	}
 	return answer
+}
+
+// mayBeMisnamedIn reports that a plan has an unknown address in this founder's place. Founders know each other only by
+// their flags, which may differ. The answer tells a healer the right address, and counts in no plan that lacks it.
+func (n *Node) mayBeMisnamedIn(plan roster.Roster) bool {
+	if n.seat.voters.Epoch != 0 || !n.seat.votes() || len(plan.Members) != len(n.seat.voters.Members) {
+		return false
+	}
+	return !slices.Contains(n.knownAddresses(), plan.Members[n.seat.id].Address)
 }
 
 func (n *Node) whyNoCandidate() health.Reason {

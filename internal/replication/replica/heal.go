@@ -20,6 +20,8 @@ type healer struct {
 	// deadFor is by id. It counts only while this replica serves, and by the clock that leaves out its stalls.
 	deadFor  [paxos.MaxReplicas]time.Duration
 	lookedAt time.Duration
+	// ownNames are the addresses under which the voters have answered invitations. This one's flags may have others for them.
+	ownNames [paxos.MaxReplicas]string
 	// change is the present attempt, which began at triedAt. After a failure the spares are tried singly, in turn.
 	change   *Change
 	triedAt  time.Duration
@@ -90,6 +92,17 @@ func (n *Node) playsDead() bool {
 	return !n.paxos.State().Voting || n.fetcher.active() || n.scout.isBehind()
 }
 
+// voters names each that is at work as it names itself.
+func (h *healer) voters(n *Node) []string {
+	addresses := n.seat.voters.Addresses()
+	for id := range addresses {
+		if h.ownNames[id] != "" && n.isAtWork(id) {
+			addresses[id] = h.ownNames[id]
+		}
+	}
+	return addresses
+}
+
 // choose returns the voters that there should be, or nil if no spare is due.
 func (h *healer) choose(n *Node) (wanted []string) {
 	var spares []follow.Report
@@ -98,7 +111,7 @@ func (h *healer) choose(n *Node) (wanted []string) {
 			spares = append(spares, f)
 		}
 	}
-	addresses, deadFor := n.seat.voters.Addresses(), h.deadFor
+	addresses, deadFor := h.voters(n), h.deadFor
 	if h.failures > 0 && len(spares) > 0 {
 		spares = spares[h.failures%len(spares):][:1]
 	}

@@ -94,6 +94,8 @@ func (m *muster) invite(n *Node, plan roster.Roster) {
 func (n *Node) hearCandidacy(from int, c *candidacy) {
 	if c.Was = from; from >= roster.FirstSeat {
 		c.Was = roster.Nobody
+	} else if from < len(n.healer.ownNames) {
+		n.healer.ownNames[from] = c.Address
 	}
 	if n.muster != nil {
 		n.muster.answers[from] = heardCandidacy{c, n.now}
@@ -142,17 +144,25 @@ func (n *Node) isAtWork(id int) bool {
 	return id == n.seat.id || p.Connected && p.Voting && !p.Fetching
 }
 
-func (n *Node) whySilent(address string) error {
+// knownAddresses lists the voters and the followers.
+func (n *Node) knownAddresses() []string {
 	known := n.seat.voters.Addresses()
-	if slices.Contains(known, address) {
+	for f := range n.followers.All(n.now) {
+		known = append(known, f.Address)
+	}
+	return known
+}
+
+func (n *Node) whySilent(address string) error {
+	if n.seat.voters.Find(address) != roster.Nobody {
 		return fmt.Errorf("the voter %s does not answer: start it, or leave it out", address)
 	}
 	for f := range n.followers.All(n.now) {
-		if known = append(known, f.Address); f.Address == address {
+		if f.Address == address {
 			return fmt.Errorf("%s is not ready (%s)", address, cmp.Or(f.NotReady, health.Behind).Explain())
 		}
 	}
-	return fmt.Errorf("%s is neither a voter nor a follower, which are %s: start it with 'serve --follow' first", address, strings.Join(known, ","))
+	return fmt.Errorf("%s is neither a voter nor a follower, which are %s: start it with 'serve --follow' first", address, strings.Join(n.knownAddresses(), ","))
 }
 
 func (c *candidacy) check(plan roster.Roster, needed rejoin.Set) error {
