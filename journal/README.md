@@ -942,3 +942,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4307: [Many prefixes showed all tenants](4307-many-prefixes-showed-all-tenants.md)
 - 4308: [Three limits of groups that no program escapes](4308-three-limits-of-groups.md)
 - 4410: [A broken link stopped a healing](4410-a-broken-link-stopped-a-healing.md)
+- 4601: [Spares never healed founders that had other addresses for each other](4601-spares-never-healed-founders-with-other-addresses.md)
+- 4602: [A volume of the fault suite stayed shut down](4602-a-volume-that-stayed-shut-down.md)
+- 4603: [What the checkers still excused](4603-what-the-checkers-still-excused.md)
