@@ -103,10 +103,9 @@ func (f *Inflow) End(now time.Duration) {
 }
 
 // sentAtOnce is false for a backlog that has only piled up because it was kept waiting.
-// Few long commands may take as long as DeepPipeline short ones, since TCP can stop for 40 ms in a write that nobody reads.
 func (f *Inflow) sentAtOnce() bool {
 	b := &f.backlog
-	return f.last-b.Since <= max(cost(b.Commands, b.Bytes), DeepPipeline)*batchGap
+	return f.last-b.Since <= cost(b.Commands, b.Bytes)*batchGap
 }
 
 // cost is a factor for the gaps between commands, since long ones take longer to send.
