@@ -4,11 +4,12 @@
 
 **Cause.** A spend that its overdraft admits is paid from a held allowance. The holder's close then put all that it lacked on its own last key.
 
-**Mend.** In format 9 the books note, in a spare bit, that a spend which ends at their key has drawn on the allowance. A close that finds too little in all its keys
-then leaves on that key what it had held there and no longer finds. Without the bit the allowance was cut, and the last key owes as before.
+**Mend.** In format 9 the books note how much the spends that end at their key have drawn of a held allowance. A close that finds too little in all its keys
+then leaves on that key what it had held there and no longer finds, up to that amount. The last key owes the rest, as before.
+The first form had only a bit, for any such spend. An independent check of the mend showed that it also moved the debt of an allowance that had been cut.
 
 **Rejected.** A second tree of advances, for those that are overdraft. Drafts, facts and the count of room would all have had to follow it.
 
 **Test.** `TestADebtFallsOnTheKeyWhoseOverdraftWasUsed`. The model in `lab/check` has the rule too.
 
-**Cost.** No bytes. One more loop over a close's keys, which was not measured.
+**Cost.** A few bytes in such books. One more loop over a close's keys, which was not measured.

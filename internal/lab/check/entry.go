@@ -84,8 +84,8 @@ type fields struct {
 	format8 bool
 	// borrowed means that such a hold has taken the counter below zero, and that it has had holds ever since.
 	borrowed bool
-	// endedList is of books. A SPEND whose last key is theirs has drawn on the allowance.
-	endedList bool
+	// lent is of books: what SPENDs that ended at their key took of a held allowance, and do not owe yet.
+	lent int64
 }
 
 type hold struct {

@@ -164,7 +164,8 @@ func (src *source) useAllowance(s state, cost, payable int64, format8 bool, now 
 	covered := min(cost, src.allowanceLeft(s), max(src.unheldAllowance(s), cost-payable))
 	if covered > 0 {
 		old := s[src.books]
-		s[src.books].fields = fields{kind: books, value: old.value.plus(covered), mortal: true, deadline: src.periodEnd(s, now), endedList: old.endedList || src.last && !format8}
+		lent := old.lent + max(covered-src.unheldAllowance(s), 0)*bit(src.last && !format8)
+		s[src.books].fields = fields{kind: books, value: old.value.plus(covered), mortal: true, deadline: src.periodEnd(s, now), lent: lent}
 	}
 	return cost - covered
 }
@@ -274,9 +275,9 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 	}
 	short := a.spend.divide(more, shares)
 	for i, src := range a.spend.sources {
-		if src.planned && s[src.books].endedList { // a SPEND that ended there owes what it took of this hold
-			owed := min(short, max(advanced[i]-funds[i], 0))
-			more[i], short = more[i]+owed, short-owed
+		if src.planned { // a SPEND that ended there owes what it took of this hold
+			owed := min(short, max(advanced[i]-funds[i], 0), s[src.books].lent)
+			more[i], short, s[src.books].lent = more[i]+owed, short-owed, s[src.books].lent-owed
 		}
 	}
 	more[len(more)-1] += short

@@ -57,18 +57,18 @@ type books struct {
 	slower    slowerPeriods
 	// closed are the periods before it in which anything was used, encoded, the latest first.
 	closed []byte
-	// endedList means that a SPEND whose last key this is has drawn on the allowance. See placeDebt.
-	endedList bool
+	// lent is what SPENDs whose last key this is have drawn of an allowance that others held. See placeDebt.
+	lent int64
 	// inFormat8 is not stored. It says by which rules they turn and are written.
 	inFormat8 bool
 }
 
-// The shape of books is one byte: twice the number of their slower periods, and one for endedList.
+// The shape of books is one byte: twice the number of their slower periods, and one if lent follows those.
 const mostShape = 0x7f
 
 // pastBytes is the room of the closed and the slower periods together. One of the latter takes three bytes or more.
 const (
-	pastBytes = keptPeriods*maxPeriodBytes + maxSlowerBytes - 1
+	pastBytes = keptPeriods*maxPeriodBytes + maxSlowerBytes - 1 - 9
 	_         = uint(mostShape/2 - pastBytes/3)
 )
 
@@ -82,9 +82,12 @@ func (b *books) decode(contents []byte) {
 	r := command.NewReader(contents)
 	b.carried, b.longestMs = int64(r.Uvarint()), int64(r.Uvarint())
 	shape := r.Uvarint()
-	b.slower, b.endedList = b.slower[:0], shape <= mostShape && shape%2 == 1
+	b.slower, b.lent = b.slower[:0], 0
 	if shape <= mostShape {
 		b.slower.decode(&r, shape/2)
+		if shape%2 == 1 {
+			b.lent = int64(r.Uvarint())
+		}
 	} else {
 		b.slower.decodeInFormat8(&r, shape)
 	}
@@ -97,7 +100,10 @@ func (b *books) append(dst []byte) []byte {
 	if b.inFormat8 {
 		dst = b.slower.appendInFormat8(dst)
 	} else {
-		dst = b.slower.append(append(dst, byte(2*len(b.slower))+byte(oneIf(b.endedList))))
+		dst = b.slower.append(append(dst, byte(2*len(b.slower))+byte(oneIf(b.lent > 0))))
+		if b.lent > 0 {
+			dst = binary.AppendUvarint(dst, uint64(b.lent))
+		}
 	}
 	return append(b.open.append(dst), b.closed...)
 }
@@ -139,7 +145,7 @@ func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 		}
 	}
 	b.open, b.carried, b.longestMs, b.closed = next, carried, calendar.LongestMs(), append(b.closed[:0], closed...)
-	b.endedList = b.endedList && carried > 0
+	b.lent = min(b.lent, carried)
 	b.slower.fit(pastBytes - len(closed))
 }
 

@@ -296,9 +296,11 @@ func (s *spending) enter(i int, cost int64) (due int64) {
 	src, covered := &s.sources[i], s.covered(i, cost, s.cell(i))
 	switch a := src.account; {
 	case s.all.ops[i].UsesBooks():
+		if i == src.end-1 && !s.ofFormat8 {
+			a.lent = sumOrMost(a.lent, max(covered-src.unheldAllowance(s.cell(i)), 0))
+		}
 		a.enter(&a.open.allowance, covered)
 		a.enter(&a.open.balance, cost-covered)
-		a.endedList = a.endedList || covered > 0 && i == src.end-1 && !s.ofFormat8
 	case a != nil:
 		a.enter(&a.open.others, cost)
 	}
@@ -330,10 +332,10 @@ func (s *spending) settle() {
 // placeDebt is for a close that finds too little in all its keys, and returns what the last must owe. A SPEND that ends at an
 // earlier key makes no debt while any allowance is left, even if that is held. What it so took of this hold is that key's debt.
 func (s *spending) placeDebt(first int, short int64) (left int64) {
-	for i := first; i < s.sources[first].end-1; i++ {
-		if op, src := &s.all.ops[i], &s.sources[i]; op.UsesBooks() && src.account.endedList {
-			taken := min(short, s.draws[i].advanced-src.claimed)
-			op.N, short = op.N+taken, short-taken
+	for i := first; i < s.sources[first].end; i++ {
+		if op, src := &s.all.ops[i], &s.sources[i]; op.UsesBooks() {
+			taken := min(short, s.draws[i].advanced-src.claimed, src.account.lent)
+			op.N, short, src.account.lent = op.N+taken, short-taken, src.account.lent-taken
 		}
 	}
 	return short
