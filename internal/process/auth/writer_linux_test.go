@@ -44,6 +44,7 @@ func loadAsAnotherUser(t *testing.T) (users *Users, secretFile string) {
 func TestSettingAFilesTimeIsNoWrite(t *testing.T) {
 	users, secretFile := loadAsAnotherUser(t)
 	os.WriteFile(secretFile, []byte(otherSecret), 0o600)
+	must(os.ReadFile(secretFile))
 	for range 2 {
 		if err := errors.Join(os.Chtimes(secretFile, time.Time{}, time.Now()), users.Reload()); err != nil {
 			t.Error(err)

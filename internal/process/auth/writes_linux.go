@@ -11,7 +11,7 @@ import (
 // writes follows which files have been written to, and not closed since.
 //
 // A change of a file's time alone is reported as a write too, and no close follows it. So that
-// counts only if the file has been opened since its last writer, and its content has changed.
+// counts only if somebody may have the file open, and its content has changed.
 type writes struct {
 	mu     sync.Mutex
 	events int // -1 if the kernel gives none
@@ -26,13 +26,11 @@ type watchedFile struct {
 	name  string
 }
 
-type writeState uint8
-
-const (
-	mayBeOpen writeState = iota
-	written
-	closed
-)
+type writeState struct {
+	// opens counts those who may have it open, since its last writer closed it.
+	opens     int
+	isWritten bool
+}
 
 var writesToOthersFiles = sync.OnceValue(func() *writes {
 	events, _ := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
@@ -49,18 +47,18 @@ func (w *writes) isUnfinished(path string, content digest) bool {
 	defer w.mu.Unlock()
 	itself, inFolder := w.follow(target, ""), w.follow(filepath.Dir(target), filepath.Base(target))
 	w.readEvents()
-	if w.states[itself] != written && w.states[inFolder] != written {
+	if !w.states[itself].isWritten && !w.states[inFolder].isWritten {
 		w.finished[path] = content
 	}
 	return w.finished[path] != content
 }
 
 func (w *writes) follow(path, name string) watchedFile {
-	const events = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_MOVE | unix.IN_DELETE | unix.IN_EXCL_UNLINK
+	const events = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE | unix.IN_MOVE | unix.IN_DELETE | unix.IN_EXCL_UNLINK
 	watch, _ := unix.InotifyAddWatch(w.events, path, events) // without one, no write is seen
 	file := watchedFile{int32(watch), name}
 	if _, isFollowed := w.states[file]; !isFollowed {
-		w.states[file] = mayBeOpen
+		w.states[file] = writeState{opens: 2} // the caller, and a writer that may have come before
 	}
 	return file
 }
@@ -88,11 +86,13 @@ func (w *writes) note(event uint32, file watchedFile) {
 		clear(w.states)
 	case !isFollowed, event == unix.IN_IGNORED:
 		delete(w.states, file)
-	case event == unix.IN_OPEN && state == closed:
-		w.states[file] = mayBeOpen
-	case event == unix.IN_MODIFY && state == mayBeOpen:
-		w.states[file] = written
-	case event != unix.IN_OPEN && event != unix.IN_MODIFY:
-		w.states[file] = closed
+	case event == unix.IN_OPEN:
+		w.states[file] = writeState{state.opens + 1, state.isWritten}
+	case event == unix.IN_CLOSE_NOWRITE:
+		w.states[file] = writeState{max(state.opens-1, 0), state.isWritten}
+	case event == unix.IN_MODIFY:
+		w.states[file] = writeState{state.opens, state.opens > 0}
+	default:
+		w.states[file] = writeState{}
 	}
 }
