@@ -11,3 +11,5 @@ A runner whose round trip is over 250 ms also insists after one failure, since a
 To insist from the first run would let every script of a distant cluster be proposed seconds after its draft.
 
 **Cost.** Such a script takes two or three runs there. The lives that it sets count from before its commit set out. After one failure, and not two, it may make writers wait, and be proposed as late as it insists.
+
+**What stays.** An independent check on real processes saw up to a fifth of such scripts still fail, from 80 to 250 ms each way. Before, over half failed at 80 ms, and all from 120 ms.
