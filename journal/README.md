@@ -946,3 +946,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4602: [A volume of the fault suite stayed shut down](4602-a-volume-that-stayed-shut-down.md)
 - 4603: [What the checkers still excused](4603-what-the-checkers-still-excused.md)
 - 4205: [Wrong answers of the store that stay](4205-wrong-answers-of-the-store-that-stay.md)
+- 4411: [Seeds that still fail](4411-seeds-of-members-that-still-fail.md)
