@@ -44,8 +44,8 @@ func (t trial) setMembers() {
 	set(t.T, old, "budget", "old")
 	t.atEachStep(move(next), func(succeeded bool) {
 		t.finish(succeeded, move(next))
-		if s, err := next.Status(t.Context()); err != nil || s.ID != 0 || len(s.Voters) != 1 {
-			t.Fatalf("the follower is not the voter: %v, %v", s.Voters, err)
+		if s := statusOf(t.T, next); s.ID != 0 || len(s.Voters) != 1 {
+			t.Fatalf("the follower is not the voter: %v", s.Voters)
 		}
 		requireValue(t.T, next, "budget", "old")
 		set(t.T, next, "budget", "new")

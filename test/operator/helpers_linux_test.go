@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/volume"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 func TestMain(m *testing.M) { volume.Main(m) }
@@ -98,8 +99,14 @@ func previousRelease(t *testing.T) (binary string) {
 	return localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse")
 }
 
-func formatAt(t *testing.T, p *local.Process) format.Number {
-	s, err := p.Status(t.Context())
-	must(t, err)
-	return s.Format
+func formatAt(t *testing.T, p *local.Process) format.Number { return statusOf(t, p).Format }
+
+// statusOf asks again, since one question has little time.
+func statusOf(t *testing.T, p *local.Process) (s replica.Status) {
+	eventually(t, p.Name+" gives its status", func() bool {
+		var err error
+		s, err = p.Status(t.Context())
+		return err == nil
+	})
+	return s
 }
