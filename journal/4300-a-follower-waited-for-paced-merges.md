@@ -15,3 +15,5 @@
 **The cost.** While a follower is unconfirmed, the voters merge as fast as for a backup.
 
 **Seed 20601 was the oracle's mistake.** It allows a stamp to be as old as 30 ms and the replicas' round trip. In a store it asked only the first voters for that, also after they had been replaced, and so took 17 ms for none. It now asks those who vote.
+
+**Seed 40489 was the operator's too.** A replacement of the child served before the simulator had seen that step taken, so it asked for the release from the old version. It now looks again, as `split` does.

@@ -2,6 +2,9 @@ package groups
 
 import (
 	"errors"
+	"io"
+	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 )
 
 func TestAScriptForgetsNoIDInOneGroupAlone(t *testing.T) {
@@ -76,5 +80,25 @@ func TestAGoClientBehindAnEdgeUsesIDsInAGroupWhoseTimeIsAhead(t *testing.T) {
 		if got != 1 || err != nil {
 			t.Fatalf("%s is %d: %v", key, got, err)
 		}
+	}
+}
+
+func TestATrialEndsOnceItHasRefusedAScriptThatForgets(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	post := func(path string) []byte {
+		body, err := status.Client{}.Do(localtest.Context(t), http.MethodPost, c.Replicas[0].HTTP, "/admin/split/"+path)
+		must(t, err)
+		defer body.Close()
+		answer, err := io.ReadAll(body)
+		must(t, err)
+		return answer
+	}
+	post("step?step=" + url.QueryEscape(`{"verb":"count","from":0,"version":2}`))
+	post("step?step=" + url.QueryEscape(`{"verb":"try","from":2,"version":3}`))
+	defer keepSending(connect(t, c.Edges[0]), "EVAL return(redis.call('TH.FORGET',KEYS[1])) 1 {b}order")()
+	if seen := post("survey?linger=0s&for=1h"); !strings.Contains(string(seen), "a script that calls TH.FORGET") {
+		t.Errorf("the trial has seen %.300s", seen)
 	}
 }

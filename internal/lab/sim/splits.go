@@ -305,6 +305,7 @@ func (s *splits) awaitChild(step replica.SplitStep, child []*machine) {
 		}
 		return !slices.ContainsFunc(child, func(m *machine) bool { return m.slots() == nil })
 	})
+	s.version = child[0].slots().VersionOrZero() // a child may serve before the step that replaced its predecessor is seen to be taken
 }
 
 func (s *splits) replaceMember(m *machine, child []*machine) {

@@ -50,7 +50,7 @@ func TestPlansAndIDsInSplits(t *testing.T) {
 
 func TestSeedsOfPlansThatHaveFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1659, 10249, 10674, 10951, 20601} {
+	for _, seed := range []uint64{1659, 10249, 10674, 10951, 20601, 40489} {
 		for _, err := range RunPlans(seed, nil).Failures {
 			t.Error(err)
 		}
