@@ -12,3 +12,5 @@ A check in the tools would not do, since a spare changes the voters with none.
 **The tests.** `groups.TestAChildNeitherMovesNorSplitsUntilItIsReleased`, `TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain`. The simulator's splits take the new step.
 
 **The cost.** No spare heals a child until its split has ended, and `split` needs the child once more at its end. Format 8 keeps the bug.
+
+**What was wrong first.** An independent check of the mend found two holes. A restored child was provisional with no sign of it: `status` now says so, and a restore beside its parent lifts it. And a parent that was restored beside a grandchild still gave that one's slots away: `slot.TestARestoredParentGivesNoSlotOfAGrandchildAgain`.

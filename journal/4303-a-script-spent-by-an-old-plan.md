@@ -11,3 +11,6 @@
 **The tests.** `groups.TestAScriptSpendsByNoOldPlan`, `route.TestOnlyAPromotedGroupsScriptsMustShunPlans`.
 
 **The cost.** Such scripts are refused for the two seconds until the repair. An edge that starts while the plans differ refuses them in every group, for as long as that lasts. The mark is one bit of a call, and is sent only in format 9.
+
+**What was wrong first.** An independent check of the mend started edges while other plans were being set. Pongs from different moments then differed for seconds, and scripts were refused with no fault. A router in doubt now asks all groups at once, and again soon: `route.TestAChangeBetweenTwoHellosLeavesNoDoubt`. A script in those few milliseconds can still be refused.
+Such changes also began the two seconds until a repair anew, which they no longer do.

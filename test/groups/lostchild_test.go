@@ -110,8 +110,13 @@ func TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain(t *testing.T) {
 	child.Kill()
 	other := localtest.Start(t, oneCluster(1))
 	restored := other.Replicas[0]
-	restoreFrom(t, restored, file, "--beside", backUpAlone(t, parent))
 	other.Edges[0].Kill()
+	restoreFrom(t, restored, file, "--beside", backUpAlone(t, parent))
+	if s, err := restored.Status(t.Context()); err != nil || s.Split != "" {
+		t.Errorf("beside the parent that has released it, its split is %q: %v", s.Split, err)
+	}
+	restoreFrom(t, restored, file, "--whole-store")
+	tool(t, true, "this group in --child-http", "status", "--http", restored.HTTP)
 	move := []string{"members", "set", addFollower(t, other, restored).Peer, "--http", restored.HTTP}
 	tool(t, false, "the split that made this group is unfinished", move...)
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", restored.HTTP)...)

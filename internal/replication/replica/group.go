@@ -47,9 +47,15 @@ func (n *Node) Plans() uint64 {
 	return n.executor.Summary().Plans
 }
 
+// SplitProvisional is the Split in the Status of a child that has not heard of its release.
+const SplitProvisional = "provisional"
+
 func describeSplit(o *slot.Ownership) string {
 	if stage := o.Stage(); stage != slot.StageWhole && stage != slot.StageSettled || o.Unconcluded() {
 		return string(stage)
+	}
+	if o != nil && o.Provisional {
+		return SplitProvisional
 	}
 	return ""
 }

@@ -27,7 +27,11 @@ func (e *Edge) RepairPlans() {
 		differences := e.router.PlanDifferences()
 		e.mu.Unlock()
 		if !slices.Equal(differences, seen) {
-			seen, dueAt = differences, time.Now().Add(timeouts.PlansApart)
+			// A change of another plan alters the differences for a moment, and must not put the repair off.
+			if soon := time.Now().Add(timeouts.PlansApart); seen == nil || dueAt.IsZero() || dueAt.After(soon) {
+				dueAt = soon
+			}
+			seen = differences
 		}
 		if seen == nil || dueAt.IsZero() || time.Now().Before(dueAt) {
 			continue

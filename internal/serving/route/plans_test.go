@@ -192,6 +192,20 @@ func TestOnlyAPromotedGroupsScriptsMustShunPlans(t *testing.T) {
 	}
 }
 
+func TestAChangeBetweenTwoHellosLeavesNoDoubt(t *testing.T) {
+	w := newWorld(t, "")
+	for i, g := range w.groups {
+		for _, each := range w.groups {
+			each.format, each.plansHash = format.Nine, uint64(1+i)
+		}
+		g.LinkUp(w.now, 0, g.pong(), g.ownership)
+	}
+	w.run(5 * time.Millisecond)
+	if w.router.mayHaveOldPlans(w.groups[0].Group) {
+		t.Error("scripts must still shun plans")
+	}
+}
+
 func refusingCopies(code command.Code, reads bool) func(command.Command) command.Reply {
 	return func(cmd command.Command) command.Reply {
 		if cmd.CopiesPlan() && cmd.IsRead() == reads {

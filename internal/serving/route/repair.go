@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -81,6 +82,22 @@ func (r *Router) reviewPlans() {
 // mayHaveOldPlans reports a cluster that may have been promoted or restored without an acknowledged change.
 func (r *Router) mayHaveOldPlans(g *Group) bool {
 	return !g.plans.matched && g.successions > 0 && r.ordersPlans() && (!g.plans.told || r.PlanDifferences() != nil)
+}
+
+// comparePlans asks all groups for their hashes at once while they seem to differ, since pongs from different moments may have a change between them.
+func (r *Router) comparePlans(now time.Duration) (next time.Duration) {
+	if r.levelled == nil || r.PlanDifferences() == nil {
+		r.comparison.rest = 0
+		return never
+	}
+	if c := &r.comparison; now >= c.dueAt {
+		c.rest = min(2*c.rest+time.Millisecond, timeouts.PlansApart/10)
+		c.dueAt = now + c.rest
+		for _, g := range r.inUse {
+			g.Input().PingAll(now)
+		}
+	}
+	return r.comparison.dueAt
 }
 
 // doubtedPlans returns the names of those that some commands must wait for.

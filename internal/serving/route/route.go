@@ -42,6 +42,8 @@ type Router struct {
 	sequels []sequel
 	// levelled is nil unless the groups' plans are in doubt. It then has the names of those that no longer are.
 	levelled map[string]bool
+	// comparison paces comparePlans.
+	comparison struct{ dueAt, rest time.Duration }
 
 	timekeeper timekeeper
 }
@@ -226,7 +228,7 @@ func (r *Router) Close(s *Source) {
 func (r *Router) Flush(now time.Duration, perform func(group int, out *session.Effects)) (next, hold time.Duration) {
 	r.review(now)
 	r.reviewPlans()
-	next, hold = never, never
+	next, hold = r.comparePlans(now), never
 	for i, g := range r.groups {
 		if g.next <= now || len(r.groups) == 1 {
 			out := g.flush(now, len(r.inUse) > 1 && g.inUse())

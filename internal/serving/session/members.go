@@ -40,3 +40,10 @@ func (c *Client) AskAgain(now time.Duration, replica int) {
 	c.links[replica].pingAt, c.links[replica].pingGap = now, timeouts.NewGroupPing
 	c.moves.newbornUntil = now + timeouts.GroupProbe
 }
+
+// PingAll has every replica asked for a pong.
+func (c *Client) PingAll(now time.Duration) {
+	for i := range c.links {
+		c.links[i].pingAt = min(c.links[i].pingAt, now)
+	}
+}

@@ -56,8 +56,18 @@ func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
 	theirs := SetOf(func(s Slot) bool {
 		return other.Owns(s) || younger && slices.ContainsFunc(other.Children, func(c Child) bool { return c.Ranges.Has(s) })
 	})
-	if o.Stage() == StageCeded && other.Born >= o.Leaving().Born && slices.Equal(theirs, o.Leaving().Ranges) {
-		return o.besideChild(other), nil
+	if o.Stage() == StageCeded && other.Born >= o.Leaving().Born {
+		frozen := o.Leaving().Ranges
+		switch left := SetOf(func(s Slot) bool { return frozen.Has(s) && !theirs.Has(s) }); {
+		case len(left) == 0:
+			return o.besideChild(other), nil
+		case !slices.Equal(left, frozen):
+			return o.besideGrandchild(Child{Born: other.Born, State: Released, Ranges: theirs}, left), nil
+		}
+	}
+	if next.Provisional && other.HasReleased(o) {
+		next.Provisional = false
+		return &next, nil
 	}
 	gift := SetOf(func(s Slot) bool { return next.Owns(s) && theirs.Has(s) })
 	if len(gift) == 0 {
@@ -87,4 +97,18 @@ func (o *Ownership) besideChild(child *Ownership) *Ownership {
 		next.Leaving().State, next.Former = Released, nil
 	}
 	return &next
+}
+
+// besideGrandchild leaves only some slots frozen, since the child has passed the others on.
+func (o *Ownership) besideGrandchild(heir Child, left Set) *Ownership {
+	next := *o
+	next.Version, next.Children = max(o.Version, heir.Born)+1, slices.Insert(slices.Clone(o.Children), len(o.Children)-1, heir)
+	next.Leaving().Ranges = left
+	return &next
+}
+
+// HasReleased reports that another group is this one's child, and has its slots for good. Either may be nil.
+func (o *Ownership) HasReleased(child *Ownership) bool {
+	return o != nil && child != nil && o.Name == child.Name &&
+		slices.ContainsFunc(o.Children, func(c Child) bool { return c.State == Released && c.Born == child.Born })
 }

@@ -116,3 +116,18 @@ func TestHalfGoesByTheLoadAndThenByTheSlots(t *testing.T) {
 		t.Errorf("half of one slot is %s", got)
 	}
 }
+
+func TestARestoredParentGivesNoSlotOfAGrandchildAgain(t *testing.T) {
+	store := Store{Name: "eu"}
+	parent := &Ownership{Store: store, Version: 3, Ranges: Set{Part(0, 2)}, Children: []Child{{Born: 2, State: Frozen, Ranges: Set{Part(1, 2)}}}}
+	restored, err := parent.Beside(&Ownership{Store: store, Version: 9, Born: 8, Ranges: Set{Part(3, 4)}})
+	if err == nil {
+		restored, err = restored.After(Step{Verb: VerbReplace, Version: 20})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := restored.OfChild().Slots(); got != "8192-12287" {
+		t.Errorf("the next child gets slots %s", got)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -69,19 +68,13 @@ Before a machine is replaced, also give
 func (s *run) confirm(ctx context.Context, child *group) error {
 	return child.await(ctx, timeouts.SplitStep, func() error {
 		switch {
-		case !s.hasReleased(child):
+		case !s.parent.ownership.HasReleased(child.ownership):
 			return fmt.Errorf("%s is of no group that has been split from this one", child.speaker)
 		case child.ownership.Provisional:
 			return child.step(ctx, replica.SplitStep{Verb: slot.VerbConfirm})
 		}
 		return nil
 	})
-}
-
-func (s *run) hasReleased(g *group) bool {
-	ours, theirs := s.parent.ownership, g.ownership
-	return ours != nil && theirs != nil && ours.Name == theirs.Name &&
-		slices.ContainsFunc(ours.Children, func(c slot.Child) bool { return c.State == slot.Released && c.Born == theirs.Born })
 }
 
 // child returns the group that has the ceded slots, which has yet to be looked at, and its first members.

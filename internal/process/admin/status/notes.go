@@ -47,5 +47,8 @@ func refusals(members []Member) (text string) {
 	if anywhere(func(s replica.Status) bool { return s.Split != "" }) {
 		text += "; a split is unfinished, so run 'tallyhouse split' again if it has stopped"
 	}
+	if anywhere(func(s replica.Status) bool { return s.Split == replica.SplitProvisional }) {
+		text += ", on the parent and with this group in --child-http"
+	}
 	return text
 }
