@@ -948,3 +948,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4205: [Wrong answers of the store that stay](4205-wrong-answers-of-the-store-that-stay.md)
 - 4411: [Seeds that still fail](4411-seeds-of-members-that-still-fail.md)
 - 4600: [The long suites in format 9](4600-the-long-suites-in-format-9.md)
+- 4309: [Seeds of plans that still fail](4309-seeds-of-plans-that-still-fail.md)
