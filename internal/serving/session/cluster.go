@@ -83,8 +83,8 @@ func (c *Client) believe(now time.Duration, l *link) {
 func (c *Client) setClock(l *link) {
 	said, mostDelay := l.said.Clock.Add(-l.saidAt), l.distance.mostDelay(l.saidAt)
 	c.letLeadIn(l, l.saidAt-l.latest.until)
-	c.noteLeap(l, said, mostDelay)
 	c.takeSkews(l)
+	c.noteLeap(l, said, mostDelay)
 	if lag := l.clockAtZero.Sub(said); lag < 0 || lag > mostDelay {
 		l.clockAtZero = said
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 func try() command.Command { return append(command.AppendOnce(nil, []byte("id"), 1000), add("k")...) }
@@ -177,6 +178,31 @@ func TestNeitherDriftNorReplicasThatDifferMakeALeap(t *testing.T) {
 		s.reply(sent, ok)
 		s.wantAnswer(tag, ok.Code())
 	}
+}
+
+// One edge is far from the group that has its median time, so to it the other group seems to be ahead.
+func TestEdgesThatTellDifferentSkewsMakeNoLeap(t *testing.T) {
+	s := newScript(t, Config{Replicas: 2})
+	s.frozen[0], s.frozen[1] = true, true // the test answers
+	answer := func(edge int, gain time.Duration) {
+		distance := time.Duration(1-edge) * 40 * ms
+		skews := Skews{&slot.Store{}, []Skew{{slot.SetOf(func(slot.Slot) bool { return true }), distance + gain}}}
+		for more := true; more; more = s.links[edge].distance.unanswered.len() > 0 {
+			s.Pong(s.now, edge, Pong{Clock: epoch.Add(s.now - distance), Skews: skews, Ready: true})
+		}
+	}
+	tryAmid := func(edge int, gain time.Duration) uint64 {
+		answer(1, 0)
+		s.now += time.Second
+		tag := s.submit(try())
+		sent := s.waitForOne()
+		answer(edge, gain)
+		s.reply(sent, ok)
+		return tag
+	}
+	answer(0, 0)
+	s.wantAnswer(tryAmid(0, 0), ok.Code())                     // it has gone to the other edge
+	s.wantAnswer(tryAmid(0, time.Second), command.CodeUnknown) // the group's time has really leapt
 }
 
 func TestOneFreezeIsNotHeldAgainstALaterTryByEachReplica(t *testing.T) {

@@ -36,14 +36,16 @@ func (all Skews) aheadFor(body command.Command) time.Duration {
 }
 
 // takeSkews takes those of a link's last pong. One that has grown is a leap for the tries that are on their way to that group.
+// Each edge counts from a median of its own, so a link is compared only with itself.
 func (c *Client) takeSkews(l *link) {
-	if len(c.skews.Groups)+len(l.said.Skews.Groups) == 0 {
+	before := l.skews
+	c.skews, l.skews = l.said.Skews, l.said.Skews
+	if l.latest.clockAtZero.IsZero() || len(before.Groups)+len(l.skews.Groups) == 0 {
 		return
 	}
 	for _, r := range c.flying {
-		if cmd := r.command; r.live() && cmd.hasID && l.said.Skews.aheadFor(cmd.body)-c.skews.aheadFor(cmd.body) > mostJitter {
+		if cmd := r.command; r.live() && cmd.hasID && l.skews.aheadFor(cmd.body)-before.aheadFor(cmd.body) > mostJitter {
 			cmd.noteLeap(l)
 		}
 	}
-	c.skews = l.said.Skews
 }
