@@ -50,7 +50,7 @@ func (c *serverConn) sendHello() {
 		c.told.prefixes = shown.Prefixes
 		c.told.ownership.Store(p.Ownership)
 		tail.Byte(frame.OwnershipMark)
-		tail.Bytes([]byte(shown.ForClients().Encode()))
+		tail.Bytes([]byte(shown.Encode()))
 	}
 	c.told.cluster, c.told.successions, c.told.served = p.Cluster, p.Successions, ready
 	c.out.Send(frame.Hello, withGroups(tail, p), c.version, oneIf(ready), c.micros(), p.Cluster, uint64(c.allowance.most()))
@@ -153,7 +153,7 @@ func (c *serverConn) sendSlots(p *submit.Presence) {
 // screen leaves out other tenants' prefixes. A replica waits for format 9, since a client of
 // release 0.2 refuses groups whose lists differ. An edge, whose ownership has no version, speaks for them all.
 func (c *serverConn) screen(o *slot.Ownership) *slot.Ownership {
-	if o.Version > 0 && c.Format != nil && c.Format() < format.Nine {
+	if o = o.ForClients(); o.Version > 0 && c.Format != nil && c.Format() < format.Nine {
 		return o
 	}
 	o = o.Screened(c.user.SeenPrefixes())

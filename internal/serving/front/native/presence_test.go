@@ -42,6 +42,31 @@ func TestNoPongHasOneClustersNameAndAnothersSlots(t *testing.T) {
 	}
 }
 
+// Release 0.2 cannot read that part of an ownership.
+func TestNoClientIsToldThatASplitIsUnfinished(t *testing.T) {
+	var now atomic.Pointer[submit.Presence]
+	publish := func(half int) {
+		o := halfOfAStore(half)
+		o.Provisional, o.Version = true, o.Version+uint64(half)
+		now.Store(&submit.Presence{Cluster: 1, Ownership: o, Serves: true})
+	}
+	publish(0)
+	l := connect(t, &Server{Backend: mirror{}, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers, Presence: now.Load}, everyone)
+	publish(1)
+	for l.Ping(); ; {
+		select {
+		case pong := <-l.pongs:
+			if pong.Ownership.Provisional {
+				t.Fatalf("it is told so with the slots %s", pong.Ownership.Slots())
+			} else if pong.Ownership.Version == now.Load().Ownership.Version {
+				return
+			}
+		case <-l.ended:
+			t.Fatal("the link has ended")
+		}
+	}
+}
+
 func TestAnEdgeHangsUpOnceAGroupHasBeenRestored(t *testing.T) {
 	var now atomic.Pointer[submit.Presence]
 	now.Store(&submit.Presence{Cluster: 1, Serves: true})
