@@ -100,6 +100,9 @@ func (h *healer) voters(n *Node) []string {
 			addresses[id] = h.ownNames[id]
 		}
 	}
+	if !slices.Contains(addresses, n.Self.Address) { // machines may share a name
+		addresses[n.seat.id] = n.Self.Address
+	}
 	return addresses
 }
 
