@@ -57,8 +57,14 @@ func FuzzParseFrame(f *testing.F) {
 		if used := after.TotalAlloc - before.TotalAlloc; used > 256*uint64(len(data))+1<<20 {
 			t.Fatalf("%d bytes of input took %d bytes of memory", len(data), used)
 		}
-		if err != nil || frame.body == nil {
+		if err != nil {
 			return
+		}
+		if m, ok := frame.body.(*relayed); ok && m.inner != nil {
+			frame = m.inner
+		}
+		if frame.body == nil {
+			return // nobody can tell where a frame of an unknown format ends
 		}
 		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), NewDecoder(keyed.Key{}), format.Supported); err == nil {
 			t.Fatal("a frame was accepted with a byte too many")
