@@ -949,3 +949,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4411: [Seeds that still fail](4411-seeds-of-members-that-still-fail.md)
 - 4600: [The long suites in format 9](4600-the-long-suites-in-format-9.md)
 - 4309: [Seeds of plans that still fail](4309-seeds-of-plans-that-still-fail.md)
+- 4707: [Two edges made a leap](4707-two-edges-made-a-leap.md)
+- 4708: [Old edges could not read a split](4708-old-edges-could-not-read-a-split.md)
+- 4709: [A healer could not reach itself](4709-a-healer-could-not-reach-itself.md)
+- 4710: [The fuzzers, and cleanup on `metered`](4710-the-fuzzers-and-cleanup-on-metered.md)
