@@ -53,6 +53,21 @@ func TestSettingAFilesTimeIsNoWrite(t *testing.T) {
 	must(users.Authenticate("ann", otherSecret))
 }
 
+func TestAReaderOfANewSecretBlocksNoRemoval(t *testing.T) {
+	users, secretFile := loadAsAnotherUser(t)
+	ann := must(users.Authenticate("ann", secret))
+	os.WriteFile(secretFile, []byte(otherSecret), 0o600)
+	reader := must(os.Open(secretFile))
+	os.Chtimes(secretFile, time.Time{}, time.Now())
+	os.WriteFile(users.path, []byte("users: [{name: bob, role: admin, secret_file: s}]"), 0o600)
+	knownbug.Expect(t, "A reader of another user's secret file can hold up the removal of users.", "is still being written", users.Reload)
+	reader.Close()
+	if err := users.Reload(); err != nil || ann.Valid() {
+		t.Fatalf("with the file closed, a reload gets %v, and the removed user is valid: %v", err, ann.Valid())
+	}
+	must(users.Authenticate("bob", otherSecret))
+}
+
 func TestAStalledWriterIsNoticedInAnotherUsersFile(t *testing.T) {
 	for _, nameToWrite := range []func(string) string{
 		func(path string) string { return path },
@@ -62,7 +77,9 @@ func TestAStalledWriterIsNoticedInAnotherUsersFile(t *testing.T) {
 		users, secretFile := loadAsAnotherUser(t)
 		writer := must(os.Create(nameToWrite(secretFile)))
 		writer.WriteString(otherSecret[:minSecretBytes])
-		users.Reload()
+		for range 3 { // each is a reader that comes and goes
+			users.Reload()
+		}
 		if _, err := users.Authenticate("ann", otherSecret[:minSecretBytes]); err == nil {
 			t.Error("the start of the new secret logs in")
 		}
@@ -71,4 +88,21 @@ func TestAStalledWriterIsNoticedInAnotherUsersFile(t *testing.T) {
 		users.Reload()
 		must(users.Authenticate("ann", otherSecret))
 	}
+}
+
+func TestAStalledWriterIsNoticedAfterAnOldReaderHasLeft(t *testing.T) {
+	users, secretFile := loadAsAnotherUser(t)
+	reader := must(os.Open(secretFile))
+	os.WriteFile(secretFile, []byte(secret), 0o600)
+	writer := must(os.Create(secretFile))
+	defer writer.Close()
+	reader.Close()
+	writer.WriteString(otherSecret[:minSecretBytes])
+	users.Reload()
+	knownbug.Expect(t, "A stalled writer of another user's secret file can go unnoticed.", `^it logs in$`, func() error {
+		if _, err := users.Authenticate("ann", otherSecret[:minSecretBytes]); err == nil {
+			return errors.New("it logs in")
+		}
+		return nil
+	})
 }

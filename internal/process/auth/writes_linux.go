@@ -11,7 +11,7 @@ import (
 // writes follows which files have been written to, and not closed since.
 //
 // A change of a file's time alone is reported as a write too, and no close follows it. So that
-// counts only if somebody may have the file open, and its content has changed.
+// counts only while somebody may have the file open, and its content has changed.
 type writes struct {
 	mu     sync.Mutex
 	events int // -1 if the kernel gives none
@@ -88,8 +88,8 @@ func (w *writes) note(event uint32, file watchedFile) {
 		delete(w.states, file)
 	case event == unix.IN_OPEN:
 		w.states[file] = writeState{state.opens + 1, state.isWritten}
-	case event == unix.IN_CLOSE_NOWRITE:
-		w.states[file] = writeState{max(state.opens-1, 0), state.isWritten}
+	case event == unix.IN_CLOSE_NOWRITE && state.opens > 1:
+		w.states[file] = writeState{state.opens - 1, state.isWritten}
 	case event == unix.IN_MODIFY:
 		w.states[file] = writeState{state.opens, state.opens > 0}
 	default:
