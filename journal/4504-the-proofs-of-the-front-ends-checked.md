@@ -1,7 +1,7 @@
 # 4504. The proofs of the front ends, checked
 
 Each case was said to have no mend. Three of the proofs had a gap, and those parts are mended: [4500](4500-a-full-store-and-an-outage-lost-a-report.md), [4505](4505-a-stalled-writer-of-anothers-file.md) and [4506](4506-a-stranger-behind-an-old-edge.md).
-The following hold, and are now among the assumptions.
+The following were put among the assumptions. [Four were taken back](#four-that-were-taken-back), and are known issues again.
 
 ## A secret whose writer has died
 
@@ -47,3 +47,15 @@ A credential comes only after the handshake. Until then a new address sends what
 ## One that is no proof
 
 [907](907-a-crowd-left-no-room-for-short-replies.md) shows that of enough users who acknowledge nothing, one must be refused. But a replica could set room aside for each user in its file, and refuse a file that has too many. That was not built, so it stays a known issue.
+
+## Four that were taken back
+
+An independent check found that these arguments above are no proofs. Each case is a known issue again, with its test that is expected to fail.
+
+- **The gateway that looks like a loader.** One of the pair must suffer, but this keeps the wrong side. Ending a storm is a requirement, and P59 is only our own promise.
+- **Reports that were charged by hand.** It rests on today's design, in which the operator's debit has no name. The log could give each sum an id, for both the operator and the next edge to use.
+- **The loader's id.** Some limit is needed, but five seconds is a choice of cost.
+- **The loader at its own pace.** It shows that some loaders must be refused, and not which.
+
+**The figure is 100,000 a second.** The code has two. By `admit.loaderGap`, a connection under 100,000 can be taken for a gateway, and that verdict comes first. By `admit.batchGap`, a backlog that came at under 10,000 is not deep in any case.
+P59 excepts only the second. Its row stays as it is, and the loaders between the two are the known issue.

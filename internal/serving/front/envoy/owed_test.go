@@ -118,7 +118,7 @@ func TestAnotherEdgeAdmitsNoMoreOfABudgetThatCannotBeCharged(t *testing.T) {
 	f := startUnableToChargeAnn(t, nil)
 	other := &fixture{server: New(f.server.config), backend: f.backend}
 	callAs(dial(t, f.listen(t), nil), "", "shop", "account=ann hits=100")
-	knownbug.Expect(t, "With several edges, Envoy admits an account whose usage cannot be charged.", "^OK", func() error {
+	knownbug.Expect(t, "Envoy can admit an account whose usage cannot be charged.", "^OK", func() error {
 		if got := callAs(dial(t, other.listen(t), nil), "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
 			return errors.New(got)
 		}
