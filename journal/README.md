@@ -953,3 +953,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4708: [Old edges could not read a split](4708-old-edges-could-not-read-a-split.md)
 - 4709: [A healer could not reach itself](4709-a-healer-could-not-reach-itself.md)
 - 4710: [The fuzzers, and cleanup on `metered`](4710-the-fuzzers-and-cleanup-on-metered.md)
+- 4550: [A reader of a secret file passed for its writer](4550-a-reader-passed-for-a-writer.md)
