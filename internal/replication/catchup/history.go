@@ -200,6 +200,8 @@ func (h *HistoryReader) follows(cut, keptFrom uint64) bool {
 	return h.streamID != 0 && h.answered && h.base <= cut && (h.flowing() || max(cut, h.through) >= keptFrom)
 }
 
+func (h *HistoryReader) beginsAfter(cut uint64) bool { return h.streamID != 0 && h.base > cut }
+
 func (h *HistoryReader) awaitsAnswer() bool { return h.streamID != 0 && !h.answered }
 
 // flowing reports a stream that the read-ahead is not holding up.

@@ -52,6 +52,8 @@ type Transfer struct {
 	// them has died. It is zero if there is none. It has been waited for since awaitedAt.
 	awaited   uint64
 	awaitedAt time.Duration
+	// gapAt is since when the chunks have been level, and the history that is coming has begun after every cut on offer.
+	gapAt time.Duration
 }
 
 // donorState is what a Transfer knows of one donor.
@@ -167,6 +169,9 @@ func (t *Transfer) Advance(now time.Duration, offers []Offer, leastCut uint64, s
 	}
 	// Once all chunks are level, at one cut, they wait only for the history that follows it.
 	level := oldest == newest && oldest >= leastCut && !t.Storing()
+	if !level || !t.history.beginsAfter(best.Head) {
+		t.gapAt = now
+	}
 	switch {
 	case best.Head == 0: // all that can be done is to ask again
 	case oldest == 0 || oldest < best.ChangesFrom: // some chunk must still be fetched whole
@@ -183,6 +188,8 @@ func (t *Transfer) Advance(now time.Duration, offers []Offer, leastCut uint64, s
 		t.history.follow(now, oldest, t.reliable(offers), send)
 	case t.target != best.Head && (t.target <= oldest || t.target < newest || !t.anyoneServes(now, offers)):
 		t.beginRound(now, oldest, best.Head, offers, send)
+	case now-t.gapAt > longestWait*t.Timeout: // the donors may need this replica to reach a later cut
+		t.history.Stop(send)
 	}
 	for donor, offer := range offers {
 		if offer.Head == 0 {

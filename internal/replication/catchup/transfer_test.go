@@ -245,6 +245,18 @@ func TestChunksThatNoDonorCanFollowAreForgottenInTheEnd(t *testing.T) {
 	}
 }
 
+// The donors make no further cut, as when they have no majority without this replica.
+func TestHistoryAfterACutThatIsNoLongerOnOfferHoldsUpNoInstall(t *testing.T) {
+	s := newScene(t, 0)
+	s.disk = slices.Repeat([]uint64{100}, chunks)
+	s.Transfer = NewTransfer(s.history, slices.Clone(s.disk))
+	s.history.follow(s.now, 101, everybody, func(int, *Request) {})
+	s.history.Hear(s.now, s.history.Donor(), &Piece{StreamID: s.history.streamID, Next: Cursor{Unit: 64}, Data: []byte{1}, Base: 101})
+	if cut := s.run(time.Minute, never); cut != 100 || s.wholeChunks != 0 {
+		t.Errorf("it installed cut %d, and fetched %d chunks again", cut, s.wholeChunks)
+	}
+}
+
 // Whatever offers and pieces say, a transfer asks only for chunks that exist.
 func FuzzTransfer(f *testing.F) {
 	f.Add([]byte{9, 1, 5, 7, 0, 3, 3, 200, 2, 9, 9, 1, 0, 1, 4, 4})
