@@ -954,3 +954,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4709: [A healer could not reach itself](4709-a-healer-could-not-reach-itself.md)
 - 4710: [The fuzzers, and cleanup on `metered`](4710-the-fuzzers-and-cleanup-on-metered.md)
 - 4550: [A reader of a secret file passed for its writer](4550-a-reader-passed-for-a-writer.md)
+- 4450: [A fetched state was never installed](4450-a-fetched-state-was-never-installed.md)
+- 4451: [A killed voter that misses a healing doubts its disk](4451-a-killed-voter-that-misses-a-healing.md)
