@@ -170,6 +170,15 @@ func (src *source) useAllowance(s state, cost, payable int64, format8 bool, now 
 	return cost - covered
 }
 
+// repay changes the state in place. No more of an allowance stays lent than its open holds lack.
+func (sp *spend) repay(s state) {
+	for _, src := range sp.sources {
+		if src.planned && src.terms(s) != nil {
+			s[src.books].lent = min(s[src.books].lent, max(src.advanced(s)-src.allowanceLeft(s), 0))
+		}
+	}
+}
+
 // spendNow runs the first action of a SPEND that holds nothing, taking a lost verdict to be a grant.
 func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	sp := a.spend
@@ -237,6 +246,7 @@ func (e entry) heldUnder(name string) int64 {
 // raiseSpend is that SPEND's part in a TH.HOLD. It changes the state in place.
 func (c *clause) raiseSpend(first int, s state, at standing, end, now span) (draws []draw, ok bool) {
 	a, shares := &c.actions[first], c.heldBy(first, s, at)
+	a.spend.repay(s)
 	more, _ := a.spend.rooms(s, at.format8)
 	short := a.spend.divide(more, shares)
 	take := func(key int32, n int64) {
@@ -290,5 +300,6 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		s[src.key] = ofBalances.settleCounter(paid+src.useAllowance(s, shares[i]-paid, payable, at.format8, now), s[src.key], c.joint.holdName)
 		unpaid -= shares[i]
 	}
+	a.spend.repay(s)
 	return a.showsSpent(s, true, shares, at.format8, now)
 }

@@ -57,7 +57,7 @@ type books struct {
 	slower    slowerPeriods
 	// closed are the periods before it in which anything was used, encoded, the latest first.
 	closed []byte
-	// lent is what SPENDs whose last key this is have drawn of an allowance that others held. See placeDebt.
+	// lent is what SPENDs whose last key this is have drawn of an allowance that others held, and still lack. See placeDebt and repay.
 	lent int64
 	// inFormat8 is not stored. It says by which rules they turn and are written.
 	inFormat8 bool
@@ -173,7 +173,9 @@ type account struct {
 	// turned means that the command found no open period. changed means that it has entered an amount, and only
 	// then are the books written. So a look, which anybody may make under any plan, chooses no calendar.
 	turned, changed bool
-	encoded         []byte
+	// repaid means that the record's lent is too high.
+	repaid  bool
+	encoded []byte
 }
 
 // load reads the books that an op uses, and brings them to the cell's time.
@@ -184,7 +186,7 @@ func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
 		record = remembered{}
 	}
 	a.decode(record.contents(command.TypeBooks))
-	a.inFormat8 = ks.format < format.Nine
+	a.inFormat8, a.repaid = ks.format < format.Nine, false
 	a.found, a.hadPeriod, a.tried = record.deadline, a.open.end != 0, 0
 	// Only a restore that puts the time back can make it earlier than the open period.
 	now := c.nowMs()
@@ -236,16 +238,22 @@ func (e *evaluator) deleteBooks(op *command.Op, c *cell) {
 }
 
 // keepUntil sees that the record is there until a time, if only as empty books, which choose no calendar.
-// So a hold takes the room that its close will need.
+// So a hold takes the room that its close will need. Of its contents only lent may change.
 func (a *account) keepUntil(rec *recorder, deadline command.Time) {
-	if a.found >= deadline {
+	if a.found >= deadline && !a.repaid {
 		return
 	}
 	var contents []byte
 	if a.found != 0 {
 		contents = decodeRemembered(rec.table.Get(a.record)).contents(command.TypeBooks)
 	}
-	a.write(rec, append(a.encoded[:0], contents...), deadline)
+	if a.repaid {
+		var stored books
+		stored.decode(contents)
+		stored.lent = a.lent
+		contents = stored.append(nil)
+	}
+	a.write(rec, append(a.encoded[:0], contents...), max(a.found, deadline))
 }
 
 // write takes contents that lie at the start of a.encoded.

@@ -25,3 +25,28 @@ func TestADebtFallsOnTheKeyWhoseOverdraftWasUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestALoanEndsWithTheHoldThatLackedIt(t *testing.T) {
+	const lend = "hold g 1000 spend 100 month=p prepaid; spend 50 month=p; "
+	const hold = "hold h 9000 spend 50 month=p prepaid; "
+	const both = "hold g 1000 spend 50 month=p prepaid; " + hold + "spend 50 month=p; "
+	for story, want := range map[string]string{
+		lend + "close g 30000 spend 0 month=p prepaid; " + hold: `[nil "-50"]`,
+		lend + "wait; " + hold:                                   `[nil "-50"]`,
+		both + "close g 30000 spend 0 month=p prepaid; ":         `[nil "-50"]`,
+		both + "close g 30000 spend 20 month=p prepaid; ":        `["-20" "-30"]`,
+		both + "close g 30000 spend 50 month=p prepaid; " + hold: `["-50" nil]`,
+	} {
+		m, now := NewMachine(worldConfig), epoch
+		for line := range strings.SplitSeq("plan set p 100 50 month1; "+story+"plan set p 50 0 month1; close h 30000 spend 50 month=p prepaid", "; ") {
+			if m = twinOf(t, m); line == "wait" {
+				now = now.PlusMs(2000)
+			} else {
+				apply(m, parse(line), now)
+			}
+		}
+		if err := errUnlessReplyBegins(m, "multi get month; get prepaid", now, want); err != nil {
+			t.Errorf("after %s%v", story, err)
+		}
+	}
+}

@@ -374,6 +374,7 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	}
 	clear(j.verdicts[:len(j.ops)])
 	if j.hasSpend {
+		j.spending.keepBooksUntil(0) // even a close at no cost may repay
 		j.spending.save()
 		j.spending.reckon()
 	}

@@ -113,6 +113,9 @@ func (s *spending) open(first int) error {
 		if s.sources[i].hasCredit {
 			s.e.loadAdvances(s.cell(i))
 		}
+		if s.draws != nil {
+			s.repay(i)
+		}
 	}
 	return nil
 }
@@ -325,6 +328,7 @@ func (s *spending) settle() {
 			op, src := &s.all.ops[i], &s.sources[i]
 			src.share = min(src.share+op.N, unpaid)
 			op.N, unpaid = s.enter(i, src.share), unpaid-src.share
+			s.repay(i)
 		}
 	}
 }
@@ -339,6 +343,16 @@ func (s *spending) placeDebt(first int, short int64) (left int64) {
 		}
 	}
 	return short
+}
+
+// repay cuts a source's lent to what its open holds lack of the allowance. A lapse or
+// a release writes no books, so this also runs before a hold, which must inherit no loan.
+func (s *spending) repay(i int) {
+	if src := &s.sources[i]; s.all.ops[i].UsesBooks() {
+		if lack := s.cell(i).advanced.minus(wide(src.allowanceLeft())).amount(); lack < src.account.lent {
+			src.account.lent, src.account.repaid = lack, true
+		}
+	}
 }
 
 // claim begins a source's share with what its hold has. The allowance may have been cut since.
@@ -364,10 +378,10 @@ func (s *spending) save() {
 	}
 }
 
-// keepBooksUntil is for a hold that has been granted.
+// keepBooksUntil is for a close, or a hold that has been granted. It leaves out the books that save writes.
 func (s *spending) keepBooksUntil(deadline command.Time) {
 	for i := range s.all.cells {
-		if a := &s.accounts[i]; a.record != nil {
+		if a := &s.accounts[i]; a.record != nil && !a.changed {
 			a.keepUntil(&s.e.recorder, deadline)
 		}
 	}
