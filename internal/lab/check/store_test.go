@@ -89,6 +89,14 @@ func wantPlansAccepted(t *testing.T, f format.Number) {
 		"TH.PLAN SET P ALLOWANCE 8 EVERY 200", "TH.PLAN SET Q ALLOWANCE 5 FROM 31 ZONE America/New_York")
 }
 
+func TestModelAcceptsLoansOfAHeldAllowance(t *testing.T) {
+	wantAccepted(t, strings.Split(`TH.PLAN SET P ALLOWANCE N; TH.SPEND R N PLAN P; MGET R W;
+		TH.HOLD Q 900 SPEND R 4 PLAN P THEN W UPTO; TH.CLOSE Q SPEND R 4 PLAN P THEN W;
+		TH.CLOSE B SPEND R 0 PLAN P THEN W; TH.CLOSE B SPEND R N PLAN P THEN W`, ";"),
+		"TH.PLAN SET P ALLOWANCE 8 OVERDRAFT 4", "TH.HOLD Q 900 SPEND R N PLAN P THEN W",
+		"TH.HOLD B T SPEND R 8 PLAN P THEN W UPTO", "TH.SPEND R 4 PLAN P")
+}
+
 func TestModelAcceptsBalancesThatAreSetUnderHolds(t *testing.T) {
 	wantAccepted(t, strings.Split(`SET R N; SET W N; DEL R; TH.ADD R N; GET R; GET W; TH.RESERVE R H N T; TH.SETTLE R H N; TH.SPEND R N PLAN P THEN W;
 		TH.HOLD J T SPEND R N PLAN P THEN W; TH.HOLD J T SPEND R 12 PLAN P THEN W UPTO; TH.HOLD J T DEBIT R N DEBIT W N;

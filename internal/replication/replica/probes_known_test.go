@@ -33,7 +33,7 @@ func TestAPipelineCanUseTheKeyThatItMakes(t *testing.T) {
 func TestAScriptNeedsNoRoomForWhatOnlyAnOldValueWouldWrite(t *testing.T) {
 	t.Parallel()
 	s, budget := newSmallShares(t), []byte("a:budget0")
-	s.ask(0, manyKeys("a:budget", 1))
+	s.ask(0, manyKeys("a:budget", 800)) // most of the share, since fill is slow
 	for s.fill(0) != "small OOM" {
 	}
 	s.wait(time.Second)
