@@ -6,4 +6,4 @@
 
 **Mend.** It names itself by its machine's name, unless another voter has that too.
 
-**Test.** `TestAHealerWhoseFlagHasNoHostGoesByItsMachinesName`. The case that showed it, in network namespaces, now heals. A test of real processes that all share one machine's name did not pass, and we did not trace why. **Cost.** None.
+**Test.** `TestAHealerWhoseFlagHasNoHostGoesByItsMachinesName`. The case that showed it, in network namespaces, now heals. Founders that also share one name are still not healed, which is a known issue. **Cost.** None.

@@ -15,8 +15,7 @@ var errPlansNotLevel = errors.New("a group is down or full, a plan from format 8
 
 // RepairPlans gives groups the changes of plans that they have missed, until the edge is closed.
 func (e *Edge) RepairPlans() {
-	var seen []uint64
-	var dueAt time.Time
+	var seen sightings
 	for tick := time.Tick(timeouts.PlansApart / 10); ; {
 		select {
 		case <-e.life.Done():
@@ -26,23 +25,46 @@ func (e *Edge) RepairPlans() {
 		e.mu.Lock()
 		differences := e.router.PlanDifferences()
 		e.mu.Unlock()
-		if !slices.Equal(differences, seen) {
-			// A change of another plan alters the differences for a moment, and must not put the repair off.
-			if soon := time.Now().Add(timeouts.PlansApart); seen == nil || dueAt.IsZero() || dueAt.After(soon) {
-				dueAt = soon
-			}
-			seen = differences
-		}
-		if seen == nil || dueAt.IsZero() || time.Now().Before(dueAt) {
+		lasting := seen.note(time.Now(), differences)
+		if lasting == nil {
 			continue
 		}
 		e.config.Log.Warn("the groups have different plans; giving each the newest")
-		dueAt = time.Time{} // what is left after that has no versions, and needs an admin
+		lasting.dueAt = time.Time{} // what is left after that has no versions, and needs an admin
 		if err := e.levelPlans(e.life); err != nil {
 			e.config.Log.Error("the groups' plans could not be made alike", "cause", err)
-			dueAt = time.Now().Add(timeouts.PlansAgain)
+			lasting.dueAt = time.Now().Add(timeouts.PlansAgain)
 		}
 	}
+}
+
+// sightings has each way in which the groups' plans have lately differed. A change on its way makes
+// them differ in a new way for a moment, which must neither cause a repair nor put one off.
+type sightings []*sighting
+
+type sighting struct {
+	differences   []uint64
+	lastAt, dueAt time.Time
+}
+
+// note returns the sighting of these differences if its repair is due.
+func (all *sightings) note(now time.Time, differences []uint64) *sighting {
+	if differences == nil {
+		*all = nil
+		return nil
+	}
+	s := &sighting{differences: differences, dueAt: now.Add(timeouts.PlansApart)}
+	if at := slices.IndexFunc(*all, func(o *sighting) bool { return slices.Equal(o.differences, differences) }); at >= 0 {
+		s = (*all)[at]
+	} else {
+		*all = append(*all, s)
+	}
+	s.lastAt = now
+	*all = slices.DeleteFunc(*all, func(o *sighting) bool { return now.Sub(o.lastAt) > timeouts.PlansAgain })
+	if s.dueAt.IsZero() || now.Before(s.dueAt) {
+		return nil
+	}
+	return s
 }
 
 // levelPlans goes on past a group that is down, since the others can still give each other theirs.
