@@ -956,3 +956,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4550: [A reader of a secret file passed for its writer](4550-a-reader-passed-for-a-writer.md)
 - 4450: [A fetched state was never installed](4450-a-fetched-state-was-never-installed.md)
 - 4451: [A killed voter that misses a healing doubts its disk](4451-a-killed-voter-that-misses-a-healing.md)
+- 4711: [Plans were repaired for nothing](4711-plans-were-repaired-for-nothing.md)
