@@ -22,3 +22,10 @@ On `metered` a checkpoint nearly always runs, so the baseline is a build that sa
 No request failed in those five. The run without a result was cut off after 225 s, where the others took 196 to 208. Why it was slower is not known.
 
 Before that, `make p99` passed in none of three runs, on a host that took 12%, 9% and 2.4% of the cores' time. It gave 1.19x, 2.19x and 1.19x in a checkpoint, and 1.49x, 2.49x and 1.38x in catch-ups. Its counters were exact.
+
+On a calm machine it then passed in all of three runs on 41461096, in turn with 0.2, with exact counters.
+
+| | in a checkpoint | in catch-ups | fast path |
+|---|---|---|---|
+| 0.2 | 1.02x, 1.09x, 1.07x | 1.20x, 1.30x, 1.24x | 41 to 42% |
+| 41461096 | 1.02x, 1.28x, 1.07x | 1.15x, 1.67x, 1.33x | 14 to 15% |

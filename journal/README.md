@@ -957,3 +957,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4450: [A fetched state was never installed](4450-a-fetched-state-was-never-installed.md)
 - 4451: [A killed voter that misses a healing doubts its disk](4451-a-killed-voter-that-misses-a-healing.md)
 - 4711: [Plans were repaired for nothing](4711-plans-were-repaired-for-nothing.md)
+- 4712: [A reserve behind its own settle](4712-a-reserve-behind-its-own-settle.md)

@@ -77,6 +77,31 @@ func (d *Draft) SpareTombstones() { d.m.sparesTombstones = true }
 // MadeTombstones reports whether SpareTombstones would have made the command's commit smaller.
 func (d *Draft) MadeTombstones() bool { return d.madeTombstones }
 
+// MissesTombstone reports that the command reserves under a name whose tombstone it has spared. It must then be refused.
+func (d *Draft) MissesTombstone() bool { return d.spared.reserved }
+
+// sparedNames has the key and the name of each settle that has left no tombstone.
+type sparedNames struct {
+	all      map[[2]string]bool
+	reserved bool
+}
+
+func (s *sparedNames) add(settle *command.Op) {
+	if s.all == nil {
+		s.all = map[[2]string]bool{}
+	}
+	s.all[[2]string{string(settle.Key), string(settle.Hold)}] = true
+}
+
+func (s *sparedNames) noteReserves(c command.Command) {
+	if s.all == nil {
+		return
+	}
+	for op := range c.Ops() {
+		s.reserved = s.reserved || op.Kind == command.KindReserve && s.all[[2]string{string(op.Key), string(op.Hold)}]
+	}
+}
+
 // settlesNothing reports a settle that will find no hold.
 func (d *Draft) settlesNothing(op *command.Op) bool {
 	if op.Kind != command.KindSettle {

@@ -45,6 +45,7 @@ type Draft struct {
 	// repeated means that the part which was applied last was a repeat.
 	repeated       bool
 	madeTombstones bool
+	spared         sparedNames
 	borrowed       borrowedBalances
 	insists        command.Insistence
 	// lead is by how much the time of its first script comes before its own, and leadLeft that of the next.
@@ -240,6 +241,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.facts, d.pages.putBytes, d.lives.endMs = d.facts[:0], 0, 0
 	clear(d.lives.begun)
 	m.sparesTombstones, d.madeTombstones, d.borrowed = false, false, borrowedBalances{}
+	d.spared = sparedNames{}
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.spellFacts(d.facts, op)
@@ -325,6 +327,7 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	d.noteBorrowed(c)
 	c = c.WithoutStrict()
 	d.noteDependence(c)
+	d.spared.noteReserves(c)
 	d.repeated = d.isRepeat(c)
 	switch j := m.planAlone(c); {
 	case j.Mode == command.ModeRead, d.repeated:
@@ -335,6 +338,7 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	case j.Parts[0].SetsExpiry() && d.copiesOpaque(c):
 		d.expireOpaque(&j.Parts[0].Op)
 	case m.sparesTombstones && d.settlesNothing(&j.Parts[0].Op):
+		d.spared.add(&j.Parts[0].Op)
 		m.write(j.Parts)
 	default:
 		d.madeTombstones = d.madeTombstones || d.settlesNothing(&j.Parts[0].Op)

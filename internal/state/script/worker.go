@@ -78,6 +78,9 @@ func (w *worker) run(t *task) (spoiled bool) {
 	if len(w.wants.list) > 0 { // whatever else went wrong may have come of the keys that it lacked
 		w.abortion = w.wants.reply()
 	}
+	if w.abortion == nil && w.draft.MissesTombstone() {
+		w.abortion = t.lackOfRoom
+	}
 	if w.abortion == nil && len(w.out) > command.MaxCommandBytes {
 		w.abortTooLarge()
 	}
