@@ -958,3 +958,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4451: [A killed voter that misses a healing doubts its disk](4451-a-killed-voter-that-misses-a-healing.md)
 - 4711: [Plans were repaired for nothing](4711-plans-were-repaired-for-nothing.md)
 - 4712: [A reserve behind its own settle](4712-a-reserve-behind-its-own-settle.md)
+- 4713: [A test that hung as it failed](4713-a-test-that-hung-as-it-failed.md)

@@ -27,6 +27,7 @@ func dating(t *testing.T, f func(client net.Conn, read func() Arrival, watch *vi
 			if client.Write([]byte("?")); read().Doubt() == 0 {
 				break
 			} else if time.Now().After(deadline) {
+				close(asks) // or the loop could not close
 				t.Fatal("no lone packet is ever dated")
 			}
 		}
