@@ -44,3 +44,19 @@ func TestASlowUserCostsLoadersOnlyPartOfTheirRateAndOnlyMeanwhile(t *testing.T) 
 		t.Errorf("it loaded %d a second, then %d, and then %d, with %d refusals", free, held, after, loader.refusals)
 	}
 }
+
+func TestALoaderThatBeginsInAStallDoesNotCrawlAfterIt(t *testing.T) {
+	t.Parallel()
+	for _, speed := range []float64{0, 0.002, 0.05} {
+		m := newModel(t)
+		m.speed = during(0, second, speed, 1)
+		loader := m.add(1, &group{user: "loader", depth: 1000})
+		for ; m.now < 15*second; m.run(m.now + intervalLength) {
+			m.courtesy.timed(m.now+second, &Source{user: new(user)}, 0)
+		}
+		free := m.config.StartingCredit * int(second/intervalLength)
+		if rate := sum(&loader.good, 14*second, 15*second); rate < free/4 || rate > capacity/2 {
+			t.Errorf("after a second at %v of its speed, a cluster that can take %d a second loaded %d", speed, capacity, rate)
+		}
+	}
+}
