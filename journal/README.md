@@ -959,3 +959,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4711: [Plans were repaired for nothing](4711-plans-were-repaired-for-nothing.md)
 - 4712: [A reserve behind its own settle](4712-a-reserve-behind-its-own-settle.md)
 - 4713: [A test that hung as it failed](4713-a-test-that-hung-as-it-failed.md)
+- 4970: [A loader that began in a stall crawled](4970-a-loader-that-began-in-a-stall.md)
