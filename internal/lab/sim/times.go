@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -37,6 +38,7 @@ type origin struct {
 	// reached is zero if no majority kept the time.
 	reached  command.Time
 	distance time.Duration
+	group    roster.Roster
 	// guessed means that a coordinator could not find out whether it had been answered.
 	guessed bool
 }
@@ -68,11 +70,16 @@ func (t times) clone() times { return times{maps.Clone(t.batches), maps.Clone(t.
 func placeOf(b *paxos.Batch) place { return place{lane: b.Lane, position: b.Position} }
 
 func (t times) proposed(by *process, b *paxos.Batch) {
-	w, voters := by.w, by.w.voters()
-	if w.children != nil { // each group keeps its own time
-		voters = w.machinesOf(by.ties.Voters)
+	voters := by.w.votersOfGroup(by.ties.Voters)
+	t.batches[placeOf(b)] = origin{reached: majorityTimeOf(voters), distance: distanceOf(voters), group: by.ties.Voters}
+}
+
+// votersOfGroup is for a store with groups, each of which has its own time and round trip.
+func (w *world) votersOfGroup(r roster.Roster) []*machine {
+	if w.children == nil {
+		return w.voters()
 	}
-	t.batches[placeOf(b)] = origin{reached: majorityTimeOf(voters), distance: w.distance()}
+	return w.machinesOf(r)
 }
 
 func (t times) guessed(b *paxos.Batch) {
@@ -95,12 +102,8 @@ func majorityTimeOf(voters []*machine) command.Time {
 	return stamps[(len(voters)-1)/2]
 }
 
-// distance is the longest that any replica takes its round trip to a majority to be.
-func (w *world) distance() (longest time.Duration) {
-	voters := w.voters()
-	if w.children != nil { // each group has its own
-		voters = slices.DeleteFunc(slices.Concat(w.machines, w.followers), func(m *machine) bool { return m.process == nil || !m.process.votes() })
-	}
+// distanceOf is the longest that any of them takes its round trip to a majority to be.
+func distanceOf(voters []*machine) (longest time.Duration) {
 	for _, m := range voters {
 		if p := m.process; p != nil && p.node != nil {
 			longest = max(longest, p.node.Distance())
@@ -120,7 +123,7 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 	if o.formatOfEra(c.era) < format.Eight {
 		return
 	}
-	tolerance := command.Time(timeouts.LateStamp + clockSpread + max(from.distance, o.w.distance()))
+	tolerance := command.Time(timeouts.LateStamp + clockSpread + max(from.distance, distanceOf(o.w.votersOfGroup(from.group))))
 	latest := command.Never
 	if now := o.w.majorityTime(); now != 0 && (o.w.leeway.unkept > 0 || o.w.leeway.leapt != 0) {
 		// If most clocks go back in a reboot, the cluster goes on from its agreed clock, and no command can be later than that.
