@@ -108,13 +108,21 @@ func (c *charging) ask(r round, done func(error)) {
 
 // blame marks the checks whose failure the visitors can have brought about.
 func (c *charging) blame(checks []*check) {
-	now := c.caller.Arrived
 	for _, one := range checks {
-		if one.err == nil || lasts(one.err) {
-			c.progress.Answered(now)
-		}
-		one.crowdedOut = lasts(one.err) || wasShed(one.err) && c.progress.steady(c.arrived, now)
+		c.noteProgress(one.err)
+		one.crowdedOut = c.isVisitorsDoing(one.err)
 	}
+}
+
+// noteProgress and isVisitorsDoing take the error of a command in the round that has just ended, or nil.
+func (c *charging) noteProgress(err error) {
+	if err == nil || lasts(err) {
+		c.progress.Answered(c.caller.Arrived)
+	}
+}
+
+func (c *charging) isVisitorsDoing(err error) bool {
+	return lasts(err) || wasShed(err) && c.progress.steady(c.arrived, c.caller.Arrived)
 }
 
 // salvage follows a TH.ALL. One of its checks can fail them all, say by needing a new key in a full
@@ -165,7 +173,7 @@ func crossesSlots(err error) bool {
 	return ok && command.AppendError(nil, command.CodeAborted, failed.Text).IsMisplaced()
 }
 
-// probe makes sure of room for the limits that were only looked at, and whose usage will be
+// probe makes sure of room and rights for the limits that were only looked at, and whose usage will be
 // reported later. Envoy ignores the answer to a report, so it is now or never that they can refuse.
 // It also gives the rule's rate to the buckets that refused such a look.
 func (c *charging) probe(next func()) {
@@ -173,18 +181,22 @@ func (c *charging) probe(next func()) {
 	var probes []command.Command
 	mayAdmit := !refused(c.checks)
 	for _, one := range c.checks {
-		if mayAdmit && one.awaitsFirstReport() || one.isOverdrawnBucket() {
-			probed, probes = append(probed, one), append(probes, one.probe().Append(nil))
+		if mayAdmit && (one.awaitsFirstReport() || one.looksAheadOfSpend()) || one.isOverdrawnBucket() {
+			if probe := one.probe(); ask.Vet(c.caller.User, probe) == nil { // who may not spend will not report
+				probed, probes = append(probed, one), append(probes, probe)
+			}
 		}
 	}
 	if len(probes) == 0 {
 		next()
 		return
 	}
-	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) { // who may not spend will not report
+	c.progress.Asked(time.Now())
+	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) {
 		c.caller = c.caller.FromNow()
 		for i, reply := range replies {
-			if err := ask.Failure(reply); lasts(err) && !probed[i].over {
+			err := probed[i].readProbe(reply)
+			if c.noteProgress(err); c.isVisitorsDoing(err) && !probed[i].over {
 				probed[i].err, probed[i].crowdedOut = err, true
 			}
 		}

@@ -212,11 +212,22 @@ func (c *check) isOverdrawnBucket() bool {
 	return c.looksAheadOfReport() && c.Rule.Algorithm == rules.Bucket && c.over
 }
 
-// probe asks for more than the limit can ever grant. So it charges nothing, but needs room and sets a rate like any charge.
-func (c *check) probe() command.Op {
+// probe charges nothing, but needs rights and room like any charge. Of a rate limit it asks more than that can ever grant, which also sets its rate.
+func (c *check) probe() command.Command {
+	if c.Sources != nil {
+		return rehearsal(c.Sources)
+	}
 	op := c.op()
 	op.N = command.Probe
-	return op
+	return op.Append(nil)
+}
+
+// readProbe returns why the probe did not run, or nil.
+func (c *check) readProbe(reply command.Reply) error {
+	if c.Sources != nil && reply.Code() == command.CodeWrongType {
+		return nil
+	}
+	return ask.Failure(reply)
 }
 
 func (c *check) capacity() int64 {

@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,10 +11,14 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 func TestKeptReportsAreChargedToTheirOwnCountersUnderTheirOwnPlans(t *testing.T) {
@@ -118,13 +121,43 @@ func TestAnotherEdgeAdmitsNoMoreOfABudgetThatCannotBeCharged(t *testing.T) {
 	f := startUnableToChargeAnn(t, nil)
 	other := &fixture{server: New(f.server.config), backend: f.backend}
 	callAs(dial(t, f.listen(t), nil), "", "shop", "account=ann hits=100")
-	knownbug.Expect(t, "Envoy can admit an account whose usage cannot be charged.", "^OK", func() error {
-		if got := callAs(dial(t, other.listen(t), nil), "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
-			return errors.New(got)
-		}
-		return nil
-	})
+	if got := callAs(dial(t, other.listen(t), nil), "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
+		t.Error(got)
+	}
 	f.backend.change((*faulty).mend)
+}
+
+func TestALookChargesNothingUnderAPlan(t *testing.T) {
+	f := startUnableToChargeAnn(t, nil)
+	f.server.config.Backend = ByDomain{Backend: f.backend, Store: func() (*slot.Store, bool) { return new(slot.Store), true }}
+	conn := dial(t, f.listen(t), nil)
+	for _, account := range []string{"bob", strings.Repeat("x", 600)} {
+		for range 3 {
+			if got := callAs(conn, "", "shop", "account="+account+" hits=0"); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "left=100") {
+				t.Errorf("a look got %s", got)
+			}
+		}
+	}
+	keys, _ := f.backend.Keys(t.Context())
+	if page, err := f.backend.Events(t.Context(), events.Query{Count: 10}); keys != 0 || len(page.Events) != 0 || err != nil {
+		t.Errorf("there are %d keys, and the events %v, %v", keys, page.Events, err)
+	}
+}
+
+func TestALookIsRefusedIfItsProbeIsShed(t *testing.T) {
+	f := startUnableToChargeAnn(t, admit.Overloaded)
+	f.server.progress.backend = new(submit.Progress) // which is steady, however slow the test
+	if got := callAs(dial(t, f.listen(t), nil), "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
+		t.Error(got)
+	}
+}
+
+func TestAUserWhoOnlyReadsMayLookUnderAPlan(t *testing.T) {
+	f := startUnableToChargeAnn(t, nil)
+	f.server.config.Users = authtest.Users(t)
+	if got := callAs(dial(t, f.listen(t), nil), authtest.Bearer("reader"), "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OK") {
+		t.Error(got)
+	}
 }
 
 func TestFewReportsWaitForARight(t *testing.T) {

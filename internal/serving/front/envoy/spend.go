@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -35,6 +36,25 @@ func (c *check) appendInAll(dst []byte) command.Command {
 		dst = op.Append(dst)
 	}
 	return dst
+}
+
+// looksAheadOfSpend reports whether the check has only looked, and found something, at a budget whose reports
+// are SPENDs. Those need the right to its plans, and room for its books or its debt. A look needs neither.
+func (c *check) looksAheadOfSpend() bool {
+	return c.binding() && c.Sources != nil && c.Rule.Charge == rules.Always && c.looksAtBudget() && c.err == nil && !c.over
+}
+
+// rehearsal returns a command that the replicas admit or refuse just as they would a report on these sources, but that changes nothing.
+// It is such a report, in a TH.ALL that also takes one key for both a window and a bucket. So whenever it runs, it gets WRONGTYPE.
+func rehearsal(sources []command.Source) command.Command {
+	all := command.AppendGroup(nil, command.KindAll, len(sources)+2)
+	for op := range (command.Spend{N: 1, Sources: sources, Options: command.FlagForce}).Ops {
+		all = op.Append(all)
+	}
+	for _, kind := range []command.Kind{command.KindWindow, command.KindTake} {
+		all = command.Op{Kind: kind, Key: sources[0].Key, Limit: 1, PeriodMs: 1}.Append(all)
+	}
+	return all
 }
 
 // countOps is for checks in a TH.ALL.

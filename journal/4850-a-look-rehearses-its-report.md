@@ -1,0 +1,15 @@
+# 4850. A look rehearses its report
+
+**Found by** an independent check of clients. [4510](4510-a-look-never-saw-usage-that-was-stuck.md) mended it for one edge that keeps the report.
+
+**How it showed.** Under a plan with `charge: always`, an account was admitted without end if it was new in a full share, or if the edge's own user lacked the plan.
+
+**The cause.** A look is a read, and so needs neither room nor the right to a plan.
+
+**The mend.** A look that would admit is followed by a rehearsal: a report of one hit, in a `TH.ALL` that also takes one key for both a window and a bucket. The replicas judge its rights and its room as they would the report's, and running it can only give `WRONGTYPE`. So it charges nothing, makes no event, and needs no new format. Any refusal that would refuse the report refuses the request. A probe that is shed in a flood now does so too, also a window's.
+
+**What is left.** An edge can vouch only for its own user. If Envoy sends the looks to an edge that has the plan, and the reports to one that lacks it, the first sees just what it would with no second edge. The reports wait there, or are counted as lost.
+
+**The tests** are `groups.TestEnvoyAdmitsNoAccountWhoseUsageCannotBeCharged`, on real processes, and `envoy.TestAnotherEdgeAdmitsNoMoreOfABudgetThatCannotBeCharged`.
+
+**The cost** is a second trip, with a write, for each look that admits under a plan or `sources`. COST A look that refuses, and one at a plain budget, cost what they did.
