@@ -12,4 +12,4 @@
 
 **The tests** are `groups.TestEnvoyAdmitsNoAccountWhoseUsageCannotBeCharged`, on real processes, and `envoy.TestAnotherEdgeAdmitsNoMoreOfABudgetThatCannotBeCharged`.
 
-**The cost** is a second trip, with a write, for each look that admits under a plan or `sources`. COST A look that refuses, and one at a plain budget, cost what they did.
+**The cost** is a second trip, with a write, for each look that admits under a plan or `sources`. With three replicas, an edge and the caller on two cores, such a look took 2.6 ms in place of 1.5, and 6,500 passed a second in place of 11,000. A look that refuses, and one at a plain budget, cost what they did.

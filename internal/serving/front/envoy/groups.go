@@ -111,7 +111,7 @@ func (s *domainSource) Close() {
 	s.Source.Close()
 }
 
-// inOneSlot takes an op, a TH.SPEND or a TH.ALL.
+// inOneSlot takes what rewriteOps does.
 func inOneSlot(store *slot.Store, cmd command.Command) command.Command {
 	return rewriteOps(cmd, func(op command.Op) command.Op {
 		switch {
