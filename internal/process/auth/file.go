@@ -41,6 +41,8 @@ type entry struct {
 	stated digest
 	// cutShort says why the user's text may be only the first part of it.
 	cutShort error
+	// unfinished says that its secret file is still being written. It has none of that file's secrets.
+	unfinished error
 }
 
 // digest changes whenever the user's rights, limits or secrets do.

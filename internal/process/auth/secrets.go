@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 )
+
+var errBeingWritten = errors.New("is still being written: close it, or end its last line")
 
 // addSecretFile refuses no file for its comments. That would leave in force the very secret that was commented out.
 func (e *entry) addSecretFile(field form.Field, dir string) error {
@@ -30,7 +33,9 @@ func (e *entry) addSecretFile(field form.Field, dir string) error {
 		path = filepath.Join(dir, path)
 	}
 	secrets, warnings, err := readSecrets(path)
-	if err != nil {
+	if errors.Is(err, errBeingWritten) {
+		e.unfinished = field.Errorf("cannot be used: %w", err)
+	} else if err != nil {
 		return field.Errorf("cannot be used: %w", err)
 	}
 	for _, secret := range secrets {
@@ -67,7 +72,7 @@ func readSecrets(path string) (secrets, warnings []string, err error) {
 		return nil, nil, fmt.Errorf("secret file: %w", err)
 	}
 	if isOpen := hasWriter(path, sha256.Sum256(text)); isOpen && !bytes.HasSuffix(text, []byte("\n")) {
-		return nil, nil, fmt.Errorf("%s is still being written: close it, or end its last line", path)
+		return nil, nil, fmt.Errorf("%s %w", path, errBeingWritten)
 	}
 	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)

@@ -51,8 +51,8 @@ type Users struct {
 	warning string
 	// parts is for the inventory. A reload replaces it.
 	parts map[string]digest
-	// stated has that of each entry in force, by its name.
-	stated   map[string]digest
+	// inForce has the entries by their names. It is nil until the first have been loaded.
+	inForce  map[string]entry
 	onRevoke func()
 }
 
@@ -105,6 +105,9 @@ func (u *Users) read() (reading, error) {
 		return nothingRead, fmt.Errorf("%s: its %d tenants need %d KiB of memory, and --max-memory leaves them %d KiB: raise it, or list fewer",
 			u.path, len(tenants.All()), need>>10, u.tenantBytes>>10)
 	}
+	if err := u.holdBackUnfinished(entries); err != nil {
+		return nothingRead, err
+	}
 	parts := map[string]digest{}
 	for _, t := range tenants.All() {
 		parts["tenant "+t.Name] = sha256.Sum256(fmt.Appendf(nil, "%#v", t))
@@ -118,7 +121,27 @@ func (u *Users) read() (reading, error) {
 func (u *Users) isInForce(e entry) bool {
 	u.reload.Lock()
 	defer u.reload.Unlock()
-	return u.stated[e.name] == e.stated
+	return u.inForce[e.name].stated == e.stated
+}
+
+// holdBackUnfinished leaves a user whose secret file is still being written as it was, so that it holds up no change
+// to the others. Its old secrets must not get its new rights. A process that starts has nothing to go by, and fails.
+func (u *Users) holdBackUnfinished(entries []entry) error {
+	u.reload.Lock()
+	defer u.reload.Unlock()
+	for i, e := range entries {
+		if e.unfinished == nil {
+			continue
+		} else if u.inForce == nil {
+			return e.unfinished
+		}
+		if was, isKnown := u.inForce[e.name]; isKnown {
+			entries[i] = was
+			entries[i].rights = new(*was.rights) // apply changes them
+		}
+		entries[i].warnings = []string{fmt.Sprintf("%v; until then, user %s stays as it was", e.unfinished, e.name)}
+	}
+	return nil
 }
 
 func (u *Users) apply(entries []entry, tenants *tenant.Set, parts map[string]digest) {
@@ -130,9 +153,9 @@ func (u *Users) apply(entries []entry, tenants *tenant.Set, parts map[string]dig
 	before, after := *u.accounts.Load(), make(map[string]account, len(entries))
 	everyones := make(map[string]*rights, len(entries))
 	owners := make(map[command.Owner][]*rights, len(entries))
-	u.warning, u.parts, u.stated = warn(entries, tenants), parts, make(map[string]digest, len(entries))
+	u.warning, u.parts, u.inForce = warn(entries, tenants), parts, make(map[string]entry, len(entries))
 	for _, e := range entries {
-		u.stated[e.name], e.rights.upgrade = e.stated, &u.upgrade
+		u.inForce[e.name], e.rights.upgrade = e, &u.upgrade
 		everyones[e.name], e.rights.others = e.rights, everyones
 		e.rights.owner, e.rights.owners = command.OwnerOf(e.name), owners
 		e.rights.trailKey = keyed.Key{}.Derive(e.name)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,13 +58,11 @@ func TestAReaderOfANewSecretBlocksNoRemoval(t *testing.T) {
 	users, secretFile := loadAsAnotherUser(t)
 	ann := must(users.Authenticate("ann", secret))
 	os.WriteFile(secretFile, []byte(otherSecret), 0o600)
-	reader := must(os.Open(secretFile))
+	defer must(os.Open(secretFile)).Close()
 	os.Chtimes(secretFile, time.Time{}, time.Now())
 	os.WriteFile(users.path, []byte("users: [{name: bob, role: admin, secret_file: s}]"), 0o600)
-	knownbug.Expect(t, "A reader of another user's secret file can hold up the removal of users.", "is still being written", users.Reload)
-	reader.Close()
 	if err := users.Reload(); err != nil || ann.Valid() {
-		t.Fatalf("with the file closed, a reload gets %v, and the removed user is valid: %v", err, ann.Valid())
+		t.Fatalf("a reload gets %v, and the removed user is valid: %v", err, ann.Valid())
 	}
 	must(users.Authenticate("bob", otherSecret))
 }
@@ -99,10 +98,62 @@ func TestAStalledWriterIsNoticedAfterAnOldReaderHasLeft(t *testing.T) {
 	reader.Close()
 	writer.WriteString(otherSecret[:minSecretBytes])
 	users.Reload()
-	knownbug.Expect(t, "A stalled writer of another user's secret file can go unnoticed.", `^it logs in$`, func() error {
-		if _, err := users.Authenticate("ann", otherSecret[:minSecretBytes]); err == nil {
-			return errors.New("it logs in")
+	if _, err := users.Authenticate("ann", otherSecret[:minSecretBytes]); err == nil {
+		t.Error("the start of the new secret logs in")
+	}
+}
+
+func TestAStalledWriterIsNoticedThoughItsFileGetsAnotherModeOrTime(t *testing.T) {
+	users, secretFile := loadAsAnotherUser(t)
+	writer := must(os.Create(secretFile))
+	defer writer.Close()
+	writer.WriteString(otherSecret[:minSecretBytes])
+	os.Chmod(secretFile, 0o640)
+	os.Chtimes(secretFile, time.Time{}, time.Now().Add(-time.Hour))
+	users.Reload()
+	if _, err := users.Authenticate("ann", otherSecret[:minSecretBytes]); err == nil {
+		t.Error("the start of the new secret logs in")
+	}
+}
+
+func TestAStalledWriterHoldsUpOnlyItsOwnUsers(t *testing.T) {
+	path := usersFile(t, "{name: ann, role: read, prefixes: [''], secret_file: s}", "{name: cy, role: admin, secret_file: s}")
+	users := must(LoadUsers(path))
+	ann, cy := must(users.Authenticate("ann", secret)), must(users.Authenticate("cy", secret))
+	writer := must(os.Create(filepath.Join(filepath.Dir(path), "s")))
+	writer.WriteString(otherSecret[:minSecretBytes])
+	os.WriteFile(path, []byte("users: [{name: ann, role: admin, secret_file: s}, {name: bob, role: admin, secret_file: s}]"), 0o600)
+	for range 2 {
+		if err := users.Reload(); err != nil || cy.Valid() || !ann.Valid() || ann.IsAdmin() || !strings.Contains(users.Warning(), "still being written") {
+			t.Fatalf("a reload gets %v and warns %q; cy is valid: %t, ann: %t, as an admin: %t", err, users.Warning(), cy.Valid(), ann.Valid(), ann.IsAdmin())
 		}
-		return nil
+		for _, guess := range []string{secret, otherSecret[:minSecretBytes]} {
+			if _, err := users.Authenticate("bob", guess); err == nil {
+				t.Errorf("the new user logs in with %q", guess)
+			}
+		}
+	}
+	if _, err := LoadUsers(path); !errors.Is(err, errBeingWritten) {
+		t.Errorf("a start gets %v", err)
+	}
+	writer.WriteString(otherSecret[minSecretBytes:])
+	writer.Close()
+	if users.Reload(); ann.Valid() || !must(users.Authenticate("ann", otherSecret)).IsAdmin() || !must(users.Authenticate("bob", otherSecret)).IsAdmin() {
+		t.Error("the finished file is not in force")
+	}
+}
+
+func TestANewSecretThatIsReadAndTouchedIsTaken(t *testing.T) {
+	users, secretFile := loadAsAnotherUser(t)
+	os.WriteFile(secretFile, []byte(otherSecret), 0o600)
+	must(os.ReadFile(secretFile))
+	unix.UtimesNanoAt(unix.AT_FDCWD, secretFile, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Nsec: unix.UTIME_NOW}}, 0) // as touch -cm does
+	users.Reload()
+	knownbug.Expect(t, "Setting the time of another user's secret file can pass for a stalled write.", "^WRONGPASS", func() error {
+		_, err := users.Authenticate("ann", otherSecret)
+		return err
 	})
+	must(os.OpenFile(secretFile, os.O_WRONLY, 0)).Close() // as a plain touch does
+	users.Reload()
+	must(users.Authenticate("ann", otherSecret))
 }

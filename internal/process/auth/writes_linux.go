@@ -10,8 +10,8 @@ import (
 
 // writes follows which files have been written to, and not closed since.
 //
-// A change of a file's time alone is reported as a write too, and no close follows it. So that
-// counts only while somebody may have the file open, and its content has changed.
+// A change of a file's time alone is reported as a write too, and no close follows it. The file's times tell
+// the two apart, since a write sets both to the same moment. Opens cannot be counted, for the kernel merges equal events.
 type writes struct {
 	mu     sync.Mutex
 	events int // -1 if the kernel gives none
@@ -26,11 +26,15 @@ type watchedFile struct {
 	name  string
 }
 
-type writeState struct {
-	// opens counts those who may have it open, since its last writer closed it.
-	opens     int
-	isWritten bool
-}
+// writeState says how far a file has come since its last writer closed it.
+type writeState int
+
+const (
+	closed   writeState = iota
+	opened              // by a reader or a writer
+	modified            // or only given a time
+	written
+)
 
 var writesToOthersFiles = sync.OnceValue(func() *writes {
 	events, _ := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
@@ -47,18 +51,27 @@ func (w *writes) isUnfinished(path string, content digest) bool {
 	defer w.mu.Unlock()
 	itself, inFolder := w.follow(target, ""), w.follow(filepath.Dir(target), filepath.Base(target))
 	w.readEvents()
-	if !w.states[itself].isWritten && !w.states[inFolder].isWritten {
+	var stat unix.Stat_t
+	wasGivenATime := unix.Stat(target, &stat) == nil && stat.Mtim != stat.Ctim
+	for _, file := range []watchedFile{itself, inFolder} {
+		if w.states[file] == modified && wasGivenATime {
+			w.states[file] = opened
+		} else if w.states[file] == modified {
+			w.states[file] = written
+		}
+	}
+	if w.states[itself] != written && w.states[inFolder] != written {
 		w.finished[path] = content
 	}
 	return w.finished[path] != content
 }
 
 func (w *writes) follow(path, name string) watchedFile {
-	const events = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE | unix.IN_MOVE | unix.IN_DELETE | unix.IN_EXCL_UNLINK
+	const events = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_ATTRIB | unix.IN_CLOSE_WRITE | unix.IN_MOVE | unix.IN_DELETE | unix.IN_EXCL_UNLINK
 	watch, _ := unix.InotifyAddWatch(w.events, path, events) // without one, no write is seen
 	file := watchedFile{int32(watch), name}
 	if _, isFollowed := w.states[file]; !isFollowed {
-		w.states[file] = writeState{opens: 2} // the caller, and a writer that may have come before
+		w.states[file] = opened // a writer may have come before
 	}
 	return file
 }
@@ -87,12 +100,12 @@ func (w *writes) note(event uint32, file watchedFile) {
 	case !isFollowed, event == unix.IN_IGNORED:
 		delete(w.states, file)
 	case event == unix.IN_OPEN:
-		w.states[file] = writeState{state.opens + 1, state.isWritten}
-	case event == unix.IN_CLOSE_NOWRITE && state.opens > 1:
-		w.states[file] = writeState{state.opens - 1, state.isWritten}
-	case event == unix.IN_MODIFY:
-		w.states[file] = writeState{state.opens, state.opens > 0}
-	default:
-		w.states[file] = writeState{}
+		w.states[file] = max(state, opened)
+	case event == unix.IN_MODIFY && state == opened:
+		w.states[file] = modified
+	case event == unix.IN_ATTRIB && state == modified: // its times no longer tell
+		w.states[file] = written
+	case event != unix.IN_MODIFY && event != unix.IN_ATTRIB:
+		w.states[file] = closed
 	}
 }
