@@ -62,13 +62,36 @@ func persistentInDoubt(t *testing.T) (s *script, lost wired) {
 	return s, lost
 }
 
-func TestAPersistentCommandInDoubtOutlastsAFullRoomForSessions(t *testing.T) {
-	s, _ := persistentInDoubt(t)
-	for ; s.answers[1] == nil && s.now < time.Minute; s.wait(10 * ms) {
+// answerAll gives every copy one reply, until command 1 has its answer or a minute has passed.
+func (s *script) answerAll(reply command.Reply) {
+	for end := s.now + time.Minute; s.answers[1] == nil && s.now < end; s.wait(10 * ms) {
 		for _, w := range s.take() {
-			s.reply(w, command.SessionsCrowded)
+			s.reply(w, reply)
 		}
 	}
+}
+
+func TestAPersistentCommandInDoubtOutlastsAFullRoomForSessions(t *testing.T) {
+	for _, last := range []struct {
+		reply command.Reply
+		want  command.Code
+	}{{ok, ok.Code()}, {command.Withdrawn, command.CodeTryAgain}} {
+		s, _ := persistentInDoubt(t)
+		s.answerAll(command.SessionsCrowded)
+		s.wantNoAnswer(1)
+		s.answerAll(last.reply)
+		s.wantAnswer(1, last.want)
+	}
+}
+
+func TestAPersistentCommandThatHoldsBackRepliesOutlastsAFullRoomForSessions(t *testing.T) {
+	s, _ := persistentInDoubt(t)
+	second := s.takeOne()
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(2, add("later")), submit.Terms{})
+	s.flush()
+	s.reply(s.takeOne(), ok)
+	s.reply(second, command.SessionsCrowded)
+	s.answerAll(command.SessionsCrowded)
 	knownbug.Expect(t, "A report in doubt is given up while its user has no room for sessions.", "^UNKNOWN", func() error {
 		if got := s.answers[1]; got != nil {
 			return errors.New(got.String())

@@ -114,8 +114,10 @@ func (c *Client) persist(now time.Duration, cmd *pending) {
 	}
 	if refusal := command.Reply(cmd.refusal); !c.Ready() {
 		cmd.noteRefusal(nil) // there may be room when the outage ends
-	} else if refusal.IsCrowded() || refusal.Code() == command.CodeOOM && !cmd.withdrawing {
+	} else if refusal.IsCrowded() && cmd.holdsBackRoom || refusal.Code() == command.CodeOOM && !cmd.withdrawing {
 		return // its number holds back its session's acknowledgements, and so the very room that it may be waiting for
+	} else if refusal.IsCrowded() {
+		cmd.withdrawing = true // no write needs less room, so none is refused that could run without it
 	}
 	cmd.giveUpAt = now + c.config.Deadline
 	c.releaseCredit(cmd) // or new commands would wait behind it when the outage ends

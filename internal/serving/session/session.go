@@ -36,6 +36,8 @@ type session struct {
 	// has confirmed to be acknowledged alone. Another such acknowledgement may be sent from acknowledgeAt on.
 	lastLong, freed uint64
 	acknowledgeAt   time.Duration
+	// lastRun is the highest number that has got an outcome.
+	lastRun uint64
 	// activeAt is the cluster's time at its birth, or when the last command to
 	// get an outcome was first sent.
 	activeAt time.Time
@@ -145,7 +147,7 @@ func (c *Client) SetUser(name string) {
 
 // crowded handles a refusal for what the command's sessions hold in the replicas.
 func (c *Client) crowded(now time.Duration, cmd *pending, from *link, reply []byte) {
-	cmd.refusal = bytes.Clone(reply)
+	cmd.refusal, cmd.holdsBackRoom = bytes.Clone(reply), cmd.session == nil || cmd.session.lastRun > cmd.number
 	switch {
 	case cmd.session != nil && c.onlySlowed(now, cmd):
 		c.awaitRoom(now, cmd)
