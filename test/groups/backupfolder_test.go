@@ -25,6 +25,16 @@ func TestABackupsFilesHaveTheirGroupsNumbers(t *testing.T) {
 	}
 }
 
+func TestABackupsFilesKeepTheirGroupsNumbersAfterASplit(t *testing.T) {
+	t.Parallel()
+	c, folder := localtest.Start(t, oneCluster(1)), t.TempDir()
+	child := follow(t, c, c.Replicas)
+	tool(t, true, "", splitOf(c.Replicas, "--slots", "0-99")...)
+	tool(t, true, "", "backup", folder, "--http", c.Replicas[0].HTTP+"/"+child[0].HTTP)
+	tool(t, true, "slots 100-16383", "backup", "--verify", filepath.Join(folder, "group-0.backup"))
+	tool(t, true, "slots 0-99", "backup", "--verify", filepath.Join(folder, "group-1.backup"))
+}
+
 func TestABackupThatWouldLeaveAnOldFileChangesNothing(t *testing.T) {
 	t.Parallel()
 	smaller, folder := threeGroups(1), t.TempDir()

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/durable"
 )
 
@@ -48,6 +50,14 @@ func (f folder) publish(parts []Part) error {
 			return err
 		}
 		parts[number].Path, names = filepath.Join(f.path, name), append(names, name)
+	}
+	lock, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil { // backups into one folder take turns
+		return fmt.Errorf("locking %s: %w", f.path, err)
 	}
 	if err := f.moveIncoming(); err != nil { // of a backup that was interrupted
 		return err

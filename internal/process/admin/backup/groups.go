@@ -68,7 +68,12 @@ func numbered(parts []Part) (sorted []Part, err error) {
 		if part.Group == nil {
 			return nil, errors.New("one of the clusters is no group of a store")
 		}
-		claims = append(claims, claimOf(part.Group))
+		claim := claimOf(part.Group)
+		// The number goes by the group's past, which only its cover tells.
+		if claim.Ownership, err = ownershipIn(part.Path); err != nil {
+			return nil, err
+		}
+		claims = append(claims, claim)
 	}
 	m, err := slot.NewMap(claims)
 	if err != nil {

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+func TestBackupsIntoOneFolderTakeTurns(t *testing.T) {
+	const groups, backups, rounds = 5, 4, 10
+	path := t.TempDir()
+	save := func(contents string) error {
+		to, err := openFolder(path)
+		if err != nil {
+			return err
+		}
+		defer to.close()
+		parts := make([]Part, groups)
+		for i := range parts {
+			parts[i].Path = to.draftPath(i)
+			if err := os.WriteFile(parts[i].Path, []byte(contents), 0o600); err != nil {
+				return err
+			}
+		}
+		return to.publish(parts)
+	}
+	for round := range rounds {
+		var all errgroup.Group
+		for backup := range backups {
+			all.Go(func() error { return save(fmt.Sprint(round, backup)) })
+		}
+		if err := all.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		found := map[string]int{}
+		for number := range groups {
+			contents, _ := os.ReadFile(filepath.Join(path, fmt.Sprint("group-", number, groupSuffix)))
+			found[string(contents)]++
+		}
+		if len(found) != 1 || found[""] > 0 {
+			t.Fatalf("the folder has so many files of each backup: %v", found)
+		}
+	}
+}
