@@ -80,6 +80,9 @@ func (c *Certs) read() (reading, error) {
 		if err := cmp.Or(badChain, badKey, err); err != nil {
 			return nothingRead, fmt.Errorf("certificate %s: %w", c.files.Cert, err)
 		}
+		if before := c.loaded.Load(); before != nil && isValidNow(before.own.Leaf) && !isValidNow(own.Leaf) {
+			return nothingRead, fmt.Errorf("certificate %s is valid only from %s to %s", c.files.Cert, own.Leaf.NotBefore.Format(time.RFC3339), own.Leaf.NotAfter.Format(time.RFC3339))
+		}
 		m.own, m.expiry.Own = &own, firstEnd(own.Certificate)
 		m.parts["this process's certificate"] = sha256.Sum256(slices.Concat(own.Certificate...))
 	}
@@ -95,6 +98,11 @@ func (c *Certs) read() (reading, error) {
 		m.expiry.Authority, m.parts["the authorities"] = firstEnd(pemBlocks(text)), sha256.Sum256(text)
 	}
 	return reading{m.parts, func() { c.loaded.Store(&m) }}, nil
+}
+
+func isValidNow(cert *x509.Certificate) bool {
+	now := time.Now()
+	return !now.Before(cert.NotBefore) && !now.After(cert.NotAfter)
 }
 
 var pemBeginning = regexp.MustCompile(`(?m)^-----BEGIN `)

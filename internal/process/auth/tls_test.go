@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -120,4 +121,32 @@ func TestConfigsFollowTheirFiles(t *testing.T) {
 	if _, ok := handshake(config, newcomer); !ok {
 		t.Error("a failed reload lost the working certificate")
 	}
+}
+
+func TestAValidCertificateIsReplacedOnlyByAValidOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority := newAuthority(t)
+		certs := must(LoadCerts(issue(t, authority, "edge", false)))
+		replace := func(begins time.Duration) error {
+			template := newTemplate("edge", begins+time.Hour)
+			template.NotBefore = time.Now().Add(begins)
+			if err := authority.sign("edge", template); err != nil {
+				t.Fatal(err)
+			}
+			return certs.Reload()
+		}
+		for _, begins := range []time.Duration{-2 * time.Hour, time.Minute} {
+			if before := certs.Expiry(); replace(begins) == nil || certs.Expiry() != before {
+				t.Errorf("a certificate for the hour from %v replaced a valid one", begins)
+			}
+		}
+		time.Sleep(time.Minute)
+		if err := certs.Reload(); err != nil {
+			t.Errorf("once it has begun: %v", err)
+		}
+		time.Sleep(2 * time.Hour)
+		if err := replace(time.Minute); err != nil {
+			t.Errorf("in place of one that has ended: %v", err)
+		}
+	})
 }
