@@ -311,6 +311,9 @@ func (all redisClients) loseAReply(t *testing.T) {
 			}
 		}
 		l.expectOnce(t, lose(c.with("careful", "1").with("timeout", "1"), "incr", 3*time.Second))
+		if c.library == "redis-py" && c.mode != "cluster" {
+			l.expectOnce(t, lose(c.with("careful", "1"), "guarded", 0))
+		}
 		if c.library == "lettuce" && c.mode != "cluster" {
 			c.with("careful", "1").loseAWatch(t, b, l)
 		}

@@ -42,6 +42,19 @@ class FixedOrder(list):
         pass
 
 
+def careful_transaction(client, function, *watches):
+    """In place of client.transaction. A WatchError also stands for a lost reply, after which the transaction may have run."""
+    while True:
+        with client.pipeline(transaction=True) as pipeline:
+            try:
+                pipeline.watch(*watches)
+                function(pipeline)
+                return pipeline.execute()
+            except redis.WatchError as error:
+                if error.__context__ is not None:
+                    raise
+
+
 @functools.cache
 def connect(query):
     settings = dict(parse_qsl(query))
@@ -74,6 +87,8 @@ def act(client, action, key):
         return client.evalsha(wait(client.script_load("return redis.call('INCR', KEYS[1])")), 1, key)
     if action == "once":
         return client.execute_command("TH.ONCE", key, 600000, "INCR", key)
+    if action == "guarded":
+        return careful_transaction(client, lambda pipeline: pipeline.multi() or pipeline.incr(key), "guard")
     return client.pipeline(transaction=action == "transaction").incr(key).incr(key + ":2").execute()
 
 
