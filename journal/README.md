@@ -964,3 +964,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4851: [A report that is left has an id](4851-a-left-report-has-an-id.md)
 - 4852: [A secret file's times tell a write](4852-a-files-times-tell-a-write.md)
 - 4853: [A report in doubt waits for room for sessions](4853-a-report-in-doubt-waits-for-a-session.md)
+- 4971: [After a split, a backup's files had other groups' numbers](4971-a-backups-files-after-a-split.md)
+- 4972: [Backups into one folder mixed their files](4972-backups-into-one-folder.md)
+- 4973: [A certificate that had ended replaced a valid one](4973-an-ended-certificate-replaced-a-valid-one.md)
+- 4974: [redis-py repeats a watched transaction](4974-redis-py-repeats-a-watched-transaction.md)
