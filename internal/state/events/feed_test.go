@@ -180,6 +180,21 @@ func TestACursorAcrossGroups(t *testing.T) {
 	}
 }
 
+func TestAChildsEventsWaitForItsParentsEarlierOnes(t *testing.T) {
+	event := func(feed uint32, number uint64, at command.Time) Numbered {
+		return Numbered{Event{Kind: Refused, Key: []byte("k"), Time: at}, Place{feed, number}}
+	}
+	for _, ofParent := range [][]Numbered{nil, {event(1, 5, 10)}} {
+		p := Join([]Page{
+			{Cursor: Cursor{Places: []Place{{1, 9}}}, Events: ofParent, More: true},
+			{Cursor: Cursor{Places: []Place{{2, 8}}}, Events: []Numbered{event(2, 3, 20)}},
+		}, 10)
+		if !reflect.DeepEqual(p.Events, ofParent) || !p.More || p.Cursor.String() != "00000001.9-00000002.3" {
+			t.Errorf("beside %v of the parent's: %+v", ofParent, p)
+		}
+	}
+}
+
 func FuzzDecoding(f *testing.F) {
 	f.Add([]byte{recordPage, 1}, (&Event{Kind: Refused, Key: []byte("k")}).Append(nil))
 	f.Add(Query{Count: 1}.Encode(), new(Page).Encode())

@@ -88,8 +88,9 @@ func (r *Reading) Page() Page {
 }
 
 // Join makes one page, of at most count events, from those of several groups. It takes the earliest first, so none is kept waiting.
+// It ends where any group's page ends short of its feed, since what that has yet to show may be earlier, and of a key that has moved.
 func Join(pages []Page, count int) (all Page) {
-	for len(all.Events) < count {
+	for len(all.Events) < count && !slices.ContainsFunc(pages, func(p Page) bool { return p.More && len(p.Events) == 0 }) {
 		var earliest *Page
 		for i := range pages {
 			if p := &pages[i]; len(p.Events) > 0 && (earliest == nil || p.Events[0].Time < earliest.Events[0].Time) {

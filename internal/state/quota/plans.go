@@ -85,10 +85,10 @@ func planFootprint(set *command.Op) Footprint {
 	return named(onceMemoryBytes, onceEntryBytes, len(set.Key)+command.MarkBytes+markedHeadBytes+len(set.Facts))
 }
 
-// findPlan is for a Finding. A full store still lets its plans be changed.
+// findPlan is for a Finding. A full store still lets its plans be changed, and a full group takes those that group 0 has admitted.
 func (ks *keyspace) findPlan(set *command.Op) found {
 	need := needNew
-	if ks.loadPlan(new(command.Plan), set.Key) {
+	if set.CopiesPlan() || ks.loadPlan(new(command.Plan), set.Key) {
 		need = needSmallGrowth
 	}
 	return found{need: ks.orCrowded(need, &ks.planKey.Key, set.Key, rememberedBytes+markedHeadBytes+len(set.Facts))}
