@@ -968,3 +968,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4972: [Backups into one folder mixed their files](4972-backups-into-one-folder.md)
 - 4973: [A certificate that had ended replaced a valid one](4973-an-ended-certificate-replaced-a-valid-one.md)
 - 4974: [redis-py repeats a watched transaction](4974-redis-py-repeats-a-watched-transaction.md)
+- 4975: [After a split, a key's events came out of order](4975-events-out-of-order-after-a-split.md)
+- 4976: [A new plan beside a full group stopped scripts in every group](4976-a-new-plan-beside-a-full-group.md)
