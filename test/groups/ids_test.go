@@ -62,6 +62,24 @@ func TestAHoldOnALongKeyThatWasOpenAtASplitIsForgotten(t *testing.T) {
 	})
 }
 
+func TestAHoldThatWasOpenAtASplitLeavesNothingInTheParent(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	edge := connect(t, c.Edges[0])
+	edge.expect("SET {a} 70", "OK", "TH.HOLD call 600000 DEBIT {a} 5", "[1")
+	follow(t, c, c.Replicas)
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	edge.expect("TH.CLOSE call DEBIT {a} 5", "[1")
+	saved := tool(t, true, "", "backup", "--verify", backUpAlone(t, c.Replicas[0]))
+	knownbug.Expect(t, "Holds that were open at a split keep their room in the other group.", ` 1 open hold`, func() error {
+		if !strings.Contains(saved, " 0 open holds") {
+			return errors.New(saved)
+		}
+		return nil
+	})
+}
+
 func TestAGoClientBehindAnEdgeUsesIDsInAGroupWhoseTimeIsAhead(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
