@@ -970,3 +970,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4974: [redis-py repeats a watched transaction](4974-redis-py-repeats-a-watched-transaction.md)
 - 4975: [After a split, a key's events came out of order](4975-events-out-of-order-after-a-split.md)
 - 4976: [A new plan beside a full group stopped scripts in every group](4976-a-new-plan-beside-a-full-group.md)
+- 4977: [Holds that were open at a split keep their room](4977-holds-that-were-open-at-a-split-keep-their-room.md)
+- 4978: [Jedis in Cluster mode needs a balancer too](4978-jedis-in-cluster-mode-needs-a-balancer.md)
