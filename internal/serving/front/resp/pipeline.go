@@ -152,7 +152,8 @@ func (p *pipeline) addAnswered(reply []byte) {
 
 // completeAll takes a pack of the backend's replies.
 func (p *pipeline) completeAll(replies submit.Pack) {
-	for tag, _, rest, ok := replies.Next(); ok && p.depth() > 0; tag, _, rest, ok = rest.Next() {
+	for tag, reply, rest, ok := replies.Next(); ok && p.depth() > 0; tag, reply, rest, ok = rest.Next() {
+		p.resends.foresee(tag, reply)
 		s := p.slot(tag)
 		s.placeholder.Fetch()
 		prefetch.Room(s.reply)
@@ -231,7 +232,7 @@ func (p *pipeline) noteRefusal(s *slot) {
 // refuseOnlyExpired is for commands that went as one, under the deadline of the oldest. If
 // that has got them refused, those that still have time go again. It reports whether any do.
 func (p *pipeline) refuseOnlyExpired(t *order.Ticket, reply command.Reply) bool {
-	if code := reply.Code(); code != command.CodeTryAgain && code != command.CodeClusterDown && code != command.CodeLoading || p.isExpired == nil {
+	if !isPassingRefusal(reply) || p.isExpired == nil {
 		return false
 	}
 	n := slices.IndexFunc(t.Tags(), func(tag uint64) bool { return !p.isExpired(p.slot(tag).arrivedAt) })
@@ -275,6 +276,9 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 	}
 	if reply.Code() != 0 || auth.MayHaveDenial(reply) {
 		p.sawError(s.account, reply)
+	}
+	if p.resends.hidesDoubt(tag, reply) && p.command(tag).IsRead() { // a write's refusal tells that it did not run, which must not be lost
+		reply = replyReadAheadOfDoubt
 	}
 	if tag != p.head {
 		p.keepReply(s, p.resends.guard(appendReply(s.reply[:0], reply, s.resp3), 0))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // resends keeps clients from sending anything again by themselves. A refusal is of one command, but some then resend a
@@ -18,6 +19,28 @@ type resends struct {
 	overwrites bool
 	// hangUp says that a reply has been left out, so that the connection must end.
 	hangUp bool
+	// lastInDoubt is the highest tag that is known to get UNKNOWN.
+	lastInDoubt uint64
+}
+
+var replyReadAheadOfDoubt = command.AppendError(nil, command.CodeUnknown, "the read got no answer, and a write behind it may have run")
+
+// foresee takes each reply of a pack before any of them is passed on.
+func (r *resends) foresee(tag uint64, reply command.Reply) {
+	if reply.Code() == command.CodeUnknown {
+		r.lastInDoubt = max(r.lastInDoubt, tag)
+	}
+}
+
+// hidesDoubt reports a refusal that comes ahead of an UNKNOWN. Clients judge a pipeline by its first error,
+// and Redisson, which the colon does not stop, would then send the write in doubt again.
+func (r *resends) hidesDoubt(tag uint64, reply command.Reply) bool {
+	return tag < r.lastInDoubt && isPassingRefusal(reply)
+}
+
+func isPassingRefusal(reply command.Reply) bool {
+	code := reply.Code()
+	return code == command.CodeTryAgain || code == command.CodeClusterDown || code == command.CodeLoading
 }
 
 const prefixLoading = "-LOADING "

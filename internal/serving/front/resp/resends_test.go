@@ -4,18 +4,22 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // refusingOnce refuses the first command, and counts the others.
@@ -119,6 +123,31 @@ func TestARefusalBeforeACommandThatWaitsIsGuardedToo(t *testing.T) {
 	w := dial(t, addr)
 	w.send("INCR a", "INFO")
 	w.expect("-TRYAGAIN: …")
+}
+
+// repliesAheadOfDoubt refuses a command, and gives UNKNOWN to a write behind it.
+func repliesAheadOfDoubt(first command.Kind) string {
+	var p pipeline
+	p.sawError = func(*usage.Account, command.Reply) {}
+	p.add(command.Op{Kind: first, Key: []byte("a"), N: 1}.Append(nil), nil, false, 0)
+	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("b"), N: 1}.Append(nil), nil, false, 0)
+	p.add(command.Op{Kind: command.KindGet, Key: []byte("c")}.Append(nil), nil, false, 0)
+	p.takeReady()
+	p.completeAll(submit.Pack(nil).Append(0, command.GroupDown).Append(1, command.AppendError(nil, command.CodeUnknown, "late")).Append(2, command.GroupDown))
+	return strings.Join(regexp.MustCompile(`(?m)^-[A-Z]+`).FindAllString(string(p.out), -1), " ")
+}
+
+// Redisson sends every command that failed again, if the first error of its batch begins as a refusal does.
+func TestARefusedReadDoesNotHideAWriteInDoubt(t *testing.T) {
+	if got := repliesAheadOfDoubt(command.KindGet); got != "-UNKNOWN -UNKNOWN -TRYAGAIN" {
+		t.Error(got)
+	}
+	knownbug.Expect(t, "Redisson can resend a write in doubt that follows a refusal.", "^-TRYAGAIN -UNKNOWN", func() error {
+		if got := repliesAheadOfDoubt(command.KindIncrBy); strings.HasPrefix(got, "-TRYAGAIN") {
+			return errors.New(got)
+		}
+		return nil
+	})
 }
 
 // unnamed hides go-redis's greeting, which its older versions do not send.
