@@ -104,8 +104,15 @@ func (r *request) answerAside(cmd *commandSpec, args [][]byte) error {
 	} else if cmd.name == "script" {
 		turns = r.server.loading
 	}
-	return r.aside(nil, turns, func() error { return cmd.answer(r, args) })
+	err := r.aside(nil, turns, func() error { return cmd.answer(r, args) })
+	if err == errNoTurn && cmd.name == "script" && isLoad(args) {
+		// The turns are slow because the replicas are. A load can do without them, and some libraries never get over its failure.
+		return r.aside(nil, r.server.answering, func() error { return loadScript(r, args[1], hearScript) })
+	}
+	return err
 }
+
+var errNoTurn = errors.New("TRYAGAIN too many commands of this kind are waiting")
 
 // aside does work off the loop, in one of the turns. The fence, if there is one, comes first, since it needs no turn.
 func (r *request) aside(fence submit.Fence, turns *share.Turns, work func() error) (err error) {
@@ -124,7 +131,7 @@ func (r *request) aside(fence submit.Fence, turns *share.Turns, work func() erro
 				}
 			}
 			if !turns.Take(r.user.Name(), ctx.Done()) {
-				err = errors.New("TRYAGAIN too many commands of this kind are waiting")
+				err = errNoTurn
 				return
 			}
 			defer turns.Release()

@@ -141,6 +141,12 @@ func announceScript(r *request, news submit.ScriptNews) {
 	})
 }
 
+// hearScript is announceScript for this process alone.
+func hearScript(r *request, news submit.ScriptNews) {
+	news.User = r.user.Name()
+	r.server.scripts.Hear(news)
+}
+
 // scriptsExist asks the replicas for only so many that are missing here, since others wait for the turn.
 func scriptsExist(r *request, hashes [][]byte) error {
 	found := make([]int64, len(hashes))
@@ -169,8 +175,8 @@ func scriptsExist(r *request, hashes [][]byte) error {
 
 func answerScript(r *request, args [][]byte) error {
 	switch sub, rest := args[0], args[1:]; {
-	case syntax.Is(sub, "LOAD") && len(rest) == 1:
-		return loadScript(r, rest[0])
+	case isLoad(args):
+		return loadScript(r, rest[0], announceScript)
 	case syntax.Is(sub, "EXISTS") && len(rest) > 0:
 		return scriptsExist(r, rest)
 	case syntax.Is(sub, "FLUSH") && isFlushMode(rest):
@@ -189,7 +195,10 @@ func isFlushMode(args [][]byte) bool {
 	return len(args) == 0 || len(args) == 1 && (syntax.Is(args[0], "SYNC") || syntax.Is(args[0], "ASYNC"))
 }
 
-func loadScript(r *request, source []byte) error {
+// isLoad takes the arguments of SCRIPT.
+func isLoad(args [][]byte) bool { return len(args) == 2 && syntax.Is(args[0], "LOAD") }
+
+func loadScript(r *request, source []byte, announce func(*request, submit.ScriptNews)) error {
 	if _, err := valid(r.scriptBuilder().Eval(source, nil, nil, false)); err != nil {
 		return err
 	}
@@ -197,7 +206,7 @@ func loadScript(r *request, source []byte) error {
 	if r.unlocked(func() { mistake = lua.Check(source) }); mistake != nil {
 		return errors.New(mistake.String())
 	}
-	announceScript(r, submit.ScriptNews{Source: source})
+	announce(r, submit.ScriptNews{Source: source})
 	r.reply.text(script.HashOf(source).String())
 	return nil
 }

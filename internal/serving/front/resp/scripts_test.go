@@ -34,6 +34,16 @@ func TestAPipelineDoesNotAskForAMissingScriptAtEveryCall(t *testing.T) {
 	w.play("EVALSHA " + hash + " 0 → 1")
 }
 
+// rate-limit-redis would fail every later request with that load's error.
+func TestALoadThatGetsNoTurnAtTheReplicasStillLoads(t *testing.T) {
+	t.Parallel()
+	s, addr := start(t, Config{Backend: submittest.New(submittest.Options{})})
+	s.loading.Take("somebody who waits for the replicas", nil)
+	defer s.loading.Release()
+	hash := script.HashOf([]byte("return(7)")).String()
+	dial(t, addr).play("SCRIPT LOAD return(7) → \"" + hash + "\"\nEVALSHA " + hash + " 0 → 7")
+}
+
 func TestOneSlowMissServesAllWhoWaitedForThatScript(t *testing.T) {
 	const callers = 100
 	var asked atomic.Int32
