@@ -972,3 +972,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4976: [A new plan beside a full group stopped scripts in every group](4976-a-new-plan-beside-a-full-group.md)
 - 4977: [Holds that were open at a split keep their room](4977-holds-that-were-open-at-a-split-keep-their-room.md)
 - 4978: [Jedis in Cluster mode needs a balancer too](4978-jedis-in-cluster-mode-needs-a-balancer.md)
+- 4854: [A refused read hid a write in doubt](4854-a-refused-read-hid-a-write-in-doubt.md)
+- 4855: [A script's load was refused in an outage](4855-a-load-was-refused-in-an-outage.md)
