@@ -59,12 +59,24 @@ func bornOf(o *slot.Ownership) uint64 {
 func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) {
 	// A follower tells of no slots, and a replica on an empty folder learns its cluster's name before them.
 	if pong.Ready || pong.Cluster != 0 && ownership != nil {
+		if last := g.said[replica]; last.cluster != pong.Cluster {
+			g.bequeath(last)
+		}
 		g.said[replica] = word{true, pong.Cluster, ownership}
 	}
 	g.weighWords() // any pong may have made a majority for a cluster
 	if pong.Ready && g.claim.Heard && pong.Cluster == g.claim.Cluster {
 		g.plans.hash, g.plans.told, g.plans.fresh = pong.Plans, true, true
 		g.plans.format, g.election = max(g.plans.format, pong.Format), pong.Election
+	}
+}
+
+// bequeath keeps the last word of a replica that has left its cluster. The others there may have retired, and told of no slots since.
+func (g *Group) bequeath(last word) {
+	for i, w := range g.said {
+		if w.heard && w.cluster == last.cluster && isNewer(last.ownership, w.ownership) {
+			g.said[i] = last
+		}
 	}
 }
 

@@ -68,6 +68,28 @@ func TestOneListIsNotTakenForAWholeClusterBeforeThatSaysSo(t *testing.T) {
 	expect(Mapped, 2)
 }
 
+func TestARetiredVotersWordDoesNotOutliveANewerOne(t *testing.T) {
+	s := newSplit(t)
+	g := NewGroup("the parent", session.Config{Replicas: 3})
+	r := New([]*Group{g}, "")
+	r.Reach = func([]string) *Group { return NewGroup("the child", session.Config{Replicas: 1}) }
+	expectMap := func() {
+		t.Helper()
+		if r.Flush(0, func(int, *session.Effects) {}); r.View().Map == nil || g.Ownership() != s.parent.ownership {
+			t.Fatalf("the view is %+v, and the parent has %+v", r.View(), g.Ownership())
+		}
+	}
+	for replica := range 3 {
+		g.LinkUp(0, replica, session.Pong{Cluster: 1, Ready: true}, nil)
+	}
+	g.Pong(0, 0, session.Pong{Cluster: 1}, nil)
+	g.Pong(0, 1, session.Pong{Cluster: 1}, nil)
+	g.Pong(0, 2, session.Pong{Cluster: 1, Ready: true}, s.parent.ownership)
+	expectMap()
+	g.Pong(0, 2, session.Pong{Cluster: 2, Ready: true}, s.child.ownership)
+	expectMap()
+}
+
 func TestAChildsFirstAddressesAreNotUsedWhileItsSuccessorMayBeInTheList(t *testing.T) {
 	s := newSplit(t)
 	promoted := newWorld(t, "").groups[2]
