@@ -1,12 +1,11 @@
 package groups
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -108,34 +107,62 @@ func TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain(t *testing.T) {
 	file := backUpAlone(t, child)
 	tool(t, true, "is done", splitOf(c.Replicas)...)
 	child.Kill()
-	other := localtest.Start(t, oneCluster(1))
-	restored := other.Replicas[0]
-	other.Edges[0].Kill()
-	restoreFrom(t, restored, file, "--beside", backUpAlone(t, parent))
-	if s, err := restored.Status(t.Context()); err != nil || s.Split != "" {
+	released := localtest.Start(t, oneCluster(1)).Replicas[0]
+	restoreFrom(t, released, file, "--beside", backUpAlone(t, parent))
+	if s, err := released.Status(t.Context()); err != nil || s.Split != "" {
 		t.Errorf("beside the parent that has released it, its split is %q: %v", s.Split, err)
 	}
-	restoreFrom(t, restored, file, "--whole-store")
-	tool(t, true, "this group in --child-http", "status", "--http", restored.HTTP)
+	released.Kill()
+	other, restored := restoreChild(t, file, "--whole-store")
+	tool(t, false, "this group in --child-http", "status", "--http", restored.HTTP)
 	move := []string{"members", "set", addFollower(t, other, restored).Peer, "--http", restored.HTTP}
 	tool(t, false, "the split that made this group is unfinished", move...)
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", restored.HTTP)...)
 	tool(t, true, "", move...)
 }
 
-func TestARestoredChildIsNotTakenForLostWhileItServes(t *testing.T) {
+// restoreChild puts the child's backup on a new machine, and waits until that has founded its cluster.
+func restoreChild(t *testing.T, file string, flags ...string) (c *local.Cluster, restored *local.Process) {
+	t.Helper()
+	c = localtest.Start(t, oneCluster(1))
+	restored = c.Replicas[0]
+	c.Edges[0].Kill()
+	must(t, restored.Wipe())
+	tool(t, true, "", append(restoreOf(restored, file, "--alone"), flags...)...)
+	must(t, restored.Start())
+	awaitUnreleased(t, restored)
+	return c, restored
+}
+
+func awaitUnreleased(t *testing.T, p *local.Process) {
+	t.Helper()
+	for ctx := localtest.Context(t); ; time.Sleep(10 * time.Millisecond) {
+		s, err := p.Status(ctx)
+		if s.NotReady == health.Unreleased {
+			return
+		} else if s.Ready || ctx.Err() != nil {
+			t.Fatalf("%s does not wait for its release: %q, %v", p.Name, s.NotReady, err)
+		}
+	}
+}
+
+func TestARestoredChildServesNothingBesideItsSuccessor(t *testing.T) {
 	c, parent, child := unfinishedSplit(t)
 	file := backUpAlone(t, child)
 	child.Kill()
-	restored := localtest.Start(t, oneCluster(1)).Replicas[0]
-	restoreFrom(t, restored, file, "--beside", backUpAlone(t, parent))
+	_, restored := restoreChild(t, file, "--beside", backUpAlone(t, parent))
 	replaceChild(t, c, child)
-	knownbug.Expect(t, "A child that is restored or promoted before its split has ended can be taken for lost.", "both serve", func() error {
-		old := connect(t, restored)
-		old.ask("TH.DEADLINE 0")
-		if old.ask("SET {a} 70") == "OK" {
-			return errors.New("both serve the key")
-		}
-		return nil
-	})
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	connect(t, restored).await("SET {a} 70", "unreleased")
+	tool(t, true, "{a},counter,70", "export", backUpAlone(t, restored))
+}
+
+func TestARestoredChildServesOnceItsSplitHasEnded(t *testing.T) {
+	c, parent, child := unfinishedSplit(t)
+	file := backUpAlone(t, child)
+	child.Kill()
+	_, restored := restoreChild(t, file, "--beside", backUpAlone(t, parent))
+	tool(t, false, "the new group is not lost", splitOf(c.Replicas, "--child-lost", "--child-http", restored.HTTP)...)
+	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", restored.HTTP)...)
+	connect(t, restored).await("GET {a}", "70")
 }

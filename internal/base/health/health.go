@@ -18,6 +18,7 @@ const (
 	NoMajority   Reason = "no_majority"
 	StateDiffers Reason = "state_differs"
 	Halted       Reason = "halted"
+	Unreleased   Reason = "unreleased"
 )
 
 // With these a replica is stalled: it has joined, but no command gets through.
@@ -47,7 +48,7 @@ const (
 
 // The reasons that each kind of process can give.
 var (
-	ReplicaReasons  = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, Halted, DiskStalled, NoCoordinator, LogFull, NoProgress}
+	ReplicaReasons  = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, Halted, Unreleased, DiskStalled, NoCoordinator, LogFull, NoProgress}
 	FollowerReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, StateDiffers, Halted, DiskStalled, Unconfirmed, TooSmall}
 	EdgeReasons     = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing, WrongGroups}
 )
@@ -59,6 +60,8 @@ var explanations = map[Reason]string{
 	Unverified: "its folder could be an old copy, as after any reboot, so it waits for all the other replicas, or for a majority that has not rebooted. With --resume-early, one more than a majority is enough. " +
 		"Start the missing ones, on an empty folder if theirs is lost, and see that every volume is mounted. " +
 		"If you cannot, or only a bare majority has its folders, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
+	Unreleased: "it was restored or promoted, and the split that made this group is unfinished, so its parent could still give the slots to another. " +
+		"Run 'tallyhouse split' with the parent in --http, and this group in --child-http",
 	Behind:          "it is catching up with the others",
 	NoMajority:      "it cannot reach a majority of replicas that are able to vote",
 	StateDiffers:    "its state differs from another replica's, and no majority says which is right",
@@ -78,6 +81,9 @@ var explanations = map[Reason]string{
 
 // Explain gives the name, and what it means.
 func (r Reason) Explain() string { return string(r) + ": " + explanations[r] }
+
+// Works reports that a replica does all its work, except perhaps for clients' commands.
+func (r Reason) Works() bool { return r == None || r == Unreleased }
 
 // Stalled reports whether this is the reason of a replica that is stalled.
 func (r Reason) Stalled() bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -48,6 +49,15 @@ func (n *Node) branchOff(before *slot.Ownership) (cover paxos.Cover, named bool)
 	n.background(LogWorker, func() error { return birth.write(n.Folder) }, func() {}) // ahead of the child's first vote
 	n.Handover.newest, n.Handover.child, n.labelled, n.saved.foundedAt = roster.Roster{}, name, 0, cover.Base
 	return cover, true
+}
+
+// awaitsRelease keeps a provisional child from serving once it has been founded again from a backup, which alone takes it back to
+// epoch 0. Its parent knows neither its name nor its addresses, and so could not stop it if it gave the slots to another.
+func (n voter) awaitsRelease() health.Reason {
+	if o := n.place.ownership; o != nil && o.Provisional && n.seat.voters.Epoch == 0 {
+		return health.Unreleased
+	}
+	return health.None
 }
 
 // succeedFormerChildren has only a part of each one's name, since the parent may have been restored.

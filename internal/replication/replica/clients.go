@@ -23,6 +23,7 @@ var (
 	replyBehind     = command.AppendError(nil, command.CodeLoading, "this replica has fallen behind the others")
 	replyNoMajority = command.AppendError(nil, command.CodeClusterDown, "this replica cannot reach a majority")
 	replyDiffers    = command.AppendError(nil, command.CodeLoading, "this replica's state differs from another's")
+	replyUnreleased = command.AppendError(nil, command.CodeClusterDown, health.Unreleased.Explain())
 	replyFollowing  = command.AppendError(nil, command.CodeLoading, ErrFollower.Error())
 	replyDraining   = command.AppendError(nil, command.CodeLoading, "this replica is shutting down")
 	replyUnknown    = command.AppendError(nil, command.CodeUnknown, "no outcome in time; the command may still take effect, at most once")
@@ -37,6 +38,7 @@ var refusals = map[health.Reason]command.Reply{
 	health.Behind:       replyBehind,
 	health.NoMajority:   replyNoMajority,
 	health.StateDiffers: replyDiffers,
+	health.Unreleased:   replyUnreleased,
 	health.Following:    replyFollowing,
 }
 

@@ -44,7 +44,7 @@ func (n *Node) bulletin(m *follow.Report) follow.Bulletin {
 	}
 	return follow.Bulletin{
 		Epoch: n.seat.voters.Epoch, ID: n.Protocol.ID, Voters: voters, Fences: fences,
-		Member: state.Member, Serving: state.Member && n.Ready() && n.beacons.Time.KnowsTime(), Coordinator: state.Coordinator,
+		Member: state.Member, Serving: state.Member && n.NotReady().Works() && n.beacons.Time.KnowsTime(), Coordinator: state.Coordinator,
 		Base: state.Base, Time: n.Stamp(), Offer: n.offer(), Room: n.beacons.Rooms.Least(n.Bounds.RoomIn(n.seat.voters.Epoch)),
 		Checkpoints: testimony.Checkpoints, Copy: testimony.Copy, Merging: testimony.Merging, History: n.paxos.WitnessFor(m.Base), Tip: n.paxos.Tip(),
 	}

@@ -61,5 +61,5 @@ func (n *Node) keepHouse() {
 	n.tendLinks()
 	n.report()
 	n.labelVoters()
-	n.Handover.filling = n.Handover.filling && !n.Ready()
+	n.Handover.filling = n.Handover.filling && !n.NotReady().Works()
 }

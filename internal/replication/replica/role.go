@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
@@ -51,6 +52,6 @@ func (n voter) resign() {
 	}
 }
 
-func (n voter) refusal() health.Reason { return n.readiness.obstacle() }
+func (n voter) refusal() health.Reason { return cmp.Or(n.readiness.obstacle(), n.awaitsRelease()) }
 
-func (n voter) notReady() health.Reason { return n.readiness.notReady() }
+func (n voter) notReady() health.Reason { return cmp.Or(n.readiness.notReady(), n.awaitsRelease()) }

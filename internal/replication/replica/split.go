@@ -176,7 +176,7 @@ func (n *Node) splitState() SplitState {
 }
 
 func (n *Node) whyNotServing() error {
-	if n.Ready() {
+	if n.NotReady().Works() {
 		return nil
 	}
 	return fmt.Errorf("it is not ready (%s)", n.NotReady().Explain())
@@ -187,7 +187,7 @@ type Tidying struct{ after uint64 }
 
 // Advance reports whether that is so.
 func (t *Tidying) Advance(n *Node) (done bool) {
-	if !n.Ready() || !n.seat.votes() || n.place.unapplied > 0 || n.executor.Summary().Shedding {
+	if !n.NotReady().Works() || !n.seat.votes() || n.place.unapplied > 0 || n.executor.Summary().Shedding {
 		return false
 	}
 	if t.after == 0 {

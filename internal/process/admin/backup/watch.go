@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
@@ -51,7 +50,7 @@ func (w *watch) run(ctx context.Context, cancel context.CancelCauseFunc, ask fun
 }
 
 func (w *watch) judge(now time.Duration, status *replica.Status, unanswered error) error {
-	if unanswered == nil && status.NotReady == health.None {
+	if unanswered == nil && status.NotReady.Works() {
 		w.readyAt = now
 	}
 	chunks := w.chunks.Load()

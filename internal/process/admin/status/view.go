@@ -152,7 +152,7 @@ func stateOf(s replica.Status) string {
 	switch {
 	case s.NotReady == health.Unverified, s.NotReady == health.Joining && hearsTooFew(s):
 		return Waiting
-	case s.NotReady == health.Halted:
+	case s.NotReady == health.Halted, s.NotReady == health.Unreleased:
 		return Stalled
 	case s.Role != replica.RoleVoter:
 		return CatchingUp
