@@ -124,9 +124,8 @@ func TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain(t *testing.T) {
 // restoreChild puts the child's backup on a new machine, and waits until that has founded its cluster.
 func restoreChild(t *testing.T, file string, flags ...string) (c *local.Cluster, restored *local.Process) {
 	t.Helper()
-	c = localtest.Start(t, oneCluster(1))
+	c = localtest.New(t, oneCluster(1))
 	restored = c.Replicas[0]
-	c.Edges[0].Kill()
 	must(t, restored.Wipe())
 	tool(t, true, "", append(restoreOf(restored, file, "--alone"), flags...)...)
 	must(t, restored.Start())

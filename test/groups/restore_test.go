@@ -71,16 +71,20 @@ func TestAParentThatIsRestoredInASplitDoesNotTakeItsChildForLost(t *testing.T) {
 	tool(t, false, "is not lost", append(lost, "--child-http", child[0].HTTP)...)
 }
 
-func TestAStandbyThatHasMissedASplitIsPromotedBesideTheChild(t *testing.T) {
-	longtest.Mark(t)
-	t.Parallel()
-	c := localtest.Start(t, oneCluster(1))
-	standby, child := follow(t, c, c.Replicas)[0], follow(t, c, c.Replicas)[0]
+func awaitStandbysRecord(t *testing.T, standby *local.Process) {
 	for ctx := localtest.Context(t); ; time.Sleep(10 * time.Millisecond) {
 		if _, err := os.Stat(filepath.Join(standby.Dir, "standby")); err == nil || ctx.Err() != nil {
 			break
 		}
 	}
+}
+
+func TestAStandbyThatHasMissedASplitIsPromotedBesideTheChild(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	standby, child := follow(t, c, c.Replicas)[0], follow(t, c, c.Replicas)[0]
+	awaitStandbysRecord(t, standby)
 	standby.Kill()
 	tool(t, true, "is done", splitOf(c.Replicas, "--to", child.Peer)...)
 	c.Replicas[0].Kill()

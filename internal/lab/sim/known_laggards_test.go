@@ -115,3 +115,23 @@ func TestAFollowerThatFellBehindInAnOverload(t *testing.T) {
 	g.loaders = false
 	d.healFollowers()
 }
+
+func TestAFollowerThatMissesItsLastPieceOfHistory(t *testing.T) {
+	t.Parallel()
+	w := servingWorld(plainShape(1))
+	f := w.addFollower()
+	w.healFollowers()
+	w.links[0][f.id].cut = true
+	w.requireAnswers(w.machines)
+	w.runFor(20 * ms)
+	w.connectFollower(f)
+	knownbug.Expect(t, "A follower that misses a message can be unready for a moment.", `it is "behind"`, func() error {
+		if w.runUntil(time.Second, func() bool { return !f.ready() }) {
+			return fmt.Errorf("it is %q", f.process.node.NotReady())
+		}
+		return nil
+	})
+	if w.healFollowers(); w.err != nil {
+		t.Error(w.err)
+	}
+}

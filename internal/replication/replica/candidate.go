@@ -91,13 +91,14 @@ func (n *Node) consider(from int, plan roster.Roster) *candidacy {
 	return answer
 }
 
-// mayBeMisnamedIn reports that a plan has an unknown address in this founder's place. Founders know each other only by
-// their flags, which may differ. The answer tells a healer the right address, and counts in no plan that lacks it.
+// mayBeMisnamedIn reports that a plan has an unknown address in this founder's place, or its flag's, which may have no host. Founders
+// know each other only by their flags. The answer tells a healer the right address, and counts in no plan that lacks it.
 func (n *Node) mayBeMisnamedIn(plan roster.Roster) bool {
 	if n.seat.voters.Epoch != 0 || !n.seat.votes() || len(plan.Members) != len(n.seat.voters.Members) {
 		return false
 	}
-	return !slices.Contains(n.knownAddresses(), plan.Members[n.seat.id].Address)
+	address := plan.Members[n.seat.id].Address
+	return address == n.seat.voters.Members[n.seat.id].Address || !slices.Contains(n.knownAddresses(), address)
 }
 
 func (n *Node) whyNoCandidate() health.Reason {

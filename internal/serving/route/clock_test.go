@@ -1,10 +1,12 @@
 package route
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -12,10 +14,14 @@ import (
 
 // sayAsGoClient has a new client, which takes the world's router for an edge, number and date a command.
 func (w *world) sayAsGoClient(line string) (tag int) {
+	return w.sayAsGoClientKnowing(w.router.Skews(w.now), line)
+}
+
+func (w *world) sayAsGoClientKnowing(skews []session.Skew, line string) (tag int) {
 	edge := NewGroup("the edge", session.Config{Replicas: 1, Seed: [32]byte{1: byte(1 + len(w.replies))}})
 	client := New([]*Group{edge}, "")
 	pong := session.Pong{Clock: w.router.ClockAtZero(w.now).Add(w.now), Ready: true, Cluster: 9, Format: format.First}
-	pong.Skews.Groups = w.router.Skews(w.now)
+	pong.Skews.Groups = skews
 	edge.LinkUp(w.now, 0, pong, &slot.Ownership{Store: w.router.View().Map.Store, Ranges: slot.Set{slot.Part(0, 1)}})
 	client.Submit(w.now, new(Source), submit.Pack(nil).Append(0, w.translate(line)), submit.Terms{})
 	tag = -1
@@ -42,4 +48,22 @@ func TestAGoClientsIDsAndHoldsGoByTheirOwnGroupsTime(t *testing.T) {
 			w.expect(w.sayAsGoClient("TH.RESERVE "+key+" h 1 1000"), "[1 1")
 		}
 	}
+}
+
+// An edge of release 0.2 tells of no group's own time, and a client of that release reads none.
+func TestAGoClientThatKnowsOnlyTheMedianTime(t *testing.T) {
+	w := newWorld(t, "")
+	w.groups[2].skew = 3 * time.Second
+	w.connect(0, 1, 2)
+	once := "TH.ONCE id 1000 INCR " + keys[2]
+	w.expect(w.sayAsGoClientKnowing(nil, once), "1")
+	w.run(1100 * time.Millisecond)
+	again := w.sayAsGoClientKnowing(nil, once)
+	w.run(20 * time.Millisecond)
+	knownbug.Expect(t, "With a Go client or an edge of version 0.2, ids go by other groups' time.", `has ended gets "1"`, func() error {
+		if got := w.replies[again]; got != "2" {
+			return fmt.Errorf("an id that has ended gets %q", got)
+		}
+		return nil
+	})
 }

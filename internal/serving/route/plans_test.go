@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -174,9 +175,9 @@ func TestTheNameOfAHoldThatIsOpenInOneGroupIsRefusedForGood(t *testing.T) {
 	w.expect(w.send(command.KindForget, "call"), "ERR the id is an open hold")
 }
 
-func TestOnlyAPromotedGroupsScriptsMustShunPlans(t *testing.T) {
-	w, shuns := newPlanned(t), map[int]bool{}
-	restoreWithAnOldPlan(w, 1)
+// shunsByGroup sends each group a script, and returns whether that may use no plan.
+func (w *world) shunsByGroup() map[int]bool {
+	shuns := map[int]bool{}
 	for i, g := range w.groups {
 		g.ignores = func(cmd command.Command) bool {
 			if call, ok := cmd.Call(); ok {
@@ -187,9 +188,32 @@ func TestOnlyAPromotedGroupsScriptsMustShunPlans(t *testing.T) {
 		w.submit(command.Call{Program: []byte("a spend under the plan")}.Append(nil, [][]byte{[]byte(keys[i])}))
 	}
 	w.run(20 * time.Millisecond)
-	if len(shuns) != 3 || shuns[0] || !shuns[1] || shuns[2] {
+	return shuns
+}
+
+func TestOnlyAPromotedGroupsScriptsMustShunPlans(t *testing.T) {
+	w := newPlanned(t)
+	restoreWithAnOldPlan(w, 1)
+	if shuns := w.shunsByGroup(); len(shuns) != 3 || shuns[0] || !shuns[1] || shuns[2] {
 		t.Errorf("by group: %v", shuns)
 	}
+}
+
+func TestANewRouterLetsScriptsUseTheNewestPlans(t *testing.T) {
+	w := newWorld(t, "")
+	for _, g := range w.groups {
+		g.format = format.Nine
+		g.store.Do(allow(100))
+	}
+	w.groups[0].store.Do(allow(5))
+	w.groups[0].plansHash = 5
+	shuns := w.connect(0, 1, 2).shunsByGroup()
+	knownbug.Expect(t, "An edge that starts while the groups' plans differ refuses scripts that use a plan.", "0:true 1:true 2:true", func() error {
+		if shuns[0] {
+			return fmt.Errorf("only group 0 has the last change, and those whose scripts may use no plan are %v", shuns)
+		}
+		return nil
+	})
 }
 
 func TestAChangeBetweenTwoHellosLeavesNoDoubt(t *testing.T) {
