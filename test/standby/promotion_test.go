@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -123,6 +124,43 @@ func TestAPromotionGivesUpADamagedLogOnlyWhenToldTo(t *testing.T) {
 	startVoters([]*host{f})
 	awaitReady(f)
 	s.must(f.client.Get(t.Context(), "before-the-damage").Err())
+}
+
+func TestAFollowerWithOneDamagedRecordIsPromotedAndFences(t *testing.T) {
+	t.Parallel()
+	for damaged, other := range map[string]string{"label": "standby", "standby": "label"} {
+		t.Run(damaged, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			old := s.found("a")
+			f, _ := s.followerOf(old[0], "x", "follower0")
+			s.await("its label has the voters", func() bool {
+				label, _ := os.ReadFile(s.path("x/label"))
+				return bytes.Contains(label, []byte(old[0].peer))
+			})
+			old[0].kill()
+			f.kill()
+			flip := func(name string) {
+				data, err := os.ReadFile(s.path("x/" + name))
+				s.must(err)
+				data[len(data)/2] ^= 1
+				s.must(os.WriteFile(s.path("x/"+name), data, 0o600))
+			}
+			flip(damaged)
+			s.run("backup last.backup --salvage x")
+			s.refuses("--partial", "promote last.backup %s", f.as([]*host{f}))
+			flip(other)
+			s.refuses("whom to fence", "promote last.backup --partial %s", f.as([]*host{f}))
+			flip(other)
+			if said := s.run("promote last.backup --partial %s", f.as([]*host{f})); strings.Contains(said, "1970-") {
+				t.Errorf("it says: %s", said)
+			}
+			startVoters([]*host{f})
+			awaitReady(f)
+			startVoters(old)
+			old[0].exitsWith("have been promoted")
+		})
+	}
 }
 
 func (h *host) logFiles(yield func(path string, data []byte) bool) {

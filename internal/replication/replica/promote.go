@@ -24,7 +24,7 @@ type Promotion struct {
 	Damage   error
 	Readable uint64
 
-	// label is zero if there is none, as after a promotion that was interrupted.
+	// label is zero if it is damaged, or if there is none, as after a promotion that was interrupted.
 	label label.Label
 }
 
@@ -35,13 +35,7 @@ func ReadPromotion(dir string) (p Promotion, err error) {
 		return p, err
 	}
 	defer folder.Close()
-	if p.label, err = followersLabel(folder); err != nil {
-		return p, err
-	}
-	p.Standby, err = readStandby(folder)
-	if errors.Is(err, fs.ErrNotExist) {
-		return p, errors.New("no follower has ever been level with its cluster in this folder: use 'restore' on an empty one")
-	} else if err != nil {
+	if err := p.readRecords(folder); err != nil {
 		return p, err
 	}
 	p.Readable, err = baseIn(folder)
@@ -50,9 +44,28 @@ func ReadPromotion(dir string) (p Promotion, err error) {
 		return p, err
 	}
 	if halfErased := p.Promoted && p.label.Salt == 0; !halfErased {
-		p.Damage = err
+		p.Damage = errors.Join(p.Damage, err)
 	}
 	return p, nil
+}
+
+// readRecords lets the label and the Standby stand in for each other, since both name the cluster and its voters.
+func (p *Promotion) readRecords(folder disk.Folder) (err error) {
+	if p.label, err = followersLabel(folder); errors.Is(err, disk.ErrDamaged) {
+		p.label, p.Damage = label.Label{}, err
+	} else if err != nil {
+		return err
+	}
+	switch p.Standby, err = readStandby(folder); {
+	case errors.Is(err, fs.ErrNotExist):
+		return errors.New("no follower has ever been level with its cluster in this folder: use 'restore' on an empty one")
+	case !errors.Is(err, disk.ErrDamaged):
+		return err
+	case p.label.Roster().Members == nil:
+		return fmt.Errorf("%w, and no label says whom to fence: promote another follower, or stop the old cluster for good and use 'restore' on an empty folder", err)
+	}
+	p.Standby, p.Damage = Standby{Name: p.label.Name, Voters: p.label.Roster().Addresses()}, err
+	return nil
 }
 
 func followersLabel(folder disk.Folder) (label.Label, error) {
@@ -115,7 +128,7 @@ func (p *Promotion) Found(dir string, id, replicas int, f format.Number, origin 
 
 // vacate writes the record first, so that a second try can tell a half-erased folder from a damaged one.
 func (p *Promotion) vacate(_ string, folder disk.Folder) error {
-	if _, err := followersLabel(folder); err != nil {
+	if _, err := followersLabel(folder); err != nil && (p.Damage == nil || !errors.Is(err, disk.ErrDamaged)) {
 		return err
 	}
 	p.Promoted = true

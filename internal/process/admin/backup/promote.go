@@ -30,7 +30,7 @@ func (l Loss) String() string {
 	seen := fmt.Sprintf("it was last seen to serve %v after that, and %d of its rounds of agreement are known to be missing",
 		l.ServedAt.Sub(l.CompleteAt).Round(time.Millisecond), l.Extensions)
 	if l.Outdated {
-		seen = "this follower lost touch before the file ends, so go by what the file's own follower says"
+		seen = "this follower lost touch before the file ends, or has lost its record, so go by what the file's own follower says"
 	}
 	return fmt.Sprintf("it has all that a serving replica of cluster %s had settled at %s\n"+
 		"LOST: whatever that cluster answered later, or had answered and not yet settled, may be missing; %s\n"+
@@ -61,5 +61,8 @@ func (r Restore) Promote(path string, partial bool) (Summary, Loss, error) {
 		CompleteAt: time.Unix(0, int64(old.CurrentAt)).UTC(), ServedAt: time.Unix(0, int64(old.ServedAt)).UTC(),
 	}
 	loss.Outdated = summary.Taken.Sub(loss.ServedAt) > 2*timeouts.RecordStandbyEvery
+	if old.ServedAt == 0 { // its record is lost
+		loss.CompleteAt, loss.ServedAt = summary.Taken.UTC(), summary.Taken.UTC()
+	}
 	return summary, loss, err
 }

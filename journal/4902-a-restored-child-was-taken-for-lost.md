@@ -1,0 +1,18 @@
+# 4902. A restored child was taken for lost
+
+**Found by** an independent check of the operator's tools. [4301](4301-lost-children-were-forgotten.md) had left it open.
+
+**How it showed.** A child was restored on other machines before its split had ended. `split --child-lost` neither saw nor stopped it, and both granted from one budget.
+
+**Cause.** A provisional child must stay where its parent can find it. A restore or a promotion gives it a name and addresses that the parent never learns.
+
+**Mend.** Such a copy is not ready, with the reason `unreleased`, and refuses every command until `split --child-http` has had the parent release the slots and has confirmed that.
+The parent releases them to one child only, so a copy of one that it has replaced never serves. Its backups still work.
+Nothing new is stored: a provisional child cannot change its voters, so only a restore takes it to epoch 0.
+
+**Not taken.** `restore` could refuse such a backup. But the parent must not free its keys before the child has saved them, so it would have to take an operator's word for that.
+
+**Tests.** `groups.TestARestoredChildServesNothingBesideItsSuccessor`, `TestARestoredChildServesOnceItsSplitHasEnded`. `TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain` now expects `status` to fail until the release.
+
+**Cost.** A child whose backup or standby is from before the end of its split needs its parent, running or restored, before it serves. That holds for a drill too. If the parent is lost with no backup, the keys can only be exported.
+Format 8 has no provisional children, and keeps the bug: `TestARestoredChildIsNotTakenForLostInFormat8`.
