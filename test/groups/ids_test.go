@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
@@ -101,22 +102,29 @@ func TestAGoClientBehindAnEdgeUsesIDsInAGroupWhoseTimeIsAhead(t *testing.T) {
 	}
 }
 
+const stepCount, stepTry = `{"verb":"count","from":0,"version":2}`, `{"verb":"try","from":2,"version":3}`
+
+func postToSplit(t *testing.T, p *local.Process, path string) []byte {
+	body, err := status.Client{}.Do(localtest.Context(t), http.MethodPost, p.HTTP, "/admin/split/"+path)
+	must(t, err)
+	defer body.Close()
+	answer, err := io.ReadAll(body)
+	must(t, err)
+	return answer
+}
+
+func takeStep(t *testing.T, p *local.Process, step string) {
+	postToSplit(t, p, "step?step="+url.QueryEscape(step))
+}
+
 func TestATrialEndsOnceItHasRefusedAScriptThatForgets(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.Start(t, oneCluster(1))
-	post := func(path string) []byte {
-		body, err := status.Client{}.Do(localtest.Context(t), http.MethodPost, c.Replicas[0].HTTP, "/admin/split/"+path)
-		must(t, err)
-		defer body.Close()
-		answer, err := io.ReadAll(body)
-		must(t, err)
-		return answer
-	}
-	post("step?step=" + url.QueryEscape(`{"verb":"count","from":0,"version":2}`))
-	post("step?step=" + url.QueryEscape(`{"verb":"try","from":2,"version":3}`))
+	takeStep(t, c.Replicas[0], stepCount)
+	takeStep(t, c.Replicas[0], stepTry)
 	defer keepSending(connect(t, c.Edges[0]), "EVAL return(redis.call('TH.FORGET',KEYS[1])) 1 {b}order")()
-	if seen := post("survey?linger=0s&for=1h"); !strings.Contains(string(seen), "a script that calls TH.FORGET") {
+	if seen := postToSplit(t, c.Replicas[0], "survey?linger=0s&for=1h"); !strings.Contains(string(seen), "a script that calls TH.FORGET") {
 		t.Errorf("the trial has seen %.300s", seen)
 	}
 }

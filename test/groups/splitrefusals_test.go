@@ -99,3 +99,17 @@ func TestASplitThatIsKilledAfterItsReleaseIsOnlyFinished(t *testing.T) {
 	}
 	tool(t, true, "now belong", splitOf(c.Replicas)...)
 }
+
+func TestTheVotersAreNotMovedAwayFromASplitsTrial(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	voter := c.Replicas[0]
+	move := []string{"members", "set", addFollower(t, c, voter).Peer, "--http", voter.HTTP}
+	for _, step := range []string{stepCount, stepTry} {
+		takeStep(t, voter, step)
+		tool(t, false, "a split is under way", move...)
+	}
+	tool(t, true, "", splitOf(c.Replicas, "--undo")...)
+	tool(t, true, "", move...)
+}

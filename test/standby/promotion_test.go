@@ -202,6 +202,28 @@ func TestAFenceOutlastsAChangeOfVoters(t *testing.T) {
 	old[0].exitsWith("have been promoted")
 }
 
+func TestAFollowerThatWasCalledByAMistakenPromotionCanVoteAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	retired := s.found("a")[0]
+	promoted, _ := s.followerOf(retired, "x", "follower0")
+	promoted.kill()
+	later, _ := s.followerOf(retired, "b", "replica1")
+	s.run("members set %s --http %s"+asOps, later.peer, retired.http)
+	s.run("backup last.backup --salvage x")
+	s.run("promote last.backup %s", promoted.as([]*host{promoted}))
+	startVoters([]*host{promoted})
+	later.exitsWith("have been promoted") // which the retired voter has told of, so that has been called too
+
+	promoted.kill()
+	s.must(os.Remove(s.path("b/deposed")))
+	later.start(later.following(retired.peer), "replica1")
+	awaitReady(later)
+	s.await("the follower is level", func() bool { return strings.Contains(later.info("follower0"), "ready=1") })
+	s.run("members set %s --http %s"+asOps, retired.peer, later.http)
+	s.must(retired.client.Set(t.Context(), "n", 1, 0).Err())
+}
+
 func TestAFenceFindsVotersThatWereChosenAfterTheStandbyLeft(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

@@ -55,6 +55,8 @@ func (c *Change) Advance(n *Node) error {
 		return fmt.Errorf("a change of members needs format %d: finish the upgrade with 'tallyhouse activate'; %w", follow.LeastFormat, ErrUnchanged)
 	case n.Ownership().Splitting():
 		return fmt.Errorf("a split is under way, so finish that first; %w", ErrUnchanged)
+	case n.Ownership().OnTrial() && !c.muster.heals: // a healing leaves the split most of the voters that it knows
+		return fmt.Errorf("a split is under way, so finish that first, or run 'tallyhouse split --undo'; %w", ErrUnchanged)
 	case n.Ownership() != nil && n.Ownership().Provisional:
 		return fmt.Errorf("%w; %w", slot.ErrProvisional, ErrUnchanged)
 	case voters.Epoch == roster.MaxEpoch:

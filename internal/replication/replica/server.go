@@ -430,9 +430,7 @@ func (s *Server) serve(node *Node) {
 		if s.closing.Load() {
 			node.stop(errClosed)
 		}
-		if s.deposed.Load() && node.seat.votes() {
-			node.Depose()
-		}
+		s.heedSuccessor(node)
 		if s.draining {
 			node.Drain()
 		}

@@ -59,6 +59,18 @@ func (s *Server) raiseFences() {
 	}
 }
 
+// heedSuccessor stops a voter that has been called. A follower forgets the call, since the promotion may have been
+// undone by the time that it votes. If it has not, the next call stops it.
+func (s *Server) heedSuccessor(n *Node) {
+	switch {
+	case !s.deposed.Load():
+	case n.seat.votes():
+		n.Depose()
+	case n.standing == whole && !n.seatUnder(n.Handover.newest).votes():
+		s.deposed.Store(false)
+	}
+}
+
 // succeed has this process fence a child whose slots it takes.
 func (n *Node) succeed(name lineage.Name, voters []string) {
 	n.keepFences(follow.Fence{Name: name, Voters: voters})

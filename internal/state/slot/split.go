@@ -104,6 +104,9 @@ func (o *Ownership) Youngest() *Child { return &o.Children[len(o.Children)-1] }
 // Splitting reports whether there is such a child.
 func (o *Ownership) Splitting() bool { return o.Leaving() != nil }
 
+// OnTrial reports that a first split is looking at the commands, and has no child yet.
+func (o *Ownership) OnTrial() bool { return o.Stage() == StageCounted || o.Stage() == StageTried }
+
 // Verb names a step.
 type Verb string
 
