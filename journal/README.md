@@ -974,3 +974,11 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4978: [Jedis in Cluster mode needs a balancer too](4978-jedis-in-cluster-mode-needs-a-balancer.md)
 - 4854: [A refused read hid a write in doubt](4854-a-refused-read-hid-a-write-in-doubt.md)
 - 4855: [A script's load was refused in an outage](4855-a-load-was-refused-in-an-outage.md)
+- 4900: [An edge went back to a retired voter's word](4900-an-edge-went-back-to-a-retired-voters-word.md)
+- 4901: [Followers that lose messages](4901-followers-that-lose-messages.md)
+- 4902: [A restored child was taken for lost](4902-a-restored-child-was-taken-for-lost.md)
+- 4903: [Founders without hosts were not healed](4903-founders-without-hosts-were-not-healed.md)
+- 4904: [One damaged record stopped a promotion](4904-one-damaged-record-stopped-a-promotion.md)
+- 4905: [Tests for what had none](4905-tests-for-what-had-none.md)
+- 4906: [An undone promotion stopped later voters](4906-an-undone-promotion-stopped-later-voters.md)
+- 4907: [The voters moved away from a trial](4907-the-voters-moved-away-from-a-trial.md)
