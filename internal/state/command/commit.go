@@ -17,6 +17,8 @@ type CommitHead struct {
 	// Timeless says that neither the writes nor the reply depend on that time,
 	// so that they hold at any later one at which the records are the same.
 	Timeless bool
+	// Lives is for a commit that is not Timeless.
+	Lives Lives
 	// Insists, if not zero, says that earlier runs have failed. Should this one fail too, it asks the
 	// proposers to keep other writes from the keys for so long after its Stamp. No result depends on that.
 	Insists Insistence
@@ -24,6 +26,18 @@ type CommitHead struct {
 	Lead  Time
 	Reply Reply
 }
+
+// Lives says what a commit that used the time does about the lives that it begins, if it is held up. It needs format 9.
+type Lives uint8
+
+const (
+	// NoLives is for one that begins none.
+	NoLives Lives = iota
+	// MovableLives count from when it arrives.
+	MovableLives
+	// FixedLives must end as they did in its draft, since it has also seen or named some key's end.
+	FixedLives
+)
 
 // Insistence is a time in one byte: milliseconds up to 250, and beyond that each step doubles it, to eight seconds.
 type Insistence uint8
@@ -53,18 +67,19 @@ func (i Insistence) Ms() int64 {
 // AppendCommit starts a commit. The caller then appends exactly that many parts.
 func AppendCommit(dst []byte, h CommitHead, parts int) Command {
 	dst = le.AppendUint64(le.AppendUint64(append(dst, byte(KindCommit)), h.Identity), uint64(h.Stamp))
-	var timeless byte
+	timing := byte(h.Lives) << 1
 	if h.Timeless {
-		timeless = 1
+		timing = 1
 	}
-	dst = binary.AppendUvarint(append(dst, timeless, byte(h.Insists)), uint64(h.Lead))
+	dst = binary.AppendUvarint(append(dst, timing, byte(h.Insists)), uint64(h.Lead))
 	return binary.AppendUvarint(AppendBytes(dst, h.Reply), uint64(parts))
 }
 
 // CommitHead reads what lies between a commit's kind and its count.
 func (r *Reader) CommitHead() CommitHead {
 	const longestLead = uint64(MaxOps * Microsecond)
-	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, Insistence(r.Byte()), Time(min(r.Uvarint(), longestLead)), r.Bytes()}
+	identity, stamp, timing := r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte()
+	return CommitHead{identity, stamp, timing&1 != 0, Lives(timing >> 1), Insistence(r.Byte()), Time(min(r.Uvarint(), longestLead)), r.Bytes()}
 }
 
 // IsCommit reports whether the command is a commit, numbered or not.

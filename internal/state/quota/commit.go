@@ -23,12 +23,13 @@ func (ks *keyspace) identity(cmd command.Command) uint64 {
 }
 
 // commit runs at the time of its draft, on records that are as the draft found them. So the
-// writes do here exactly what they did there, and the time that a script was told is the time at
+// writes do here what they did there, but for moveLives, and the time that a script was told is the time at
 // which it took effect. If a barrier or a write to one of its keys has passed that time, the
 // commit fails, unless it is timeless. Then it runs later. So it does if its batch was late.
 func (cm *committer) commit(parts command.Parts) {
 	whole := parts[0].Bytes
 	h := commitHead(whole)
+	cm.moveLives(&h, parts)
 	cm.stamp = cm.stampOfCommit(&h)
 	if cm.stamp = cm.timeOf(parts, draftStep+h.Lead); (cm.stamp == h.Stamp || h.Timeless) && cm.meets(parts) {
 		cm.endContests(&h, parts)

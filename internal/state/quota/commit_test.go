@@ -3,6 +3,7 @@ package quota
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -53,7 +54,7 @@ func valuesAt(m *Machine, stamp command.Time, reads Reads) (digests []int64) {
 }
 
 // Whatever comes between a draft and its commits, each commit either changes nothing, or
-// does and answers what its command would have, had that been applied in its place.
+// does and answers what its command would have, had that been applied in its place. Only its lives may be moved.
 func TestACommitIsItsCommandOrNothing(t *testing.T) {
 	committed, failed := 0, 0
 	for seed := range worldSeeds(150) {
@@ -95,7 +96,11 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				if commitHead(commit).Timeless {
 					ranAt = m.timeOfReads(ReadsOf(c), ranAt)
 				}
-				if apply(m, commit, w.stamp()).NeedsRunner() {
+				outcome, err := applyWithAndWithoutLives(t, m, commit, w.stamp())
+				if err != nil {
+					t.Fatalf("seed %d: the commit of %v: %v", seed, c, err)
+				}
+				if outcome.NeedsRunner() {
 					if failed++; !slices.Equal(digests(t, before), digests(t, stateOf(m))) {
 						t.Fatalf("seed %d: the failed commit of %v changed the state", seed, c)
 					}
@@ -124,6 +129,59 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 	}
 	if committed < 1000 || failed < 1000 {
 		t.Errorf("only %d commits succeeded, and %d failed", committed, failed)
+	}
+}
+
+// applyWithAndWithoutLives gives m a commit that does nothing about its lives, and a twin the real one. If that is
+// over 30 ms late it may fail, or else move ends by just so much. Nothing else may differ.
+func applyWithAndWithoutLives(t *testing.T, m *Machine, commit command.Command, stamp command.Time) (command.Reply, error) {
+	r := command.NewReader(commit[1:])
+	head, count := r.CommitHead(), int(r.Uvarint())
+	lives, twin := head.Lives, restore(t, worldConfig, stateOf(m))
+	head.Lives = command.NoLives
+	reply := apply(m, append(command.AppendCommit(nil, head, count), r.Rest()...), stamp)
+	twinsReply, isLate := apply(twin, commit, stamp), stamp > head.Stamp+lateCommit
+	if isLate && lives == command.FixedLives && twinsReply.NeedsRunner() {
+		return reply, nil
+	} else if !bytes.Equal(reply, twinsReply) {
+		return reply, fmt.Errorf("its lives turn %v into %v", reply, twinsReply)
+	}
+	var lostMs int64
+	if isLate && lives == command.MovableLives {
+		lostMs = int64(stamp/command.Millisecond - head.Stamp/command.Millisecond)
+	}
+	unmoved := map[string]Entry{}
+	eachRecord(m, func(name string, e Entry) { unmoved[name] = e })
+	var err error
+	eachRecord(twin, func(name string, e Entry) {
+		want := unmoved[name]
+		delete(unmoved, name)
+		if e.ExpiresMs == want.ExpiresMs+lostMs {
+			want.ExpiresMs = e.ExpiresMs
+		}
+		// A counter's is that of whichever hold ends last.
+		if latest := want.Deadline.PlusMs(lostMs); e.Deadline == latest || e.Kind == EntryCounter && want.Deadline < e.Deadline && e.Deadline < latest {
+			want.Deadline = e.Deadline
+		}
+		if !reflect.DeepEqual(e, want) {
+			err = fmt.Errorf("%d ms late, its lives turn %+v into %+v", lostMs, want, e)
+		}
+	})
+	if len(unmoved) > 0 {
+		err = fmt.Errorf("its lives lose %+v", unmoved)
+	}
+	return reply, err
+}
+
+// eachRecord visits the keys, holds and ids.
+func eachRecord(m *Machine, visit func(name string, e Entry)) {
+	for _, chunk := range stateOf(m).chunks {
+		_ = ReadEntries(chunk, func(e *Entry) error {
+			if e.Kind != EntrySession && e.Kind != EntryOutcome && e.Kind != EntryEvents {
+				visit(fmt.Sprintf("%v %q %q", e.Kind, e.Key, e.Hold), *e)
+			}
+			return nil
+		})
 	}
 }
 

@@ -238,8 +238,8 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	m.stamp, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, d.lead
 	m.endHolds()
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
-	d.facts, d.pages.putBytes, d.lives.endMs = d.facts[:0], 0, 0
-	clear(d.lives.begun)
+	d.facts, d.pages.putBytes = d.facts[:0], 0
+	d.lives.reset()
 	m.sparesTombstones, d.madeTombstones, d.borrowed = false, false, borrowedBalances{}
 	d.spared = sparedNames{}
 	for i := range reads {
@@ -367,9 +367,14 @@ func (d *Draft) IsPastGrace(date command.Time) bool { return !idKept(date, max(d
 
 // noteDependence sees what a command depends on, besides the values of its keys.
 func (d *Draft) noteDependence(c command.Command) {
-	d.usedTime = d.usedTime || c.Kind() == command.KindOnce
+	isOnce := c.Kind() == command.KindOnce
+	if isOnce {
+		d.noteTimeOfOnce(c)
+	}
 	for op := range c.Ops() {
-		d.noteTimeOf(&op)
+		if !isOnce {
+			d.noteTimeOf(&op)
+		}
 		if op.Kind == command.KindWatch {
 			d.expectVersion(op.Key)
 		}
@@ -489,7 +494,7 @@ func (d *Draft) runPut(put command.Op) {
 	if put.TTLMs != 0 && (put.TTLMs != c.expiresMs || put.TTLMs == d.lives.endMs && len(d.writes) == 1) {
 		d.noteExpiry(put.Key, put.TTLMs)
 	} else if put.TTLMs != 0 && put.TTLMs == d.lives.endMs && !d.lives.begun[string(put.Key)] {
-		d.usedTime = true // it may have kept the old end, or have begun a life that ends with that
+		d.fixEnds() // it may have kept the old end, or have begun a life that ends with that
 	}
 	put.Hold = d.keep(put.Hold)
 	d.m.putOpaque(&put, d.key(put.Key))
@@ -503,7 +508,7 @@ func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
 	set := command.Op{Kind: command.KindSet, Key: key, N: n}
 	switch c := d.peek(key); {
 	case expiresMs == 0:
-	case !d.usedTime:
+	case !d.hasFixedEnds():
 		set.TTLMs = expiresMs - d.nowMs()
 	case expiresMs != c.nowMs():
 		set.Flags, set.TTLMs = command.FlagAt, expiresMs
@@ -536,7 +541,7 @@ func (d *Draft) keepCounter(key []byte, oldMs, expiresMs int64) {
 	case 0:
 		d.applySilently(command.Op{Kind: command.KindPersist, Key: key})
 	default:
-		d.usedTime = true
+		d.fixEnds()
 		d.applySilently(command.Op{Kind: command.KindExpire, Key: key, Flags: command.FlagAt, TTLMs: expiresMs})
 	}
 }
@@ -600,6 +605,9 @@ func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, 
 	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, Insists: d.insists, Reply: command.AppendOK(nil)}
 	if d.usedTime {
 		head.Lead = d.lead
+	}
+	if d.usedTime && len(writes) > 0 {
+		head.Lives = d.livesOfCommit()
 	}
 	if n, inner, numbered := c.Numbering(); numbered {
 		head.Identity, head.Reply = d.identity(inner), reply

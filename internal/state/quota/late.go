@@ -37,10 +37,25 @@ func (cm *committer) stampOfCommit(h *command.CommitHead) command.Time {
 	if h.Insists != 0 && !h.Timeless {
 		allowed = lateInsistingCommit + cm.distanceOf(h)
 	}
-	if cm.format >= format.Eight && cm.stamp > h.Stamp+allowed && (h.Timeless || cm.late.by > 0) {
+	wouldCutLives := h.Lives == command.FixedLives && h.Insists == 0
+	if cm.format >= format.Eight && cm.stamp > h.Stamp+allowed && (h.Timeless || cm.late.by > 0 || wouldCutLives) {
 		return cm.stamp
 	}
 	return h.Stamp
+}
+
+// moveLives adds to the lives that the commit in hand begins what they have lost since its draft.
+// The life of a joint hold is not among them, since that counts from its arrival.
+func (cm *committer) moveLives(h *command.CommitHead, parts command.Parts) {
+	if h.Lives != command.MovableLives || cm.stamp <= h.Stamp+lateCommit {
+		return
+	}
+	lostMs := int64(cm.stamp/command.Millisecond - h.Stamp/command.Millisecond)
+	for i := range parts {
+		if op := &parts[i].Op; beginsLife(op) || op.Kind == command.KindOnce && parts[i].Bytes.JointKind() == 0 {
+			op.TTLMs = sumOrMost(op.TTLMs, lostMs)
+		}
+	}
 }
 
 // distanceOf is at most the round trip of a distant runner, which insists for eight of those, rounded up to twice that.

@@ -92,6 +92,7 @@ func (k *keyspace) Put(name []byte, v values.Value) {
 
 func (k *keyspace) Delete(name []byte)       { k.draft.Delete(k.stored(name)) }
 func (k *keyspace) ShowExpiry(name []byte)   { k.draft.ShowExpiry(k.stored(name)) }
+func (k *keyspace) NameEnd()                 { k.draft.NameEnd() }
 func (k *keyspace) EndOfLife(ms int64) int64 { return k.draft.EndOfLife(ms) }
 func (k *keyspace) MaxValueBytes() int       { return k.draft.MaxValueBytes() }
 func (k *keyspace) MaxCollectionBytes() int  { return k.draft.MaxCollectionBytes() }

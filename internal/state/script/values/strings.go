@@ -77,6 +77,8 @@ func (c *call) expiresMs(o stringOptions) (int64, error) {
 	ms := n * o.expiry.unitMs
 	if o.expiry.relative {
 		ms = c.ks.EndOfLife(ms)
+	} else {
+		c.ks.NameEnd()
 	}
 	if n <= 0 || n > math.MaxInt64/o.expiry.unitMs || ms < 0 {
 		return 0, errors.New("invalid expire time in '" + c.name + "' command")

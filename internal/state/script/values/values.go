@@ -70,6 +70,8 @@ type Keyspace interface {
 	Delete(key []byte)
 	// EndOfLife is the Unix time after so many milliseconds. It is negative if that overflows.
 	EndOfLife(ms int64) int64
+	// NameEnd must come before a key is given a Unix time that the caller has named.
+	NameEnd()
 	// ShowExpiry must come before a reply tells a key's ExpiresMs.
 	ShowExpiry(key []byte)
 	// MaxValueBytes limits a string, and one entry of a collection.

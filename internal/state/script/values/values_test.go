@@ -21,6 +21,7 @@ const testLimit = 64
 func (k keyspace) Get(key []byte) Value           { return k[string(key)] }
 func (k keyspace) Put(key []byte, v Value)        { k[string(key)] = v }
 func (k keyspace) Delete(key []byte)              { delete(k, string(key)) }
+func (k keyspace) NameEnd()                       {}
 func (k keyspace) ShowExpiry([]byte)              {}
 func (k keyspace) EndOfLife(ms int64) int64       { return 1000 + ms }
 func (k keyspace) MaxValueBytes() int             { return testLimit }
