@@ -299,7 +299,9 @@ func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command
 // prepare gives the command in hand the step that a SET of format 8 lacks, and sees whether the batch and the lane have room.
 func (in *intake) prepare() (instead quota.Decision, held bool) {
 	in.admission.WrapSets(&in.inHand)
-	in.steps = in.admission.StepsBefore(&in.inHand, max(in.Bounds.LaneBytes, command.MaxCommandBytes), cmp.Or(in.unsettled.mostBytes, math.MaxInt))
+	mostAddedBytes := cmp.Or(in.unsettled.mostBytes, math.MaxInt)
+	in.admission.TryTombstones(&in.inHand, mostAddedBytes)
+	in.steps = in.admission.StepsBefore(&in.inHand, max(in.Bounds.LaneBytes, command.MaxCommandBytes), mostAddedBytes)
 	if in.builder.Len()+len(in.steps.Commands) >= paxos.MaxBatchCommands {
 		return instead, true
 	}

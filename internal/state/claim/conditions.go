@@ -12,10 +12,15 @@ import (
 type Conditions struct {
 	// Before, unless it is zero, is a time that the agreed clock must not have reached.
 	Before command.Time
+	// ClosesNames says that there is room for a tombstone for each settle of a long transaction. It needs format 9.
+	ClosesNames bool
 	// paid is a number for each of the command's first so many records: see Rely.
 	paid    []byte
 	records int
 }
+
+// closesNamesBit is free in Before, which is a time.
+const closesNamesBit = 1 << 63
 
 // Reset empties the Conditions, and keeps their memory.
 func (c *Conditions) Reset() { *c = Conditions{paid: c.paid[:0]} }
@@ -47,7 +52,11 @@ func (c *Conditions) Wrap(dst []byte, cmd command.Command) command.Command {
 	if c.Relies() && cmd.Mode() == command.ModeAdd {
 		cmd = cmd.Strict() // another add could make its key, so the two do not commute
 	}
-	dst = binary.AppendUvarint(append(dst, byte(command.KindConditional)), uint64(c.Before))
+	before := uint64(c.Before)
+	if c.ClosesNames {
+		before |= closesNamesBit
+	}
+	dst = binary.AppendUvarint(append(dst, byte(command.KindConditional)), before)
 	return append(command.AppendBytes(dst, c.paid), cmd...)
 }
 
@@ -55,7 +64,8 @@ func (c *Conditions) Wrap(dst []byte, cmd command.Command) command.Command {
 func Unwrap(wrapped command.Command) (c Conditions, cmd command.Command) {
 	r := command.NewReader(wrapped)
 	r.Byte()
-	c.Before, c.paid = command.Time(r.Uvarint()), r.Bytes()
+	before := r.Uvarint()
+	c.Before, c.ClosesNames, c.paid = command.Time(before&^closesNamesBit), before&closesNamesBit != 0, r.Bytes()
 	return c, r.Rest()
 }
 

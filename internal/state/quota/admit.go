@@ -286,7 +286,8 @@ func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 	if a.lacksStep(inner) && !a.hasSteps {
 		return Decision{Refusal: command.AppendNeedsRunner(nil)}
 	}
-	if a.shares.any() && !a.rule.ample(inner) {
+	hasTombstones := a.keepTombstones(inner, reserved)
+	if !hasTombstones && a.shares.any() && !a.rule.ample(inner) {
 		if !a.find(inner) {
 			return Decision{Unsure: true, NeedsFinding: true}
 		}
@@ -317,6 +318,9 @@ func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 	}
 	if a.shares.any() {
 		c = a.rule.charge(a.batch, c)
+	}
+	if hasTombstones {
+		c = withClosedNames(c)
 	}
 	a.records, a.batch.records = a.records.plus(growth), a.batch.records.plus(growth)
 	growth = growth.plus(a.sessions.minus(sessionsBefore))

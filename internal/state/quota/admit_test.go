@@ -159,11 +159,13 @@ func admits(m *Machine, c command.Command) bool {
 func decide(a *Admission, m *Machine, c command.Command, allotment *Allotment, stamp command.Time) Decision {
 	a.Begin(allotment, stamp, m.Summary())
 	defer a.End()
-	if d := a.Admit(c.Decoded()); !d.Unsure {
+	decoded := c.Decoded()
+	a.TryTombstones(decoded, MostAddedBytes)
+	if d := a.Admit(decoded); !d.Unsure {
 		return d
 	}
 	a.Consult(m)
-	return a.Admit(c.Decoded())
+	return a.Admit(decoded)
 }
 
 func (l *lanes) refusesNewSessions() bool { return l.admissions[0].RefusesNewSessions(l.m.Summary()) }

@@ -106,12 +106,16 @@ func (m *Machine) runGroup(batches []Batch) {
 func (m *Machine) prepare(batch *Batch, b, i int) {
 	jobs, c := slices.Grow(m.jobs, 1)[:len(m.jobs)+1], batch.Commands[i]
 	j := &jobs[len(m.jobs)]
+	var conditions claim.Conditions
 	if j.batch, j.index, j.conditional = b, i, c.Kind() == command.KindConditional; j.conditional {
-		c = claim.Bare(c)
+		conditions, c = claim.Unwrap(c)
 	}
 	// A read changes nothing, so only the replica that answers it runs it.
 	if m.addToPlan(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
 		return
+	}
+	if conditions.ClosesNames && j.Kind() == command.KindMulti {
+		j.Parts[0].Flags |= closesNames
 	}
 	m.hashNames(j.Parts)
 	m.jobs = jobs

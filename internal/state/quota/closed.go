@@ -39,22 +39,6 @@ func appendClosedHold(dst []byte) command.Reply {
 	return command.AppendError(dst, command.CodeErr, textClosedHold)
 }
 
-// manySettles is more than a connection puts in a transaction of its own making.
-const manySettles = 128
-
-// isLongTransaction reports one whose settles leave no tombstones but those of their holds. To
-// set room aside for so many would make it too large for small bounds, even if all its holds are open.
-func isLongTransaction(p command.Parts) bool {
-	if p[0].Kind != command.KindMulti || p[0].Count <= manySettles {
-		return false
-	}
-	var settles int64
-	for i := 0; i < len(p) && settles <= manySettles; i++ {
-		settles += oneIf(p[i].Kind == command.KindSettle)
-	}
-	return settles > manySettles
-}
-
 // findSettle is for a Finding. A tombstone without a hold needs room, and leaves the margin for small growth to others.
 // Where there is none, the settle goes to a runner as a repeat would, which answers it without one.
 func (ks *keyspace) findSettle(op *command.Op) found {

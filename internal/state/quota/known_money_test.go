@@ -17,11 +17,13 @@ func errUnlessReplyBegins(m *Machine, line string, stamp command.Time, want stri
 	return nil
 }
 
-func TestASettleInALongTransactionClosesItsName(t *testing.T) {
+func TestASettleInAFullShareClosesItsName(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.do(parse("set a:k 64"))
+	l.grab("long keys", "a:", new(int))
+	l.do(manySettlesOn("a:k", manySettles+1))
 	knownbug.Expect(t, "A late reserve can open after a settle that had no room.", `gets \[1 59\]`, func() error {
-		m := NewMachine(worldConfig)
-		apply(m, parse("multi set k 64; settle k h 0"+strings.Repeat("; settle k other 0", manySettles)), epoch)
-		return errUnlessReplyBegins(m, "reserve k h 5 1000", epoch, "ERR")
+		return errUnlessReplyBegins(l.m, "reserve a:k h0 5 1000", l.now, "ERR")
 	})
 }
 
