@@ -39,7 +39,10 @@ const (
 	drawsHeadBytes   = 1 + 3
 	drawExcessBytes  = 8
 	maxOpenHoldBytes = maxOnceReplyBytes + drawsHeadBytes + command.MaxChecks*drawExcessBytes
+	// mostRecordedBytes is for all draws together. It leaves room in any table for the longest name, a type and a length.
+	mostRecordedBytes = table.MaxEntryBytes - command.MaxKeyBytes - rememberedBytes - 3 - drawsHeadBytes
 
+	_ = uint(maxOpenHoldBytes - 3 - drawsHeadBytes - mostRecordedBytes)
 	_ = uint(table.CheckedValueBytes - rememberedBytes - maxOpenHoldBytes)
 	_ = uint(partReplyBytes + drawExcessBytes - (bucketDrawBytes + turnoverBytes + sinceBytes))
 )
@@ -70,6 +73,14 @@ func spellsKey(key []byte, checks int) bool {
 
 // MayBeDigested reports whether some hold would have only a KeyDigest of the key.
 func MayBeDigested(key []byte) bool { return !spellsKey(key, command.MaxChecks) }
+
+// budgetDrawBytes is the size of one of format 9, in a hold with so many checks.
+func budgetDrawBytes(key []byte, checks int) int {
+	if spellsKey(key, checks) {
+		return budgetHeadBytes + len(key) + advanceBytes
+	}
+	return budgetHeadBytes + longKeyBytes + advanceBytes
+}
 
 // appendBudgetDraw is for a hold with so many checks.
 func (ks *keyspace) appendBudgetDraw(dst []byte, d *draw, op *command.Op, checks int, ofFormat8 bool) []byte {
@@ -273,17 +284,17 @@ func drawsExcess(body command.Parts) (excess Footprint) {
 	if body[0].Kind != command.KindHold {
 		return excess
 	}
+	var room raisesRoom
 	for op := range body.Ops {
-		switch {
+		switch room.add(op, int(body[0].Count)); {
 		case op.Kind == command.KindSlide:
-			excess = excess.plus(named(0, 0, limitDrawBytes+raisesBytes(int(body[0].Count))-partReplyBytes))
 		case op.Kind.IsLimit():
 			excess = excess.plus(named(0, 0, drawExcessBytes))
 		case needsNameKept(op, int(body[0].Count)):
 			excess = excess.plus(emptyBooksFootprint)
 		}
 	}
-	return excess
+	return excess.plus(named(0, 0, room.slides*(limitDrawBytes+room.bytes()-partReplyBytes)))
 }
 
 // HeldPart is what a joint hold has held of one counter. It counts only while the counter has that Generation.

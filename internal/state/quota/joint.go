@@ -116,17 +116,21 @@ type drawOrder struct {
 	// hash stands for the keys and kinds of the limits.
 	hash    uint64
 	spelled []byte
+	// raisesBytes is what the record has for each sliding window.
+	raisesBytes int
 }
 
 func (o *drawOrder) arrange(ks *keyspace, ops []command.Op) {
 	o.budgets, o.limits = o.budgets[:0], o.limits[:0]
+	var room raisesRoom
 	for i := range ops {
-		if ops[i].Kind.IsLimit() {
+		if room.add(&ops[i], len(ops)); ops[i].Kind.IsLimit() {
 			o.limits = append(o.limits, i)
 		} else {
 			o.budgets = append(o.budgets, i)
 		}
 	}
+	o.raisesBytes = room.bytes()
 	byKey := func(a, b int) int { return bytes.Compare(ops[a].Key, ops[b].Key) }
 	slices.SortFunc(o.budgets, byKey)
 	slices.SortFunc(o.limits, byKey)
@@ -175,7 +179,7 @@ func (o *drawOrder) decode(draws []draw, held remembered, ops []command.Op) {
 	for _, i := range o.limits {
 		draws[i].decode(&r, needs[ops[i].Kind], end)
 		if ops[i].Kind == command.KindSlide && !held.isOfFormat8() {
-			copy(draws[i].raises[:], r.Take(uint64(raisesBytes(len(ops)))))
+			copy(draws[i].raises[:], r.Take(uint64(o.raisesBytes)))
 		}
 	}
 }
@@ -210,7 +214,7 @@ func (j *jointHold) saveDraws() {
 		}
 		b = j.draws[i].append(b, needs[j.ops[i].Kind], j.end)
 		if j.hasRaises(i) {
-			b = append(b, j.draws[i].raises[:raisesBytes(len(j.ops))]...)
+			b = append(b, j.draws[i].raises[:j.order.raisesBytes]...)
 		}
 	}
 	size += len(j.order.budgets)*spendReplyBytes + len(j.order.limits)*limitReceiptBytes
@@ -237,7 +241,7 @@ func (first remembered) isOpenHold() bool {
 // review finds out how much of each draw is still held.
 func (j *jointHold) review() {
 	for _, i := range j.order.limits {
-		j.draws[i].raisesBytes = raisesBytes(len(j.ops))
+		j.draws[i].raisesBytes = j.order.raisesBytes
 		if j.e.format >= format.Nine && j.ofFormat8 && j.draws[i].countsInRewoundWindow(&j.ops[i], &j.cells[i]) {
 			continue
 		}

@@ -27,9 +27,9 @@ func TestASettleInAFullShareClosesItsName(t *testing.T) {
 	})
 }
 
-func TestEveryRaiseAmongManyChecksGoesBackToItsOwnStep(t *testing.T) {
-	knownbug.Expect(t, "A sliding window can refuse what fits after a hold of over 16 checks.", `gets \[0 98000 `, func() error {
-		return refundSixteenRaises(1000, command.MaxChecks)
+func TestEveryRaiseAmongManyWindowsGoesBackToItsOwnStep(t *testing.T) {
+	knownbug.Expect(t, "A sliding window can refuse what fits after a hold on very many of them.", `gets \[0 98000 `, func() error {
+		return refundSixteenRaises(1000, command.MaxChecks, 0)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 func TestALateCloseCountsOnceForAsLongAsItsLimitRemembers(t *testing.T) {
@@ -21,9 +22,12 @@ func TestALateCloseCountsOnceForAsLongAsItsLimitRemembers(t *testing.T) {
 }
 
 // refundSixteenRaises raises a hold in each step of a period, beside other callers.
-func refundSixteenRaises(each int64, checks int) error {
+func refundSixteenRaises(each int64, windows, budgets int) error {
 	m, others := NewMachine(worldConfig), ""
-	for i := range checks - 1 {
+	for i := range windows - 1 {
+		others += fmt.Sprintf(", slide w%d 1 9 1600", i)
+	}
+	for i := range budgets {
 		others += fmt.Sprintf(", debit b%d 0", i)
 	}
 	slide := func(n int64) string { return fmt.Sprintf("slide s %d %d 1600", n*each, 99*each) }
@@ -38,9 +42,35 @@ func refundSixteenRaises(each int64, checks int) error {
 }
 
 func TestEveryRaiseGoesBackToItsOwnStep(t *testing.T) {
-	for each, checks := range map[int64]int{1000: 1, 1 << 56: 16} {
-		if err := refundSixteenRaises(each, checks); err != nil {
-			t.Error(err)
+	for _, c := range []struct {
+		each             int64
+		windows, budgets int
+	}{{1000, 1, 0}, {1 << 56, 1, 15}, {1 << 56, 18, 0}, {1 << 56, 6, 58}, {1 << 40, 16, 16}} {
+		if err := refundSixteenRaises(c.each, c.windows, c.budgets); err != nil {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestAHoldOfAnyShapeFitsItsRecordAndWhatWasCountedForIt(t *testing.T) {
+	for checks := 1; checks <= command.MaxChecks; checks++ {
+		for _, windows := range []int{1, (checks + 1) / 2, checks} {
+			for _, other := range []string{"debit %02d 0", "take %02d 1 9 900", fmt.Sprint("debit %0", min(mostDrawsBytes/checks-budgetHeadBytes, 255), "d 0"), "debit %0300d 0"} {
+				var all []string
+				for i := range checks {
+					if all = append(all, fmt.Sprintf(other, i)); i < windows {
+						all[i] = fmt.Sprint("slide w", i, " 1 9 1600")
+					}
+				}
+				m, name := NewMachine(worldConfig), strings.Repeat("h", command.MaxKeyBytes)
+				hold := parse("hold " + name + " 9000 " + strings.Join(all, ", "))
+				apply(m, hold, epoch)
+				used := m.table.Usage(spaceOnce)
+				counted := onceGrowth(hold.Decoded().Parts).SnapshotBytes
+				if bytes := used.NameBytes + used.ValueBytes; used.Records != 1 || bytes > table.MaxEntryBytes || bytes > counted {
+					t.Fatalf("%d windows among %d checks like %.20q take %+v, and count for %d", windows, checks, other, used, counted)
+				}
+			}
 		}
 	}
 }

@@ -13,9 +13,26 @@ import (
 // There is room for any.
 type raises [6 + slidingSteps*(9+1)]byte
 
-// raisesBytes is how much of that the record of a hold with so many checks has. Up to 16 checks it is all.
-func raisesBytes(checks int) int {
-	return min(mostDrawsBytes/checks+drawExcessBytes-limitDrawBytes, len(raises{}))
+// raisesRoom shares out among a hold's sliding windows what its other draws leave of the largest record. The zero value has no checks.
+type raisesRoom struct{ usedBytes, slides int }
+
+func (r *raisesRoom) add(op *command.Op, checks int) {
+	switch {
+	case !op.Kind.IsLimit():
+		r.usedBytes += budgetDrawBytes(op.Key, checks)
+	case needs[op.Kind] == EntryBucket:
+		r.usedBytes += bucketDrawBytes
+	default:
+		r.usedBytes += limitDrawBytes
+	}
+	if op.Kind == command.KindSlide {
+		r.slides++
+	}
+}
+
+// bytes is how much of its raises each has. That is all, up to 16 checks, and for up to 18 windows that are alone.
+func (r *raisesRoom) bytes() int {
+	return min((mostRecordedBytes-r.usedBytes)/max(r.slides, 1), len(raises{}))
 }
 
 // grant is what a hold was given in one step.
