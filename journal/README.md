@@ -982,3 +982,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4905: [Tests for what had none](4905-tests-for-what-had-none.md)
 - 4906: [An undone promotion stopped later voters](4906-an-undone-promotion-stopped-later-voters.md)
 - 4907: [The voters moved away from a trial](4907-the-voters-moved-away-from-a-trial.md)
+- 4800: [The lives that a script sets are moved by its delay](4800-a-scripts-lives-are-moved.md)
+- 4801: [The settles of a long transaction close their names](4801-a-long-transactions-settles-close-their-names.md)
+- 4802: [Sliding windows share what is left of a hold's record](4802-sliding-windows-share-a-holds-record.md)
+- 4803: [The way back from an activation named the wrong release's `restore`](4803-the-way-back-named-the-wrong-tool.md)
+- 4804: [Two attempts at books that forget](4804-two-attempts-at-books-that-forget.md)
