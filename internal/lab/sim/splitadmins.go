@@ -156,7 +156,7 @@ func (a *admins) conclude() {
 	a.await("the groups keep different plans", func() bool {
 		if interrupted && !levelling && e.router.PlanDifferences() != nil {
 			levelling = true
-			e.router.LevelPlan(a.now, []byte("pro"), func(bool) { levelling = false })
+			e.router.BeginRepair().Level(a.now, []byte("pro"), func(bool) { levelling = false })
 			e.wake(0)
 		}
 		plansOf := func(group []*machine) uint64 { return group[0].process.node.Plans() }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -69,15 +70,24 @@ func (all *sightings) note(now time.Time, differences []uint64) *sighting {
 
 // levelPlans goes on past a group that is down, since the others can still give each other theirs.
 func (e *Edge) levelPlans(ctx context.Context) error {
-	pages, failure := overGroups(ctx, e.known, each(func(g *group) page { return e.plansOf(ctx, g) }))
+	e.mu.Lock()
+	repair := e.router.BeginRepair()
+	e.mu.Unlock()
+	pages, unlisted := overGroups(ctx, e.known, each(func(g *group) page { return e.plansOf(ctx, g) }))
+	failure := unlisted
 	levelled := map[string]bool{}
 	for _, p := range pages {
 		for _, name := range p.items {
-			if !levelled[string(name)] && !e.levelPlan(ctx, name) {
+			if !levelled[string(name)] && !e.levelPlan(ctx, repair, name) {
 				failure = errPlansNotLevel
 			}
 			levelled[string(name)] = true
 		}
+	}
+	if unlisted == nil && ctx.Err() == nil {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		repair.End()
 	}
 	return failure
 }
@@ -102,10 +112,10 @@ func (e *Edge) plansOf(ctx context.Context, g *group) (all page) {
 	return all
 }
 
-func (e *Edge) levelPlan(ctx context.Context, name []byte) (ok bool) {
+func (e *Edge) levelPlan(ctx context.Context, repair *route.Repair, name []byte) (ok bool) {
 	done := make(chan bool, 1)
 	e.mu.Lock()
-	e.router.LevelPlan(e.now(), name, func(ok bool) { done <- ok })
+	repair.Level(e.now(), name, func(ok bool) { done <- ok })
 	e.mu.Unlock()
 	e.inbox.loop.Wake()
 	select {

@@ -84,6 +84,8 @@ type levelling struct {
 	onlyFor *Group
 	// forUse lets equal hashes do, if the Router's user may not read the plan.
 	forUse bool
+	// needsAll counts every group as lacking if any copy cannot be read, since that may be the newest.
+	needsAll bool
 }
 
 // level has then called with the groups that may still lack the newest plan. If copies without a version differ, that may be any.
@@ -104,6 +106,8 @@ func (r *Router) level(now time.Duration, l levelling, then func(now time.Durati
 		for i, reply := range replies {
 			switch own, g := reply.PlanCopy(), asked[i]; {
 			case l.forUse && reply.Code() == command.CodeNoPerm && r.PlanDifferences() == nil:
+			case own == nil && l.needsAll:
+				lacking = append(lacking, asked...)
 			case own == nil:
 				lacking = append(lacking, g)
 			case l.onlyFor != nil && l.onlyFor != g:

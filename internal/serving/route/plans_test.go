@@ -199,7 +199,8 @@ func TestOnlyAPromotedGroupsScriptsMustShunPlans(t *testing.T) {
 	}
 }
 
-func TestANewRouterLetsScriptsUseTheNewestPlans(t *testing.T) {
+// newBesideAHalfDoneChange starts a router while only group 0 has the last change of a plan.
+func newBesideAHalfDoneChange(t *testing.T) *world {
 	w := newWorld(t, "")
 	for _, g := range w.groups {
 		g.format = format.Nine
@@ -207,7 +208,32 @@ func TestANewRouterLetsScriptsUseTheNewestPlans(t *testing.T) {
 	}
 	w.groups[0].store.Do(allow(5))
 	w.groups[0].plansHash = 5
-	shuns := w.connect(0, 1, 2).shunsByGroup()
+	return w.connect(0, 1, 2)
+}
+
+func TestARepairThatAFullGroupRefusesLetsTheOthersScriptsUsePlans(t *testing.T) {
+	for name, test := range map[string]struct {
+		meanwhile func(*world)
+		shuns     string
+	}{
+		"a group is full":           {func(w *world) { w.groups[1].refuses = refusingCopies(command.CodeOOM, false) }, "map[0:false 1:true 2:false]"},
+		"the newest copy is unread": {func(w *world) { w.groups[0].refuses = refusingCopies(command.CodeErr, true) }, "map[0:true 1:true 2:true]"},
+		"a group is promoted":       {func(w *world) { w.groups[2].name = 99; w.connect(2) }, "map[0:true 1:true 2:true]"},
+	} {
+		w, levelled := newBesideAHalfDoneChange(t), false
+		repair := w.router.BeginRepair()
+		test.meanwhile(w)
+		repair.Level(w.now, pro, func(bool) { levelled = true })
+		w.run(20 * time.Millisecond)
+		repair.End()
+		if shuns := fmt.Sprint(w.shunsByGroup()); !levelled || shuns != test.shuns {
+			t.Errorf("if %s, by group: %s", name, shuns)
+		}
+	}
+}
+
+func TestANewRouterLetsScriptsUseTheNewestPlans(t *testing.T) {
+	shuns := newBesideAHalfDoneChange(t).shunsByGroup()
 	knownbug.Expect(t, "An edge that starts while the groups' plans differ refuses scripts that use a plan.", "0:true 1:true 2:true", func() error {
 		if shuns[0] {
 			return fmt.Errorf("only group 0 has the last change, and those whose scripts may use no plan are %v", shuns)

@@ -28,7 +28,7 @@ type plansSeen struct {
 	format format.Number
 	// suspect tells reviewPlans to begin one.
 	suspect bool
-	// matched means that the hash has once been that of all the other groups.
+	// matched means that the hash has once been that of all the other groups, or that a Repair has left it the newest of every plan.
 	matched bool
 }
 
@@ -58,9 +58,36 @@ func (r *Router) PlanDifferences() (differences []uint64) {
 	return differences
 }
 
-// LevelPlan has done called in a later Flush, with whether every group has the newest.
-func (r *Router) LevelPlan(now time.Duration, name []byte, done func(ok bool)) {
-	r.level(now, levelling{name: name}, func(_ time.Duration, lacking []*Group) { done(len(lacking) == 0) })
+// Repair is one pass over all plans.
+type Repair struct {
+	router *Router
+	view   *View
+	// doubted are the groups that may still lack the newest copy of some plan.
+	doubted map[*Group]bool
+}
+
+// BeginRepair must come before the plans are listed.
+func (r *Router) BeginRepair() *Repair { return &Repair{r, r.view, map[*Group]bool{}} }
+
+// Level has done called in a later Flush, with whether every group has the newest.
+func (p *Repair) Level(now time.Duration, name []byte, done func(ok bool)) {
+	p.router.level(now, levelling{name: name, needsAll: true}, func(_ time.Duration, lacking []*Group) {
+		for _, g := range lacking {
+			p.doubted[g] = true
+		}
+		done(len(lacking) == 0)
+	})
+}
+
+// End says that each plan of every group has been through Level. A full group that refuses a copy then casts no doubt on the others.
+func (p *Repair) End() {
+	r := p.router
+	if r.view != p.view || slices.ContainsFunc(r.groups, func(g *Group) bool { return g.changed }) {
+		return
+	}
+	for _, g := range r.inUse {
+		g.plans.matched = g.plans.matched || !p.doubted[g]
+	}
 }
 
 // reviewPlans begins a doubt or ends it.
