@@ -137,6 +137,9 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 func applyWithAndWithoutLives(t *testing.T, m *Machine, commit command.Command, stamp command.Time) (command.Reply, error) {
 	r := command.NewReader(commit[1:])
 	head, count := r.CommitHead(), int(r.Uvarint())
+	if head.Lives == command.NoLives {
+		return apply(m, commit, stamp), nil
+	}
 	lives, twin := head.Lives, restore(t, worldConfig, stateOf(m))
 	head.Lives = command.NoLives
 	reply := apply(m, append(command.AppendCommit(nil, head, count), r.Rest()...), stamp)
