@@ -9,8 +9,15 @@
 **Mend.** In format 9 its proposer chooses. If the lane, the bound and the shares have ample room for all its tombstones, it sets that aside, and says so in the command's conditions. Otherwise it logs the command as before, so nothing new is refused.
 The conditions are outside the command, so a copy through another replica is still known for the same.
 
-**What stays.** A settle that really has no room, and a long transaction in a share of which its proposer would first have to claim more. Bounded memory cannot note every name, so a mend must refuse either the settle or other reserves.
-The first breaks P50 for a repeated settle. For the second, a counter would have to carry a time until which it takes no new hold, though room has come free. That refuses reserves that fit, and was not built. `TestASettleInAFullShareClosesItsName` is expected to fail.
+**What stays.** A settle that really has no room, and a long transaction in a share of which its proposer would first have to claim more. `TestASettleInAFullShareClosesItsName` is expected to fail.
+The long rounds of `test/outside -secure` meet the first in their full share, in about one group of 3,000, and fail. Bounded memory cannot note every name, so a whole mend must refuse either the settle or other reserves.
+
+| design | what stands in its way |
+|---|---|
+| Let tombstones use the whole margin. Built and run. | A full share of 256 KiB then took 50 and not 16. After that the names stayed open as before, and a spend under a plan got `OOM`, which it had not. |
+| Answer `OOM` to the settle. Not built. | The name stays just as open. A caller who charges a lapsed hold by hand after a reply of 0, or has other writes in that transaction, loses the charge. |
+| Mark the key. Not built. | A missing key has no record to mark, and that was the plainest case in those rounds. |
+| Refuse all reserves of the share for ten seconds. Not built. | It could be right. But the settle's reply would have to wait until every proposer knew, and reserves that fit would be refused. |
 
 **Tests.** `TestTheSettlesOfALongTransactionCloseTheirNames`, `TestALongTransactionOfSettlesRunsWhereItsTombstonesHaveNoRoom`, `TestTheTombstonesOfLongTransactionsStayWithinTheBounds`, `sim.TestALongTransactionOfSettlesClosesItsNamesOnEveryReplica`.
 
