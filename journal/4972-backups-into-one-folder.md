@@ -6,6 +6,8 @@
 
 **Cause.** All of them move their files through one folder, `groups.incoming`, and nothing kept them apart.
 
-**Mend.** A backup locks the folder while it moves its files. One that is paused just then holds up the others. Over a network, the lock may bind only the backups of one machine.
+**Mend.** A backup locks a file in the folder, `groups.lock`, while it moves its files. If one is paused just then, the others fail after a minute.
 
-**Test.** `TestBackupsIntoOneFolderTakeTurns`.
+**A first mend** locked the folder itself, and waited without a limit. An independent check of it showed that `flock FOLDER tallyhouse backup FOLDER` then hung for good.
+
+**Tests.** `TestBackupsIntoOneFolderTakeTurns`, `TestABackupWaitsOnlyForAnotherAndNotForEver`.

@@ -91,6 +91,11 @@ func (d *destination) createFile() error {
 	return err
 }
 
+func (d *destination) replacesAFile() bool {
+	info, err := os.Stat(d.path)
+	return d.file != nil && err == nil && info.Size() > 0
+}
+
 func (d *destination) blame(err error) error {
 	if err != nil {
 		d.failure = fmt.Errorf("cannot write the backup to %s: %w", d.path, err)

@@ -1,16 +1,19 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/durable"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 // The backup of a store with several groups is a folder, with the backup of each group in it.
@@ -21,6 +24,9 @@ import (
 const (
 	groupSuffix  = ".backup"
 	incomingName = "groups.incoming"
+	lockName     = "groups.lock"
+	// longestTurn is far more than the few renames take.
+	longestTurn = time.Minute
 	// Beside an incoming file, one with this ending says which backup it was to replace.
 	replacesSuffix = ".replaces"
 )
@@ -42,7 +48,7 @@ func (f folder) close() { os.RemoveAll(f.drafts) }
 func (f folder) draftPath(i int) string { return filepath.Join(f.drafts, fmt.Sprint("draft-", i)) }
 
 // publish takes durable drafts in the order of their groups' numbers, and gives each part its final Path.
-func (f folder) publish(parts []Part) error {
+func (f folder) publish(ctx context.Context, parts []Part) error {
 	var names []string
 	for number := range parts {
 		name := fmt.Sprint("group-", number, groupSuffix)
@@ -51,14 +57,11 @@ func (f folder) publish(parts []Part) error {
 		}
 		parts[number].Path, names = filepath.Join(f.path, name), append(names, name)
 	}
-	lock, err := os.Open(f.path)
+	lock, err := f.takeTurn(ctx)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil { // backups into one folder take turns
-		return fmt.Errorf("locking %s: %w", f.path, err)
-	}
 	if err := f.moveIncoming(); err != nil { // of a backup that was interrupted
 		return err
 	}
@@ -78,6 +81,26 @@ func (f folder) publish(parts []Part) error {
 		return err
 	}
 	return f.moveIncoming()
+}
+
+// takeTurn keeps other backups from moving their files until the result is closed.
+func (f folder) takeTurn(ctx context.Context) (*os.File, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestTurn)
+	defer cancel()
+	lock, err := os.OpenFile(filepath.Join(f.path, lockName), os.O_RDWR|os.O_CREATE, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		switch err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+		case err == nil:
+			return lock, nil
+		case err != unix.EWOULDBLOCK || ctx.Err() != nil:
+			lock.Close()
+			return nil, fmt.Errorf("cannot lock %s, which another backup may hold: %w. Nothing has been changed", lock.Name(), err)
+		}
+		time.Sleep(timeouts.LookEvery)
+	}
 }
 
 func (f folder) moveIncoming() error {

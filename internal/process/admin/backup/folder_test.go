@@ -5,8 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 func TestBackupsIntoOneFolderTakeTurns(t *testing.T) {
@@ -25,7 +27,7 @@ func TestBackupsIntoOneFolderTakeTurns(t *testing.T) {
 				return err
 			}
 		}
-		return to.publish(parts)
+		return to.publish(t.Context(), parts)
 	}
 	for round := range rounds {
 		var all errgroup.Group
@@ -44,4 +46,24 @@ func TestBackupsIntoOneFolderTakeTurns(t *testing.T) {
 			t.Fatalf("the folder has so many files of each backup: %v", found)
 		}
 	}
+}
+
+// An operator's own "flock FOLDER tallyhouse backup FOLDER" must not hold it up.
+func TestABackupWaitsOnlyForAnotherAndNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := folder{path: t.TempDir()}
+		operators, err := os.Open(f.path)
+		if err != nil || unix.Flock(int(operators.Fd()), unix.LOCK_EX) != nil {
+			t.Fatal("cannot lock the folder", err)
+		}
+		defer operators.Close()
+		first, err := f.takeTurn(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer first.Close()
+		if _, err := f.takeTurn(t.Context()); err == nil {
+			t.Error("two have a turn at once")
+		}
+	})
 }

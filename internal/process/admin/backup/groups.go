@@ -44,11 +44,11 @@ func SaveAll(ctx context.Context, client status.Client, addrs []string, path str
 	}
 	defer to.close()
 	parts := make([]Part, len(view.Groups))
-	saving, ctx := errgroup.WithContext(ctx)
+	saving, untilFailure := errgroup.WithContext(ctx)
 	for i, g := range view.Groups {
 		parts[i].Path = to.draftPath(i)
 		saving.Go(func() (err error) {
-			parts[i].Summary, err = saveSeen(ctx, client, g.Addresses(), g.View, parts[i].Path, true, func(int, int) {})
+			parts[i].Summary, err = saveSeen(untilFailure, client, g.Addresses(), g.View, parts[i].Path, true, func(int, int) {})
 			return err
 		})
 	}
@@ -58,7 +58,7 @@ func SaveAll(ctx context.Context, client status.Client, addrs []string, path str
 	if parts, err = numbered(parts); err != nil { // one may have been split meanwhile
 		return nil, fmt.Errorf("%w; %s", err, saveAll)
 	}
-	return parts, to.publish(parts)
+	return parts, to.publish(ctx, parts)
 }
 
 // numbered puts the parts in the order of their groups' numbers, provided that they cover every slot of one store once.

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 )
@@ -63,6 +64,10 @@ func storeSaved(dir string, lag lag, to *destination, progress Progress) (summar
 		v := saved.View()
 		if v.Head.ID == 0 || v.Hollow {
 			return errors.New("the folder holds no checkpoint")
+		}
+		if cover, err := paxos.ParseCover(v.Head.Cover); err == nil && cover.Identity.Cluster == 0 && to.replacesAFile() {
+			// That file may be the one that it was made from, which the other followers need.
+			return fmt.Errorf("no replica has served from this folder since a 'promote' or 'restore' made it, so %s is left as it is. Go on with the file that it was made from, or name a new one", to.path)
 		}
 		r, w := io.Pipe()
 		var writing sync.WaitGroup

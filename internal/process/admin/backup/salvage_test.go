@@ -38,6 +38,32 @@ func exportsKey(t *testing.T, path, key string) bool {
 	return bytes.Contains(tallyhouse(t, "export", path), []byte(key+",counter,1,"))
 }
 
+func TestASalvageOfAFolderThatHasNeverServedReplacesNoFile(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	p, fresh := c.Replicas[0], filepath.Join(t.TempDir(), "salvaged")
+	setForGood(t, p, "saved", 0)
+	path, _ := save(t, p)
+	before, err := os.ReadFile(path)
+	must(t, err)
+	must(t, p.Wipe())
+	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	said, err := exec.Command(localtest.Binary(t), "backup", path, "--salvage", p.Dir).CombinedOutput()
+	if after, _ := os.ReadFile(path); err == nil || !bytes.Equal(after, before) {
+		t.Errorf("the file was replaced: %s", said)
+	}
+	if tallyhouse(t, "backup", fresh, "--salvage", p.Dir); !exportsKey(t, fresh, "saved") {
+		t.Error("a salvage to a new file lacks the key")
+	}
+
+	must(t, c.Start(localtest.Context(t)))
+	setForGood(t, p, "served", 0)
+	c.Kill()
+	if tallyhouse(t, "backup", path, "--salvage", p.Dir); !exportsKey(t, path, "served") {
+		t.Error("once it has served, a salvage lacks what it was given")
+	}
+}
+
 func TestASalvageNeedsNoLabelToReplayTheLog(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{1, 3} {
