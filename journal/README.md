@@ -988,3 +988,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4803: [The way back from an activation named the wrong release's `restore`](4803-the-way-back-named-the-wrong-tool.md)
 - 4804: [Two attempts at books that forget](4804-two-attempts-at-books-that-forget.md)
 - 4908: [A full group stopped the others' scripts](4908-a-full-group-stopped-the-others-scripts.md)
+- 4979: [A salvage after `promote` spoilt the file](4979-a-salvage-after-promote.md)
