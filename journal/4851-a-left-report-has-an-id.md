@@ -1,15 +1,15 @@
-# 4851. A report that is left has an id
+# 4851. An id for each report that is left, undone
 
-**Found by** an independent check of the proofs in [4504](4504-the-proofs-of-the-front-ends-checked.md#reports-that-were-charged-by-hand).
+**Found by** an independent check of the proofs in [4504](4504-the-proofs-of-the-front-ends-checked.md#reports-that-were-charged-by-hand): an edge can take over reports that an operator has charged from the log, if the operator has not deleted their file. **It is still open.**
 
-**How it showed.** An edge stopped with reports, and an operator charged them from its log. Another edge then took them over within the hour, and the budgets paid twice.
+**Tried.** A stopping edge gave each budget's sum an id, in both the file and the log. The next edge charged that sum behind `TH.ONCE`, with a life of a week. That made the two charges one, also on three real groups.
 
-**The cause.** Nothing made the two charges one. Only deleting the file in time kept them apart.
+**Undone.** An independent check of it found three faults on real processes, each worse than the bug.
 
-**The mend.** A stopping edge gives each budget's sum an id, and both the file and the line in the log have it. The next edge charges that sum behind `TH.ONCE`, and adds no other report to it. If the id was used for another command, the operator has charged it. The id begins as the key does, so it needs no further right. Its life is a week, or what `--max-id-life` allows.
+- With no operator at all, the ids of 6,000 sums filled a share that was under half full. 2,100 reports then waited, and their spent budgets were admitted.
+- A charge by hand that went to the wrong key used the id up, and the edge dropped the real report without counting it.
+- An id remembers an error. So a report that the edge had failed to charge could not be charged by hand under it.
 
-**What no edge can know** is a charge by hand without the id, or under one that has ended. It is like any other debit.
+A short life would end the third, and make the first pass. But a full store could then still not take a report whose key exists, which it can today. Deleting the file needs no room.
 
-**The tests** are `envoy.TestAReportThatWasChargedByHandIsNotChargedAgain` and its neighbours. It was also run on three real groups, with tagged keys, a plan and `--max-id-life 10m`.
-
-**The cost** is one id for each such sum. In a full store or share the sum waits until there is room for that, though its key exists. The budget's looks are not refused meanwhile.
+**One cause was older, and is mended.** The log named a budget without the tag that it has in a store with groups, so a charge by hand went astray. It now has the name that is sent, if the edge has heard from its store (`envoy.TestALostReportIsLoggedUnderItsKeyInTheStore`). That costs nothing.

@@ -254,8 +254,6 @@ const (
 	// LeftUsage is how long after an edge's end another may charge the reports that it left. That outlasts
 	// a supervisor's longest pause between restarts. Later, an operator may have charged them by hand.
 	LeftUsage = time.Hour
-	// IDOfUsage is the life of the id under which an edge charges those, if the cluster allows so much. An operator who reads the log within it cannot charge them again.
-	IDOfUsage = 7 * 24 * time.Hour
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
 	CopyOfUsageRetry = 10 * time.Second
 	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.

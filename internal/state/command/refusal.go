@@ -52,9 +52,6 @@ var HeldUp = AppendError(nil, CodeTryAgain, "the command was held up for too lon
 // IsHeldUp reports that reply.
 func (r Reply) IsHeldUp() bool { return bytes.Equal(r, HeldUp) }
 
-// TextOtherCommand follows ERR if an id is alive, and its first command was not this one.
-const TextOtherCommand = "this TH.ONCE id was used for another command"
-
 const (
 	textTooLongLived = "ttl_ms is longer than this cluster allows: "
 	textKeptTooLong  = "KEEP (keep_ms) is longer than this cluster allows: "

@@ -48,6 +48,8 @@ func (first remembered) encode(b []byte) {
 	copy(b[rememberedBytes:], first.reply)
 }
 
+const textOtherCommand = "this TH.ONCE id was used for another command"
+
 // idGrace is how long a TH.ONCE may take from its arrival to its turn. An id's record is kept for
 // so long after its end, so a try that arrived in the id's life finds it, or else does not run.
 // It is as long as an edge waits for an outcome, and must be the same on every replica.
@@ -125,7 +127,7 @@ func (e *evaluator) once(p command.Parts) {
 	case e.isFingerprintOf(first.fingerprint, cmd):
 		e.out = append(e.out, first.reply...)
 	default:
-		e.out = command.AppendError(e.out, command.CodeErr, command.TextOtherCommand)
+		e.out = command.AppendError(e.out, command.CodeErr, textOtherCommand)
 	}
 }
 

@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"crypto/rand"
 	"maps"
 	"math"
 	"slices"
@@ -191,13 +190,9 @@ func (b *backlog) touchCopy(now time.Time) bool {
 func (b *backlog) close(now time.Time) (left []sum, file string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	bySerial := map[uint64]*sum{}
 	for _, serial := range slices.Sorted(maps.Keys(b.bySerial)) {
-		s := *b.bySerial[serial]
-		if s.Logged = true; s.isBudget() && !s.Sent && s.ID.Mark == "" {
-			s.ID.Mark = "#u" + rand.Text()[:16]
-		}
-		left, bySerial[serial] = append(left, s), &s
+		b.bySerial[serial].Logged = true
+		left = append(left, *b.bySerial[serial])
 	}
-	return left, b.copy.close(bySerial, now)
+	return left, b.copy.close(now)
 }

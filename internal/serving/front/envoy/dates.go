@@ -96,16 +96,11 @@ func lapseOf(op command.Op, cameMs int64) int64 {
 	return cameMs + int64(float64(op.Burst)*float64(op.PeriodMs)/float64(op.Limit))
 }
 
-// rewriteOps takes an op, a TH.SPEND or a TH.ALL, which may be behind a TH.ONCE.
+// rewriteOps takes an op, a TH.SPEND or a TH.ALL.
 func rewriteOps(cmd command.Command, rewrite func(command.Op) command.Op) (out command.Command) {
-	r := cmd.Body()
-	if r.Kind() == command.KindOnce {
-		id, ttlMs := r.Once()
-		out = command.AppendOnce(nil, id, ttlMs)
-	}
-	if r.Kind().IsGroup() {
+	if r := cmd.Body(); r.Kind().IsGroup() {
 		kind, parts := r.Group()
-		out = command.AppendGroup(out, kind, parts)
+		out = command.AppendGroup(nil, kind, parts)
 	}
 	for op := range cmd.Ops() {
 		out = rewrite(op).Append(out)

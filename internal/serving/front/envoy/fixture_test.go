@@ -91,8 +91,6 @@ type faulty struct {
 	refusesDates command.Reply
 	// noRoom, if set, is the refusal of a new key in place of OOM.
 	noRoom command.Reply
-	// maxIDLife, if set, is as --max-id-life.
-	maxIDLife time.Duration
 	// slots, if set, keeps each command to one.
 	slots *slot.Store
 	// observe, if set, sees the terms of each submission.
@@ -119,15 +117,6 @@ func (b *faulty) awaitStall(t *testing.T) {
 		b.change(func(b *faulty) { stalls = len(b.resume) > 0 })
 		return stalls
 	})
-}
-
-func (b *faulty) livesTooLong(cmd command.Command) bool {
-	r := cmd.Body()
-	if b.maxIDLife == 0 || r.Kind() != command.KindOnce {
-		return false
-	}
-	_, ttlMs := r.Once()
-	return ttlMs > b.maxIDLife.Milliseconds()
 }
 
 type faultySource struct {
@@ -162,8 +151,6 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 			p.deliver(submit.Pack(nil).Append(tag, command.CrossSlot))
 		} else if p.backend.refusesDates != nil && command.Command(cmd).Lapses() {
 			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesDates))
-		} else if p.backend.livesTooLong(cmd) {
-			p.deliver(submit.Pack(nil).Append(tag, command.TooLongLived("an id", "--max-id-life", p.backend.maxIDLife)))
 		} else if stalled {
 			late := submit.Pack(nil).Append(tag, cmd)
 			p.backend.resume = append(p.backend.resume, func() { p.Source.Submit(late, terms) })

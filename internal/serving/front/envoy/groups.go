@@ -39,6 +39,16 @@ func (b ByDomain) Open(deliver func(replies submit.Pack)) submit.Source {
 	return s
 }
 
+// asSent returns a command with the names that its keys have in the store, as far as that is known.
+func (b ByDomain) asSent(cmd command.Command) command.Command {
+	if store, known := b.Store(); known && hasTags(store) {
+		return inOneSlot(store, cmd)
+	}
+	return cmd
+}
+
+func hasTags(store *slot.Store) bool { return store != nil && store.Origin == 0 }
+
 type domainSource struct {
 	submit.Source
 	backend ByDomain
@@ -74,7 +84,7 @@ func (s *domainSource) submitOnceKnown(commands submit.Pack, terms submit.Terms,
 }
 
 func (s *domainSource) submitTo(store *slot.Store, commands submit.Pack, terms submit.Terms) {
-	if store != nil && store.Origin == 0 {
+	if hasTags(store) {
 		commands = s.keepInSlots(store, commands)
 	}
 	s.mu.Lock()
@@ -111,7 +121,7 @@ func (s *domainSource) Close() {
 	s.Source.Close()
 }
 
-// inOneSlot takes what rewriteOps does.
+// inOneSlot takes an op, a TH.SPEND or a TH.ALL.
 func inOneSlot(store *slot.Store, cmd command.Command) command.Command {
 	return rewriteOps(cmd, func(op command.Op) command.Op {
 		switch {

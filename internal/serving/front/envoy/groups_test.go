@@ -52,6 +52,17 @@ func TestATopUpReachesALongAccountThatHasAPlanAndATag(t *testing.T) {
 	}
 }
 
+func TestALostReportIsLoggedUnderItsKeyInTheStore(t *testing.T) {
+	f := start(t, metered, Config{})
+	tagging := ByDomain{Backend: f.backend, Store: func() (*slot.Store, bool) { return new(slot.Store), true }}
+	f.server.config.Backend, f.server.reports.config.Backend = tagging, tagging
+	f.backend.broken[annsAccount+"{shop}"] = command.CodeWrongType
+	callAs(dial(t, f.listen(t), nil), "", "shop", "account=ann hits=7")
+	if log := f.log.String(); !strings.Contains(log, `key="`+annsAccount+`{shop}" hits=7`) {
+		t.Errorf("the log does not say what to charge:\n%s", log)
+	}
+}
+
 func TestOnlyLimitsThatAreAllOrNothingNeedOneSlot(t *testing.T) {
 	const credit = "shop:credit=ann"
 	f, store := start(t, metered, Config{}), &slot.Store{Prefixes: []string{credit}}

@@ -57,11 +57,11 @@ func (c *backlogCopy) note(err error) {
 	}
 }
 
-func (c *backlogCopy) close(left map[uint64]*sum, now time.Time) (file string) {
+func (c *backlogCopy) close(now time.Time) (file string) {
 	if c.files == nil {
 		return ""
 	}
-	if c.files.Rewrite(maps.All(left)) == nil {
+	if c.files.Rewrite(maps.All(c.sums)) == nil {
 		file = c.files.ItemsPath()
 	}
 	c.files.Touch(now)
@@ -74,8 +74,7 @@ func (c *backlogCopy) close(left map[uint64]*sum, now time.Time) (file string) {
 // this one's there for the next. The path must end with the machine's boot. It comes before Serve.
 //
 // A report has one keeper at a time. When that ends, another process may take it over for timeouts.LeftUsage.
-// After that it is the operator's, who learns of it from one line of a log. If that line comes
-// sooner, at a stop, it gives the sum an id, so that only one of the two can charge it.
+// After that it is the operator's, who learns of it from one line of a log.
 func (s *Server) Inherit(path string) error {
 	files, err := leftover.Create[sum](path)
 	if err != nil {
@@ -164,8 +163,8 @@ func (r *reports) bequeath() {
 		case file == "":
 			r.countAndLog(&s, lostStopped, context.Canceled)
 		case s.isBudget():
-			r.log.Error("reported usage is left to the edge's next process, and is lost if none takes it over in time; charge it by hand only behind TH.ONCE with its id",
-				s.shown(), "file", file, "until", now.Add(timeouts.LeftUsage))
+			r.log.Error("reported usage is left to the edge's next process, and is lost if none takes it over in time; delete the file before you charge it by hand",
+				"domain", s.Domain, "key", s.shownKey(r.config.Backend), "hits", s.Op.N, "file", file, "until", now.Add(timeouts.LeftUsage))
 		}
 	}
 }

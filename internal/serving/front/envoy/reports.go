@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -179,7 +178,7 @@ func (r *reports) countAndLog(s *sum, reason string, cause error) {
 // loseLoudly is for losses that no visitor can bring about.
 func (r *reports) loseLoudly(s *sum, reason string, cause error) {
 	r.lost.WithLabelValues(reason).Add(float64(s.Reports))
-	r.log.Error("reported usage is lost", "reason", reason, s.shown(), "error", cause)
+	r.log.Error("reported usage is lost", "reason", reason, "domain", s.Domain, "key", s.shownKey(r.config.Backend), "hits", s.Op.N, "error", cause)
 }
 
 func (r *reports) mayLog() bool {
@@ -214,20 +213,10 @@ func (r *reports) countInCalls(reports int64) {
 func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || r.backlog.waiting() > 0 }
 
 func (r *reports) settle(s *sum, err error) {
-	var text string
-	if refusal, ok := errors.AsType[*ask.Error](err); ok {
-		text = refusal.Text
-	}
 	if err == nil {
 		r.backlog.drop(s)
-	} else if text == command.TextOtherCommand {
-		r.log.Warn("reported usage has been charged by hand, under its id", s.shown())
-		r.backlog.drop(s)
-	} else if mostMs, isTooLong := command.LongestIDLifeMs(text); isTooLong {
-		s.onceLifeMs = mostMs
-		r.backlog.putBack(s)
 	} else if reason := r.whyLost(s, err); reason == "" {
-		s.isStuck = s.isBudget() && lasts(err) && s.ID.Mark == "" // it may lack only the room for its id
+		s.isStuck = s.isBudget() && lasts(err)
 		r.backlog.putBack(s)
 	} else {
 		r.lose(s, reason, err)

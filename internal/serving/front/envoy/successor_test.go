@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,8 +13,8 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // withAReport starts an edge that has never reached its cluster, and gives it a report.
@@ -101,75 +102,27 @@ func TestReportsThatWereLeftLongAgoAreCountedAndLoggedOnce(t *testing.T) {
 	}
 }
 
-// logField returns the first value of that name in the log.
-func (f *fixture) logField(name string) string {
-	return regexp.MustCompile(` ` + name + `="?([^" \n]+)`).FindStringSubmatch(f.log.String())[1]
-}
-
-// withALeftReport returns an edge that has stopped with a report, and its next process, which has yet to serve.
-func withALeftReport(t *testing.T) (first, next *fixture) {
-	first, dir := withAReport(t, "")
-	first.server.reports.bequeath()
-	return first, startIn(t, dir, 1)
-}
-
 func TestAReportThatWasChargedByHandIsNotChargedAgain(t *testing.T) {
-	for _, tag := range []string{"", "{shop}"} {
-		for _, debit := range []command.Op{{Kind: command.KindDebit, Flags: command.FlagForce, N: 7}, {Kind: command.KindAdd, N: -7}} {
-			for _, operatorIsFirst := range []bool{true, false} {
-				first, next := withALeftReport(t)
-				if debit.Key = []byte(annsAccount + tag); tag != "" {
-					next.server.reports.config.Backend = ByDomain{Backend: next.backend, Store: func() (*slot.Store, bool) { return new(slot.Store), true }}
-				}
-				byHand := debit.Append(command.AppendOnce(nil, []byte(first.logField("id")), 1000))
-				if operatorIsFirst {
-					next.backend.Do(byHand)
-				}
-				next.listen(t)
-				if next.awaitReports(t); !operatorIsFirst {
-					next.backend.Do(byHand)
-				}
-				if balance := next.balance(annsAccount + tag); balance != `"-7"` || next.lost(lostRefused) != 0 {
-					t.Errorf("after a %v of %s (first: %t), the balance is %s, and the log has:\n%s", debit.Kind, debit.Key, operatorIsFirst, balance, &next.log)
-				}
-			}
+	balanceAfter := func(deletesTheFile bool) string {
+		first, dir := withAReport(t, "")
+		first.server.reports.bequeath()
+		if deletesTheFile {
+			os.Remove(regexp.MustCompile(`file=(\S+)`).FindStringSubmatch(first.log.String())[1])
 		}
+		next := startIn(t, dir, 1)
+		callAs(dial(t, next.listen(t), nil), "", "shop", "account=ann hits=7")
+		next.awaitReports(t)
+		return next.balance(annsAccount)
 	}
-}
-
-func TestALeftReportIsChargedThoughIDsMayNotLiveLong(t *testing.T) {
-	_, next := withALeftReport(t)
-	next.backend.maxIDLife = time.Minute
-	next.listen(t)
-	if next.awaitReports(t); next.balance(annsAccount) != `"-7"` {
-		t.Errorf("the balance is %s", next.balance(annsAccount))
+	if balance := balanceAfter(true); balance != `"-7"` {
+		t.Errorf("though the file was deleted, the balance is %s", balance)
 	}
-}
-
-func TestAReportWhoseFileWasDeletedIsNotCharged(t *testing.T) {
-	first, dir := withAReport(t, "")
-	first.server.reports.bequeath()
-	os.Remove(first.logField("file"))
-	next := startIn(t, dir, 1)
-	next.listen(t)
-	if next.awaitReports(t); next.balance(annsAccount) != "nil" {
-		t.Errorf("the balance is %s", next.balance(annsAccount))
-	}
-}
-
-func TestALeftReportKeepsItsIDAndTakesInNoOther(t *testing.T) {
-	first, dir := withAReport(t, "")
-	first.server.reports.bequeath()
-	second := startIn(t, dir, 1)
-	second.backend.broken[annsAccount] = command.CodeClusterDown
-	callAs(dial(t, second.listen(t), nil), "", "shop", "account=ann hits=100")
-	second.server.reports.bequeath()
-	third := startIn(t, dir, 1)
-	third.backend.Do(command.Op{Kind: command.KindAdd, Key: []byte(annsAccount), N: -7}.Append(command.AppendOnce(nil, []byte(first.logField("id")), 1000)))
-	third.listen(t)
-	if third.awaitReports(t); third.balance(annsAccount) != `"-107"` {
-		t.Errorf("the balance is %s", third.balance(annsAccount))
-	}
+	knownbug.Expect(t, "An edge can charge reports that were charged by hand in the last hour.", `^"-14"$`, func() error {
+		if balance := balanceAfter(false); balance != `"-7"` {
+			return errors.New(balance)
+		}
+		return nil
+	})
 }
 
 func TestLeftReportsGoOnlyToAStoreWithAGroupOfTheirs(t *testing.T) {

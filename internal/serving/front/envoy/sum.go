@@ -2,13 +2,11 @@ package envoy
 
 import (
 	"bytes"
-	"cmp"
-	"log/slog"
 	"math"
 	"strings"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -34,8 +32,6 @@ type sum struct {
 	serial uint64
 	// isStuck means that it is a budget's, and that a cluster which answers lacks the room or the right for it.
 	isStuck bool
-	// onceLifeMs is how long the cluster lets an id live, if it has refused a longer life.
-	onceLifeMs int64
 }
 
 type sumID struct {
@@ -44,8 +40,6 @@ type sumID struct {
 	// Window counts a fixed window's periods since the epoch, or a sliding one's steps.
 	Window int64
 	Store  storeID
-	// Mark ends the id of a budget's sum that an operator has been told of, and may have charged. See onceID.
-	Mark string
 	// inherited means that they came to an earlier process.
 	inherited bool
 }
@@ -102,58 +96,36 @@ func (s *sum) lapse(now time.Time) {
 
 func (s *sum) bytes() int { return sumBytes*(1+len(s.Sources)) + 2*len(s.ID.Target) }
 
-func (s *sum) command() (cmd command.Command) {
-	if s.ID.Mark != "" {
-		cmd = command.AppendOnce(nil, []byte(s.onceID()), cmp.Or(s.onceLifeMs, timeouts.IDOfUsage.Milliseconds()))
-	}
-	return appendAlone(cmd, s.Op, s.Sources)
-}
-
-// onceID is the TH.ONCE id under which both an edge and an operator charge a sum that has a Mark.
-// It begins as the sum's key does, so that whoever may charge that may use it.
-func (s *sum) onceID() string {
-	key := s.firstKey()
-	return string(key[:min(len(key), command.MaxKeyBytes-len(s.ID.Mark))]) + s.ID.Mark
-}
-
-func (s *sum) firstKey() []byte {
-	if s.Sources != nil {
-		return s.Sources[0].Key
-	}
-	return s.Op.Key
-}
+func (s *sum) command() command.Command { return appendAlone(nil, s.Op, s.Sources) }
 
 // look is a read that goes wherever the command does.
 func (s *sum) look() command.Command {
-	return command.Op{Kind: command.KindExists, Key: s.firstKey()}.Append(nil)
+	op := command.Op{Kind: command.KindExists, Key: s.Op.Key}
+	if s.Sources != nil {
+		op.Key = s.Sources[0].Key
+	}
+	return op.Append(nil)
 }
 
 func (s *sum) isBudget() bool { return s.Op.Kind == command.KindDebit }
 
-// shown describes it in a line of the log.
-func (s *sum) shown() slog.Attr {
-	fields := []any{"domain", s.Domain, "key", s.shownKey(), "hits", s.Op.N}
-	if s.ID.Mark != "" {
-		fields = append(fields, "id", s.onceID())
-	}
-	return slog.Group("", fields...)
-}
-
-// shownKey lets an operator charge a budget by hand, and names its counters as TH.SPEND does.
+// shownKey lets an operator charge a budget by hand. It names its counters as TH.SPEND does, and as the backend knows them.
 // The key of a rate limit is of no such use, and may hold a visitor's secret.
-func (s *sum) shownKey() string {
-	switch {
-	case !s.isBudget():
+func (s *sum) shownKey(backend submit.Backend) string {
+	if !s.isBudget() {
 		return "(a rate limit)"
-	case s.Sources == nil:
-		return string(s.Op.Key)
 	}
-	counters := make([]string, len(s.Sources))
-	for i, source := range s.Sources {
-		counters[i] = string(source.Key)
-		if source.Plan != nil {
-			counters[i] += " PLAN " + string(source.Plan)
+	cmd := s.command()
+	if byDomain, ok := backend.(ByDomain); ok {
+		cmd = byDomain.asSent(cmd)
+	}
+	var counters []string
+	for op := range cmd.Ops() {
+		counter := string(op.Key)
+		if op.UsesBooks() {
+			counter += " PLAN " + string(op.Facts)
 		}
+		counters = append(counters, counter)
 	}
 	return strings.Join(counters, " THEN ")
 }
