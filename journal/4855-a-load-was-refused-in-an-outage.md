@@ -8,4 +8,6 @@
 
 **The mend.** Such a load is checked and kept by its own process, without the replicas. That is all that the others had achieved.
 
+The same check had a fleet start together, and thousands of its loads were refused with no fault. All 10,000 now pass, the last after six seconds.
+
 **The test** is `resp.TestALoadThatGetsNoTurnAtTheReplicasStillLoads`. The check's script now finds none of 12 failing. **The cost** is that another edge may answer `NOSCRIPT` for that script, as it may after any restart.

@@ -5,6 +5,8 @@ import "time"
 const (
 	// smallWrite is half of the least that a program's buffered output writes at a time.
 	smallWrite = 2 << 10
+	// veryLongCommand is so long that a gateway's writes of one each are no smaller than a loader's.
+	veryLongCommand = deepBytes / 4
 	// loaderGap is the mean time between the commands of a program that does nothing but write them out.
 	loaderGap = 10 * time.Microsecond
 	// So many small writes, or so many large ones, each slower than a loader's and sent
@@ -35,6 +37,10 @@ type input struct {
 }
 
 func (in *input) small() bool { return in.bytes < smallWrite }
+
+func (in *input) hasOnlyVeryLong() bool {
+	return in.commands > 0 && in.bytes >= in.commands*veryLongCommand
+}
 
 // piledUp means that TCP may have held some of it back, so that its dates say little.
 func (in *input) piledUp() bool { return in.filled && !in.small() }
@@ -119,6 +125,9 @@ func (p *pacing) weigh(in *input, last time.Duration, deep bool) float64 {
 	case deep && in.small():
 		// A caller that keeps a fixed number unanswered also writes little at a time, but its backlog does not grow.
 		return float64(max(in.owed+in.commands-max(p.mostOwed, in.owed), 0)) / DeepPipeline
+	case in.hasOnlyVeryLong() && in.owed > 0 && last-in.after > cost(in.commands, in.bytes)*batchGap && (!deep || in.owed+in.commands > p.mostOwed):
+		// A few such commands are deep by themselves, and fill a socket long before largeWrites. But no pipeline grows so slowly.
+		return 1.0 / smallWrites
 	case deep || in.owed == 0:
 		return 0
 	case in.small():

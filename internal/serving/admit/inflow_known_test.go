@@ -25,21 +25,9 @@ func TestOneWriteThatWaitedForAnAcknowledgementIsDeep(t *testing.T) {
 	})
 }
 
-// It was answered before each next write for three seconds, and then not for two.
-func TestAGatewayWithLongCommandsIsNotDeepInAStall(t *testing.T) {
-	const gap, bytes, stallsAt = time.Second / 30, 40_000, 3 * time.Second
-	var f Inflow
-	var owed Backlog
-	for now := gap; now < 5*time.Second; now += gap {
-		f.Begin(now, owed)
-		f.Add(now, 1, bytes, false)
-		if f.End(now); now > stallsAt {
-			owed = Backlog{owed.Commands + 1, owed.Bytes + bytes, stallsAt}
-		}
-	}
+func TestAQuickGatewayWithLongCommandsIsNotDeepInAStall(t *testing.T) {
 	knownbug.Expect(t, "A gateway with very long commands can stay in a retry storm.", "is never refused", func() error {
-		var terms submit.Terms
-		if f.Describe(&terms); terms.Deep {
+		if isDeepInAStall(time.Second / 250) {
 			return errors.New("it is deep, and so is never refused")
 		}
 		return nil

@@ -89,14 +89,40 @@ func TestWhatMakesAPipelineDeep(t *testing.T) {
 		"a gateway that was owed nothing when its server stopped": {slices.Concat(
 			gateway, []read{{commands: 20, gap: 10 * ms, answered: true}, {commands: 1600, gap: 2 * second, more: true}}, overflow(15)), false},
 
-		"a loader that a slow program feeds":    {times(300, read{commands: 100, gap: 5 * ms}), true},
-		"a loader that does not buffer":         {times(300, read{commands: 50, gap: 250 * time.Microsecond}), true},
-		"a pipeline on a gateway's connection":  {append(gateway, times(10, read{commands: 100, over: ms / 2, more: true})...), true},
+		"a loader that a slow program feeds":   {times(300, read{commands: 100, gap: 5 * ms}), true},
+		"a loader that does not buffer":        {times(300, read{commands: 50, gap: 250 * time.Microsecond}), true},
+		"a pipeline on a gateway's connection": {append(gateway, times(10, read{commands: 100, over: ms / 2, more: true})...), true},
+		"a loader of very long commands":       {times(100, read{commands: 1, bytes: 40_000, gap: ms}), true},
+		"the same, after slow ones that waited": {append(times(100, read{commands: 1, bytes: 40_000, gap: 30 * ms, answered: true}),
+			times(100, read{commands: 1, bytes: 40_000, gap: ms})...), true},
 		"a pipeline after commands that waited": {append(times(300, read{commands: 1, gap: ms, answered: true}), read{commands: DeepPipeline, gap: second}), true},
 	} {
 		if deep, _ := play(c.reads); deep != c.deep {
 			t.Errorf("%s: deep is %t", name, deep)
 		}
+	}
+}
+
+// isDeepInAStall plays a gateway with commands of 40 KB. It is answered before each next write for three seconds, and then not for two.
+func isDeepInAStall(gap time.Duration) bool {
+	const bytes, stallsAt = 40_000, 3 * time.Second
+	var f Inflow
+	var owed Backlog
+	for now := gap; now < 5*time.Second; now += gap {
+		f.Begin(now, owed)
+		f.Add(now, 1, bytes, false)
+		if f.End(now); now > stallsAt {
+			owed = Backlog{owed.Commands + 1, owed.Bytes + bytes, stallsAt}
+		}
+	}
+	var terms submit.Terms
+	f.Describe(&terms)
+	return terms.Deep
+}
+
+func TestAGatewayWithLongCommandsIsNotDeepInAStall(t *testing.T) {
+	if isDeepInAStall(time.Second / 30) {
+		t.Error("it is deep, and so is never refused")
 	}
 }
 
