@@ -989,3 +989,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4804: [Two attempts at books that forget](4804-two-attempts-at-books-that-forget.md)
 - 4908: [A full group stopped the others' scripts](4908-a-full-group-stopped-the-others-scripts.md)
 - 4979: [A salvage after `promote` spoilt the file](4979-a-salvage-after-promote.md)
+- 4856: [Very long commands kept a storm going](4856-very-long-commands-kept-a-storm-going.md)
