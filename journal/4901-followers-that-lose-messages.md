@@ -15,3 +15,4 @@ It was not kept. By the code, a donor that is asked sends the next piece whether
 In 100319, also with that loss, a child's member took 18.5 s of the 20 that are allowed to fetch its parent's state under load. In 100279 the judge gave up.
 
 **`-members`.** Its seven failures in 14,000 are all accounted for: three in [4401](4401-a-first-voter-gave-up-waiting.md), and four in [4411](4411-seeds-of-members-that-still-fail.md).
+Of 5,000 more from 200000, two failed. In 201391 the judge gave up. In 202222 two followers were still reading history when the time ran out, with no loss of frames, and that is not traced.

@@ -10,4 +10,7 @@
 
 **Test.** `replica.TestAFounderWhoseFlagHasNoHostAnswersAHealerThatCallsItSo`. Real processes in a network namespace healed with the mend, whether the coordinator or another was killed, and not without it. **Cost.** None.
 
+**What was wrong first.** An independent check of the mend restarted a second voter during the healing. That kept its place as `:7004`, did not know itself by that, and came back as a follower.
+A healing now waits for such a voter, or for a spare for it too: `TestAHealingKeepsNoPlaceUnderAnAddressWithoutAHost`.
+
 **What stays.** Founders on several machines of one name, which leave out their own hosts, all call themselves the same, and no roster can list them. `TestFoundersWithOneNameCanBeToldApartInAPlan` is expected to fail. No mend was built.

@@ -61,6 +61,9 @@ func TestARestoredChildIsNotTakenForLostInFormat8(t *testing.T) {
 	child := addFollower(t, c, c.Replicas[0])
 	cede(t, c.Replicas, []*local.Process{child}, halfInFormat8...)
 	connect(t, child).await("SET {a} 70", "OK")
+	for _, list := range []string{c.Replicas[0].HTTP, child.HTTP + "/" + c.Replicas[0].HTTP} {
+		tool(t, false, "a split is unfinished", "activate", "9", "--http", list)
+	}
 	restored := localtest.New(t, oneCluster(1)).Replicas[0]
 	restoreFrom(t, restored, backUpAlone(t, child), "--keep-format", "--beside", backUpAlone(t, c.Replicas[0]))
 	replaceChild(t, c, child)

@@ -153,6 +153,12 @@ func TestARestoredChildServesNothingBesideItsSuccessor(t *testing.T) {
 	replaceChild(t, c, child)
 	tool(t, true, "is done", splitOf(c.Replicas)...)
 	connect(t, restored).await("SET {a} 70", "unreleased")
+	for _, listing := range []string{"DBSIZE", "SCAN 0", "FLUSHALL"} {
+		if got := connect(t, restored).ask(listing); !strings.Contains(got, "unreleased") {
+			t.Errorf("%s gets %s", listing, got)
+		}
+	}
+	tool(t, false, "unavailable", "backup", t.TempDir(), "--http", parent.HTTP+"/"+restored.HTTP)
 	tool(t, true, "{a},counter,70", "export", backUpAlone(t, restored))
 }
 

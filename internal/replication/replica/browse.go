@@ -57,6 +57,8 @@ func (s *Server) whyNoFence() error {
 		return ErrLoading
 	case health.NoMajority:
 		return errCutOff
+	case health.Unreleased:
+		return errors.New(health.Unreleased.Explain())
 	}
 	return nil
 }

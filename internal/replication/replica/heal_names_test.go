@@ -2,10 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
@@ -42,4 +45,13 @@ func TestFoundersWithOneNameCanBeToldApartInAPlan(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAHealingKeepsNoPlaceUnderAnAddressWithoutAHost(t *testing.T) {
+	n := founder(1, "a:7001", ":7000", ":7001", ":7002")
+	n.paxos = paxos.New(paxos.Config{ID: 1, Replicas: 3, Rand: rand.New(rand.NewPCG(1, 2))}, paxos.Cover{})
+	m := muster{addresses: []string{":7000", "a:7001", "a:7003"}, heals: true}
+	if _, err := m.plan(n); !strings.Contains(fmt.Sprint(err), "the voter :7000 is away") {
+		t.Errorf("the plan's obstacle is %v", err)
+	}
 }

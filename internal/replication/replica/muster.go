@@ -119,6 +119,9 @@ func (m *muster) plan(n *Node) (roster.Roster, error) {
 	for _, address := range m.addresses {
 		switch answer, id := m.answerOf(n, address), n.seat.voters.Find(address); {
 		case m.heals && id != roster.Nobody && !n.isAtWork(id):
+			if lacksHost(address) {
+				return roster.Roster{}, fmt.Errorf("the voter %s is away, and would not know its place by an address without a host: start it, or add a spare", address)
+			}
 			members = append(members, roster.Member{Contact: n.seat.voters.Members[id].Contact, Disk: n.paxos.JoinedOn(id), Was: id})
 			away = append(away, address)
 		case answer == nil:

@@ -302,7 +302,7 @@ func (c Config) listenAt() string {
 // contact gives a process that listens on every interface a host by which others can reach it.
 func (c Config) contact() roster.Contact {
 	on := func(host, address string) string {
-		if own, port, err := net.SplitHostPort(address); err == nil && (own == "" || net.ParseIP(own).IsUnspecified()) {
+		if _, port, _ := net.SplitHostPort(address); lacksHost(address) {
 			return net.JoinHostPort(host, port)
 		}
 		return address
@@ -311,6 +311,11 @@ func (c Config) contact() roster.Contact {
 	address := on(machine, c.PeerAddress())
 	host, _, _ := net.SplitHostPort(address)
 	return roster.Contact{Address: address, Clients: on(host, c.Listen), HTTP: on(host, c.HTTP)}
+}
+
+func lacksHost(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }
 
 // Bounds says how a replica with this configuration shares out its disk and memory.

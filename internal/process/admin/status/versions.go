@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Versions says how far an upgrade has got. Each replica's own version is in its Report.
@@ -189,7 +191,15 @@ func (v View) canActivate(f format.Number) error {
 	if slices.ContainsFunc(v.Replicas, func(m Member) bool { return !m.Voting() || m.Report == nil || m.Report.NewestFormat < f }) {
 		return fmt.Errorf("not every replica votes and has format %d", f)
 	}
-	return v.followersHave(f)
+	return cmp.Or(v.followersHave(f), v.hasNoChildWaiting(f))
+}
+
+// hasNoChildWaiting keeps a split from spanning formats, since only a child that is founded in format 9 knows that it is provisional.
+func (v View) hasNoChildWaiting(f format.Number) error {
+	if v.Versions.Format < f && slices.ContainsFunc(v.Replicas, func(m Member) bool { return m.Report != nil && m.Report.Split == string(slot.StageCeded) }) {
+		return errors.New("a split is unfinished, and 'tallyhouse split' must end it first")
+	}
+	return nil
 }
 
 // followersHave goes by every voter's word, since the one that is asked to activate may not hear them all.
@@ -205,6 +215,9 @@ func (v View) followersHave(f format.Number) error {
 func (c Client) activateIn(ctx context.Context, view View, addrs []string, f format.Number) error {
 	if err := view.followersHave(f); err != nil {
 		return fmt.Errorf("%w, so upgrade it or stop it first; nothing has been changed", err)
+	}
+	if err := view.hasNoChildWaiting(f); err != nil {
+		return fmt.Errorf("%w; nothing has been changed", err)
 	}
 	if kept, skipped := c.OfOneCluster(ctx, addrs); len(kept) == 0 {
 		return errors.Join(skipped...)
