@@ -227,7 +227,13 @@ func lasts(err error) bool {
 	case command.CodeNoPerm: // the edge's own user may lack a key or a plan that a visitor has picked
 		return true
 	}
-	return command.AppendError(nil, failed.Code, failed.Text).IsHurried()
+	return isHurried(err)
+}
+
+// isHurried reports a refusal that is only for what the tenant has in flight. Its share has room for the command.
+func isHurried(err error) bool {
+	failed, ok := errors.AsType[*ask.Error](err)
+	return ok && command.AppendError(nil, failed.Code, failed.Text).IsHurried()
 }
 
 // inDoubt reports whether the check got no verdict this time, though it may the next.

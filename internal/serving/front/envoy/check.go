@@ -222,9 +222,9 @@ func (c *check) probe() command.Command {
 	return op.Append(nil)
 }
 
-// readProbe returns why the probe did not run, or nil.
+// readProbe returns what stands in the way of a report, or nil. A budget's can wait until its tenant is less hurried.
 func (c *check) readProbe(reply command.Reply) error {
-	if c.Sources != nil && reply.Code() == command.CodeWrongType {
+	if c.Sources != nil && (reply.Code() == command.CodeWrongType || reply.IsHurried()) {
 		return nil
 	}
 	return ask.Failure(reply)

@@ -91,6 +91,8 @@ type faulty struct {
 	refusesDates command.Reply
 	// noRoom, if set, is the refusal of a new key in place of OOM.
 	noRoom command.Reply
+	// refusesAll, if set, is the reply to every command.
+	refusesAll command.Reply
 	// slots, if set, keeps each command to one.
 	slots *slot.Store
 	// observe, if set, sees the terms of each submission.
@@ -151,6 +153,8 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 			p.deliver(submit.Pack(nil).Append(tag, command.CrossSlot))
 		} else if p.backend.refusesDates != nil && command.Command(cmd).Lapses() {
 			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesDates))
+		} else if p.backend.refusesAll != nil {
+			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesAll))
 		} else if stalled {
 			late := submit.Pack(nil).Append(tag, cmd)
 			p.backend.resume = append(p.backend.resume, func() { p.Source.Submit(late, terms) })

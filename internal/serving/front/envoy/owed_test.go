@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
@@ -150,6 +152,32 @@ func TestALookIsRefusedIfItsProbeIsShed(t *testing.T) {
 	if got := callAs(dial(t, f.listen(t), nil), "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
 		t.Error(got)
 	}
+}
+
+func TestABurstNearItsShareRefusesNoAccount(t *testing.T) {
+	f := startUnableToChargeAnn(t, command.TenantHurried)
+	conn := dial(t, f.listen(t), nil)
+	for _, when := range []string{"before", "after"} {
+		if got := callAs(conn, "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, "OK") {
+			t.Errorf("%s its report, a look got %s", when, got)
+		}
+		callAs(conn, "", "shop", "account=ann hits=10")
+	}
+	f.backend.change((*faulty).mend)
+	if f.awaitReports(t); !strings.Contains(callAs(conn, "", "shop", "account=ann hits=0"), "left=80") {
+		t.Error("the reports were not charged")
+	}
+}
+
+func TestALookThatIsHurriedItselfRefusesNoAccount(t *testing.T) {
+	f := startUnableToChargeAnn(t, nil)
+	f.backend.refusesAll = command.TenantHurried
+	knownbug.Expect(t, "In a small share that is full, a burst can get Envoy's requests under a plan refused.", `(?s)^OVER_LIMIT.*too fast`, func() error {
+		if got := callAs(dial(t, f.listen(t), nil), "", "shop", "account=bob hits=0"); strings.HasPrefix(got, "OVER_LIMIT") {
+			return errors.New(got)
+		}
+		return nil
+	})
 }
 
 func TestAUserWhoOnlyReadsMayLookUnderAPlan(t *testing.T) {

@@ -94,7 +94,7 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		}
 		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(came))
 		s.ID.Store, _ = r.store()
-		s.isStuck = s.isBudget() && lasts(c.err)
+		s.noteRefusal(c.err)
 		if reason, err := r.vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if isUndated && r.sureHits(call, c) == 0 {
@@ -216,7 +216,7 @@ func (r *reports) settle(s *sum, err error) {
 	if err == nil {
 		r.backlog.drop(s)
 	} else if reason := r.whyLost(s, err); reason == "" {
-		s.isStuck = s.isBudget() && lasts(err)
+		s.noteRefusal(err)
 		r.backlog.putBack(s)
 	} else {
 		r.lose(s, reason, err)

@@ -109,6 +109,8 @@ func (s *sum) look() command.Command {
 
 func (s *sum) isBudget() bool { return s.Op.Kind == command.KindDebit }
 
+func (s *sum) noteRefusal(err error) { s.isStuck = s.isBudget() && lasts(err) && !isHurried(err) }
+
 // shownKey lets an operator charge a budget by hand. It names its counters as TH.SPEND does, and as the backend knows them.
 // The key of a rate limit is of no such use, and may hold a visitor's secret.
 func (s *sum) shownKey(backend submit.Backend) string {
