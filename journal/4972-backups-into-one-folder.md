@@ -8,6 +8,6 @@
 
 **Mend.** A backup locks a file in the folder, `groups.lock`, while it moves its files. If one is paused just then, the others fail after a minute.
 
-**A first mend** locked the folder itself, and waited without a limit. An independent check of it showed that `flock FOLDER tallyhouse backup FOLDER` then hung for good.
+**A first mend** locked the folder itself, and waited without a limit. An independent check of it showed that `flock FOLDER tallyhouse backup FOLDER` then hung for good. A second left the lock's file, so one backup by root failed the owner's later ones. It is now removed after each turn.
 
 **Tests.** `TestBackupsIntoOneFolderTakeTurns`, `TestABackupWaitsOnlyForAnotherAndNotForEver`.

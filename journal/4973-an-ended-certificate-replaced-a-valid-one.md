@@ -6,7 +6,7 @@
 
 **Cause.** A reload checked only that the files parse.
 
-**Mend.** While the certificate in force is valid, one that is not is refused and logged. The files are read every second, so one that begins later is taken when it begins.
+**Mend.** While the chain in force is valid, one that is not is refused and logged. A first mend looked only at the leaf, as an independent check of it showed. The authorities' dates are not checked, since such a file may rightly keep an old one. The files are read every second, so one that begins later is taken when it begins.
 A start still takes any, since it has no other. A change of the authorities that comes with such a certificate waits with it.
 
 **Test.** `TestAValidCertificateIsReplacedOnlyByAValidOne`.

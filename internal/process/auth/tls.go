@@ -80,8 +80,8 @@ func (c *Certs) read() (reading, error) {
 		if err := cmp.Or(badChain, badKey, err); err != nil {
 			return nothingRead, fmt.Errorf("certificate %s: %w", c.files.Cert, err)
 		}
-		if before := c.loaded.Load(); before != nil && isValidNow(before.own.Leaf) && !isValidNow(own.Leaf) {
-			return nothingRead, fmt.Errorf("certificate %s is valid only from %s to %s", c.files.Cert, own.Leaf.NotBefore.Format(time.RFC3339), own.Leaf.NotAfter.Format(time.RFC3339))
+		if before, err := c.loaded.Load(), checkDates(own.Certificate); err != nil && before != nil && checkDates(before.own.Certificate) == nil {
+			return nothingRead, fmt.Errorf("certificate %s: %w", c.files.Cert, err)
 		}
 		m.own, m.expiry.Own = &own, firstEnd(own.Certificate)
 		m.parts["this process's certificate"] = sha256.Sum256(slices.Concat(own.Certificate...))
@@ -100,9 +100,15 @@ func (c *Certs) read() (reading, error) {
 	return reading{m.parts, func() { c.loaded.Store(&m) }}, nil
 }
 
-func isValidNow(cert *x509.Certificate) bool {
+// checkDates names a certificate of the chain that is not valid now.
+func checkDates(chain [][]byte) error {
 	now := time.Now()
-	return !now.Before(cert.NotBefore) && !now.After(cert.NotAfter)
+	for _, der := range chain {
+		if cert, err := x509.ParseCertificate(der); err == nil && (now.Before(cert.NotBefore) || now.After(cert.NotAfter)) {
+			return fmt.Errorf("%q is valid only from %s to %s", cert.Subject, cert.NotBefore.Format(time.RFC3339), cert.NotAfter.Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 var pemBeginning = regexp.MustCompile(`(?m)^-----BEGIN `)

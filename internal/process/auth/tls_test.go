@@ -144,6 +144,10 @@ func TestAValidCertificateIsReplacedOnlyByAValidOne(t *testing.T) {
 		if err := certs.Reload(); err != nil {
 			t.Errorf("once it has begun: %v", err)
 		}
+		own, ended := issue(t, authority, "edge", false).Cert, must(authority.Issue(Subject{Name: "intermediate", Lifetime: -time.Second})).Cert
+		if write(t, own, string(must(os.ReadFile(own)))+string(must(os.ReadFile(ended)))); certs.Reload() == nil {
+			t.Error("a chain whose intermediate has ended replaced a valid one")
+		}
 		time.Sleep(2 * time.Hour)
 		if err := replace(time.Minute); err != nil {
 			t.Errorf("in place of one that has ended: %v", err)

@@ -66,14 +66,14 @@ func (c *courtesy) timed(now time.Duration, s *Source, baseline time.Duration) {
 	}
 }
 
-// follow takes an interval that has ended. Loaders may begin in a stall or an overload, whose rate says nothing
-// of what the cluster can do. So their own is taken to be a starting credit in each interval, at least.
-func (c *courtesy) follow(w *interval, startingCredit int) {
+// follow takes an interval that has ended.
+func (c *courtesy) follow(w *interval) {
 	latest := float64(c.loaded) / w.seconds()
 	c.rate += (latest - c.rate) / steadyIntervals
 	switch othersAreSlow := c.slow*slowShare > c.answered; {
 	case c.window == 0 && othersAreSlow:
-		c.window, c.freeRate, c.heldAt = float64(c.deepest)/2, max(c.rate, latest, float64(startingCredit)/intervalLength.Seconds()), w.ended
+		// A stall is one long interval, whose length says nothing of what the loaders can do.
+		c.window, c.freeRate, c.heldAt = float64(c.deepest)/2, max(c.rate, float64(c.loaded)/intervalLength.Seconds()), w.ended
 	case w.ended-c.heldAt > memory:
 		c.window = 0
 	case c.rate < c.freeRate/loadersPart:

@@ -391,7 +391,7 @@ func (q *Queue) endInterval(now time.Duration) {
 		c.tighten()
 	}
 	c.grant(w)
-	q.courtesy.follow(w, c.starting)
+	q.courtesy.follow(w)
 	*w = interval{began: now, overloaded: overloaded, pressed: pressed}
 
 	q.known = slices.DeleteFunc(q.known, func(u *user) bool {

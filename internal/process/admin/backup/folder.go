@@ -57,11 +57,11 @@ func (f folder) publish(ctx context.Context, parts []Part) error {
 		}
 		parts[number].Path, names = filepath.Join(f.path, name), append(names, name)
 	}
-	lock, err := f.takeTurn(ctx)
+	endTurn, err := f.takeTurn(ctx)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer endTurn()
 	if err := f.moveIncoming(); err != nil { // of a backup that was interrupted
 		return err
 	}
@@ -83,24 +83,32 @@ func (f folder) publish(ctx context.Context, parts []Part) error {
 	return f.moveIncoming()
 }
 
-// takeTurn keeps other backups from moving their files until the result is closed.
-func (f folder) takeTurn(ctx context.Context) (*os.File, error) {
+// takeTurn keeps other backups from moving their files until it has ended. That removes the
+// lock's file, which the next backup, of another user, might not be allowed to open.
+func (f folder) takeTurn(ctx context.Context) (end func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, longestTurn)
 	defer cancel()
-	lock, err := os.OpenFile(filepath.Join(f.path, lockName), os.O_RDWR|os.O_CREATE, 0o666)
-	if err != nil {
-		return nil, err
-	}
-	for {
-		switch err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
-		case err == nil:
-			return lock, nil
-		case err != unix.EWOULDBLOCK || ctx.Err() != nil:
-			lock.Close()
-			return nil, fmt.Errorf("cannot lock %s, which another backup may hold: %w. Nothing has been changed", lock.Name(), err)
+	path := filepath.Join(f.path, lockName)
+	for ; ctx.Err() == nil; time.Sleep(timeouts.LookEvery) {
+		lock, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+		if err != nil {
+			return nil, err
 		}
-		time.Sleep(timeouts.LookEvery)
+		if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil && isAt(path, lock) {
+			return func() { os.Remove(path); lock.Close() }, nil
+		}
+		if lock.Close(); err != nil && err != unix.EWOULDBLOCK {
+			return nil, fmt.Errorf("locking %s: %w", path, err)
+		}
 	}
+	return nil, fmt.Errorf("another backup holds %s: %w. Nothing has been changed", path, ctx.Err())
+}
+
+// isAt reports that nobody has removed a file since it was opened.
+func isAt(path string, file *os.File) bool {
+	opened, _ := file.Stat()
+	present, _ := os.Stat(path)
+	return os.SameFile(opened, present)
 }
 
 func (f folder) moveIncoming() error {

@@ -57,13 +57,16 @@ func TestABackupWaitsOnlyForAnotherAndNotForEver(t *testing.T) {
 			t.Fatal("cannot lock the folder", err)
 		}
 		defer operators.Close()
-		first, err := f.takeTurn(t.Context())
+		end, err := f.takeTurn(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer first.Close()
 		if _, err := f.takeTurn(t.Context()); err == nil {
 			t.Error("two have a turn at once")
+		}
+		end()
+		if left, _ := os.ReadDir(f.path); len(left) > 0 {
+			t.Errorf("it has left %v", left)
 		}
 	})
 }
