@@ -991,3 +991,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4979: [A salvage after `promote` spoilt the file](4979-a-salvage-after-promote.md)
 - 4856: [Very long commands kept a storm going](4856-very-long-commands-kept-a-storm-going.md)
 - 4857: [A burst in a full share refused paid accounts](4857-a-burst-in-a-full-share-refused-accounts.md)
+- 4858: [Storms of every kind last near the capacity](4858-storms-of-every-kind-last-near-capacity.md)
