@@ -56,7 +56,7 @@ func (ks *keyspace) takesRoom(key []byte, h hold) bool {
 }
 
 // SpareTombstones follows Start for a command whose last commit found no room. Its settles of unknown holds then write nothing.
-func (d *Draft) SpareTombstones() { d.m.sparesTombstones = true }
+func (d *Draft) SpareTombstones() { d.sparesTombstones = true }
 
 // MadeTombstones reports whether SpareTombstones would have made the command's commit smaller.
 func (d *Draft) MadeTombstones() bool { return d.madeTombstones }

@@ -6,19 +6,26 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// A transaction with very many settles cannot go to a runner when its tombstones have no room, since no commit may hold it.
+// A long transaction with settles cannot go to a runner when its tombstones have no room, since no commit may hold it.
 // So its proposer chooses: it sets room aside for all and says so in the claim.Conditions, or else logs it as it is.
 // Then its settles leave no tombstones but those of their holds.
 
 // manySettles is more than a connection puts in a transaction of its own making.
 const manySettles = 128
 
+// A commit has up to three ops for a settle, which spell its key thrice. So it may not hold a transaction beyond one of these.
+const manyParts, manyBytes = command.MaxOps / 3, command.MaxCommandBytes / 4
+
 // closesNames is among the Flags of such a transaction's first Part, if it is to leave all. It is never encoded there.
 const closesNames = command.FlagNX
 
 // isLongTransaction reports one that is not to leave them.
 func isLongTransaction(p command.Parts) bool {
-	if p[0].Kind != command.KindMulti || p[0].Count <= manySettles || p[0].Flags.Any(closesNames) {
+	if p[0].Kind != command.KindMulti || p[0].Flags.Any(closesNames) {
+		return false
+	} else if len(p) > manyParts || len(p[0].Bytes) > manyBytes {
+		return p.Has(command.KindSettle)
+	} else if p[0].Count <= manySettles {
 		return false
 	}
 	var settles int64

@@ -62,3 +62,15 @@ func TestTheTombstonesOfLongTransactionsStayWithinTheBounds(t *testing.T) {
 		t.Errorf("a full store takes %v, and then %v", full, l.m.Footprint())
 	}
 }
+
+func TestFewSettlesInATransactionThatNoCommitHoldsRunInAFullShare(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.do(parse("set a:k 0"))
+	l.grab("long keys", "a:", new(int))
+	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
+	for _, line := range []string{strings.Repeat("; settle a:k "+strings.Repeat("h", 300)+" 0", 120), strings.Repeat("; get a:k", 900)} {
+		if reply := l.do(parse("multi settle a:k h 0" + line)); !strings.HasPrefix(reply.String(), "[[0 0] ") {
+			t.Errorf("%.30q gets %.60v", line, reply)
+		}
+	}
+}

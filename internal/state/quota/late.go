@@ -52,7 +52,7 @@ func (cm *committer) moveLives(h *command.CommitHead, parts command.Parts) {
 	}
 	lostMs := int64(cm.stamp/command.Millisecond - h.Stamp/command.Millisecond)
 	for i := range parts {
-		if op := &parts[i].Op; beginsLife(op) || op.Kind == command.KindOnce && parts[i].Bytes.JointKind() == 0 {
+		if op := &parts[i].Op; beginsLife(op) || op.Kind == command.KindOnce && parts[i].Bytes.JointKind() != command.KindHold {
 			op.TTLMs = sumOrMost(op.TTLMs, lostMs)
 		}
 	}

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -73,6 +74,20 @@ func TestAllThatATransactionMakesLivesItsWholeLife(t *testing.T) {
 	for i, want := range []string{"[1 9 5]", "[2 10 0]"} {
 		if got := new(Local).Run(m, look, epoch.PlusMs(1074+3*int64(i))).String(); got != want {
 			t.Errorf("the id's reply, the balance and the text's length are %s, and not %s", got, want)
+		}
+	}
+}
+
+func TestTheReceiptOfACloseThatWasHeldUpLivesItsWholeLife(t *testing.T) {
+	joint := command.Joint{Kind: command.KindClose, Name: []byte("call"), LifeMs: 60_000}
+	closing := joint.AppendCheck(joint.AppendHead(nil, 1), command.Op{Kind: command.KindDebit, Key: []byte("k"), N: 1})
+	m := quota.NewMachine(quota.Config{Chunks: 1})
+	if reply := apply(m, draft(newWorker(), m, epoch, transaction(closing))[0].commit, epoch.PlusMs(75)); reply.NeedsRunner() {
+		t.Fatal("the commit failed")
+	}
+	for i, want := range []string{"[0 [1 -1", "[0 [1 -2"} {
+		if got := apply(m, closing, epoch.PlusMs(60_074+2*int64(i))).String(); !strings.HasPrefix(got, want) {
+			t.Errorf("a repeat gets %s, and not %s", got, want)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // Only the first commit finds no room, so the second run spares the settle's tombstone, and could then commit.
@@ -25,5 +26,20 @@ func TestAScriptThatHadNoRoomDoesNotReserveUnderANameThatItHasSettled(t *testing
 		if got := b.replies["a"]; len(got) != 1 || !strings.HasPrefix(got[0], want) {
 			t.Errorf("a reserve under %q gets %v", reserved, got)
 		}
+	}
+}
+
+// Its commit has that settle, and so makes the tombstone whatever the run has spared.
+func TestAScriptThatHadNoRoomSeesTheTombstoneOfASettleUnderAnID(t *testing.T) {
+	m, w := quota.NewMachine(quota.Config{Chunks: 1}), newWorker()
+	new(Local).Run(m, onValues("set k 9"), epoch)
+	settle := command.Op{Kind: command.KindSettle, Key: []byte("k"), Hold: []byte("h")}.Append(command.AppendOnce(nil, []byte("id"), 1000))
+	reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 5, TTLMs: 1000}.Append(nil)
+	j := job{tasks: []*task{newTask(Request{Command: transaction(settle, reserve)})}}
+	j.tasks[0].lackOfRoom = command.AppendError(nil, command.CodeOOM, "no room")
+	j.load(w.draft, m, epoch)
+	j.run(w)
+	if reply := j.tasks[0].reply.String(); !strings.Contains(reply, "settled already") {
+		t.Errorf("it gets %s", reply)
 	}
 }
