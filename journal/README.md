@@ -992,3 +992,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4856: [Very long commands kept a storm going](4856-very-long-commands-kept-a-storm-going.md)
 - 4857: [A burst in a full share refused paid accounts](4857-a-burst-in-a-full-share-refused-accounts.md)
 - 4858: [Storms of every kind last near the capacity](4858-storms-of-every-kind-last-near-capacity.md)
+- 4805: [A reserve was granted, and took nothing](4805-a-reserve-was-granted-and-took-nothing.md)
+- 4806: [A large transaction with few settles got ERR in a full share](4806-a-large-transaction-of-settles-got-err.md)
+- 4807: [A receipt lost the length of a pause](4807-a-receipt-lost-a-pause.md)
