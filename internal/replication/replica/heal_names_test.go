@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -27,6 +28,8 @@ func TestAHealerWhoseFlagHasNoHostGoesByItsMachinesName(t *testing.T) {
 func founder(id int, name string, peers ...string) *Node {
 	n := &Node{life: new(life)}
 	n.Self.Address, n.seat.id, n.seat.voters = name, id, roster.Of(0, peers)
+	n.Protocol = paxos.Config{ID: id, Replicas: len(peers), Timeouts: timeouts.Defaults(0), Rand: rand.New(rand.NewPCG(1, 2))}
+	n.paxos, n.place = paxos.New(n.Protocol, paxos.Cover{}), new(place)
 	return n
 }
 
@@ -49,9 +52,36 @@ func TestFoundersWithOneNameCanBeToldApartInAPlan(t *testing.T) {
 
 func TestAHealingKeepsNoPlaceUnderAnAddressWithoutAHost(t *testing.T) {
 	n := founder(1, "a:7001", ":7000", ":7001", ":7002")
-	n.paxos = paxos.New(paxos.Config{ID: 1, Replicas: 3, Rand: rand.New(rand.NewPCG(1, 2))}, paxos.Cover{})
 	m := muster{addresses: []string{":7000", "a:7001", "a:7003"}, heals: true}
 	if _, err := m.plan(n); !strings.Contains(fmt.Sprint(err), "the voter :7000 is away") {
 		t.Errorf("the plan's obstacle is %v", err)
 	}
+}
+
+// answeredBy gives a muster the candidacies of voter 0 and of any followers.
+func answeredBy(m *muster, names ...string) *muster {
+	for i, name := range names {
+		m.answers[i].candidacy = &candidacy{Member: roster.Member{Contact: roster.Contact{Address: name}, Process: 1, Was: roster.Nobody}}
+	}
+	m.answers[0].Was = 0
+	return m
+}
+
+func TestAnAbsentFounderFindsItsPlaceAfterAHealing(t *testing.T) {
+	healer, absent := founder(0, "a:7000", ":7000", "10.0.0.2:7000", "10.0.0.3:7000"), founder(1, "b:7000", "10.0.0.1:7000", ":7000", "10.0.0.3:7000")
+	plan, err := answeredBy(&muster{addresses: []string{"a:7000", "10.0.0.2:7000", "spare:7000"}, heals: true}, "a:7000", "spare:7000").plan(healer)
+	knownbug.Expect(t, "A founder that is away during a healing can come back as a follower.", "10.0.0.2:7000.* lack b:7000", func() error {
+		if err == nil && plan.Find(absent.Self.Address) == roster.Nobody {
+			return fmt.Errorf("the next voters %v lack %s", plan.Addresses(), absent.Self.Address)
+		}
+		return nil
+	})
+}
+
+func TestAChangeOfVotersTakesAFoundersAddressWithoutAHost(t *testing.T) {
+	n := founder(0, "a:7000", ":7000")
+	knownbug.Expect(t, "`members set` refuses the addresses that `members` shows for founders without hosts.", "the voter :7000 does not answer", func() error {
+		_, err := answeredBy(&muster{addresses: []string{":7000"}}, n.Self.Address).plan(n)
+		return err
+	})
 }

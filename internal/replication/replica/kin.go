@@ -110,12 +110,12 @@ func (n *Node) sendBeacon(to int, b beacon.Beacon) {
 }
 
 // stopAmongForeigners tells the operator of a folder that is out of place. A process that
-// has joined is in the right one, whoever else turns up.
+// has joined is in the right one, whoever else turns up. One that knows of later voters cannot go by the addresses of earlier ones.
 func (n *Node) stopAmongForeigners() {
 	if n.Handover.joined || !n.beacons.Names.AmongForeigners(n.now) {
 		return
 	}
-	if n.standing == blank || !n.paxos.State().Member {
+	if n.standing == blank || !n.paxos.State().Member && !n.scout.isBehind() {
 		n.trace.Print("found itself in another cluster")
 		n.stop(ErrForeign)
 	}
