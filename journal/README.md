@@ -961,7 +961,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4713: [A test that hung as it failed](4713-a-test-that-hung-as-it-failed.md)
 - 4970: [A loader that began in a stall crawled](4970-a-loader-that-began-in-a-stall.md)
 - 4850: [A look rehearses its report](4850-a-look-rehearses-its-report.md)
-- 4851: [A report that is left has an id](4851-a-left-report-has-an-id.md)
+- 4851: [An id for each report that is left, undone](4851-a-left-report-has-an-id.md)
 - 4852: [A secret file's times tell a write](4852-a-files-times-tell-a-write.md)
 - 4853: [A report in doubt waits for room for sessions](4853-a-report-in-doubt-waits-for-a-session.md)
 - 4971: [After a split, a backup's files had other groups' numbers](4971-a-backups-files-after-a-split.md)
