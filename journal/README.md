@@ -996,3 +996,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4806: [A large transaction with few settles got ERR in a full share](4806-a-large-transaction-of-settles-got-err.md)
 - 4807: [A receipt lost the length of a pause](4807-a-receipt-lost-a-pause.md)
 - 4909: [A new disk stopped among former peers](4909-a-new-disk-stopped-among-former-peers.md)
+- 4950: [The long suites, on cores of their own](4950-the-long-suites-on-cores-of-their-own.md)
