@@ -19,6 +19,7 @@ type Bands struct {
 	from    *Changes
 	chunks  int
 	undealt int // so many of its first blocks
+	lent    int // so many came from the machine, before those of the copied outcomes
 	pool    blockPool
 	tapes   []tape
 	shift   int // from a chunk to its band
@@ -38,7 +39,7 @@ func (c *Changes) Bands(chunks int) *Bands {
 	const mostBands, leastBandBlocks, mostMet, bytesForMet = 64, 16, 1 << 14, 128
 	shift := bits.Len(uint(chunks-1) / uint(min(max(len(c.Blocks)/leastBandBlocks, 1), mostBands)))
 	return &Bands{
-		from: c, chunks: chunks, undealt: len(c.Blocks), pool: blockPool{blockBytes: c.blockBytes}, shift: shift,
+		from: c, chunks: chunks, undealt: len(c.Blocks), lent: len(c.Blocks), pool: blockPool{blockBytes: c.blockBytes}, shift: shift,
 		tapes: make([]tape, (chunks-1)>>shift+1), met: make([]metChange, min(1<<bits.Len(uint(c.bytes/bytesForMet)), mostMet)),
 	}
 }
@@ -120,9 +121,9 @@ func (b *Bands) joinTapes() {
 // BlocksThrough returns how many of the blocks hold all changes to a chunk and to those before it.
 func (b *Bands) BlocksThrough(chunk int) int { return b.ends[chunk>>b.shift] }
 
-// Release gives the Changes as many blocks back as they had, or fewer. They are then fit only for Recycle.
+// Release gives the Changes as many blocks back as the machine gave them, or fewer. They are then fit only for Recycle.
 func (b *Bands) Release() {
 	blocks := append(b.pool.spare, b.Blocks...)
-	b.from.Blocks = blocks[:min(len(blocks), len(b.from.Blocks))]
+	b.from.Blocks = blocks[:min(len(blocks), b.lent)]
 	*b = Bands{}
 }

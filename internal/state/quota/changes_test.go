@@ -50,6 +50,37 @@ func TestChangesTakeWhatTheyAreCountedAt(t *testing.T) {
 	}
 }
 
+// The outcomes that a cut has copied get blocks that were never the machine's.
+func TestSpareBlocksDoNotGrowWithTheCuts(t *testing.T) {
+	m := NewMachine(Config{Chunks: 64, OffHeap: true})
+	defer m.Close()
+	number, session := uint64(0), command.NewSessionID(epoch, 1)
+	heldAfter := func(cuts int) int64 {
+		for range cuts {
+			for range 1000 {
+				number++
+				apply(m, numbered(parse(fmt.Sprintf("incrby k%0100d 1", number%1000)), session, number, number-1), epoch)
+			}
+			changes := m.TakeChanges()
+			if len(changes.copied.pages) == 0 {
+				t.Fatal("the cut has copied no outcome")
+			}
+			bands := changes.Bands(m.config.SavedChunks())
+			for !bands.Dealt() {
+				if _, _, intact := bands.Deal(changes.Bytes()); !intact {
+					t.Fatal("the changes are damaged")
+				}
+			}
+			bands.Release()
+			m.Recycle(changes)
+		}
+		return heldBytes(m, &Changes{})
+	}
+	if early, late := heldAfter(5), heldAfter(50); early == 0 || late > early {
+		t.Errorf("the spare blocks take %d bytes after 5 cuts, and %d after 50 more", early, late)
+	}
+}
+
 func TestBandsHaveTheNewestChangeFirstAndFewOfTheOthers(t *testing.T) {
 	m, balances := NewMachine(Config{Chunks: 2}), map[string]int64{}
 	for i := range 20_000 { // enough keys for some to share a hash
