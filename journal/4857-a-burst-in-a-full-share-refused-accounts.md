@@ -10,4 +10,6 @@
 
 **What is left** is a known issue. The look itself can get that refusal, and then has no verdict. To admit it unjudged would let in accounts that have nothing. Asking again within the call's deadline was not built.
 
-**The test** is `envoy.TestABurstNearItsShareRefusesNoAccount`. **The cost** is that an account is admitted while its hurried reports wait for the backlog's next round.
+**That mend admitted too much,** as a later check showed: up to 37 requests of an allowance of 20, since a look went by a balance that lacked the waiting reports. A look now counts the usage that waits at its edge.
+
+**The tests** are `envoy.TestABurstNearItsShareRefusesNoAccount` and `TestALookCountsTheUsageThatWaitsAtItsEdge`. **The cost:** a sum that is being charged just then counts twice, so an account's last request can be refused once.

@@ -26,13 +26,15 @@ type backlog struct {
 	domainBytes    map[string]int
 	// stuck has the targets of the sums that are.
 	stuck map[string]bool
+	// ofBudget has the sums of budgets, by their targets.
+	ofBudget map[string][]*sum
 
 	lastSerial uint64
 	copy       backlogCopy
 }
 
 func newBacklog() *backlog {
-	b := &backlog{queues: map[string][]*sum{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{}, domainBytes: map[string]int{}, stuck: map[string]bool{}}
+	b := &backlog{queues: map[string][]*sum{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{}, domainBytes: map[string]int{}, stuck: map[string]bool{}, ofBudget: map[string][]*sum{}}
 	b.copy = newBacklogCopy(b.bySerial)
 	return b
 }
@@ -52,6 +54,9 @@ func (b *backlog) add(s *sum) bool {
 		holder, s.serial, b.bySerial[b.lastSerial] = s, b.lastSerial, s
 		b.enqueue(s)
 		b.hold(s, +1)
+		if s.isBudget() {
+			b.ofBudget[s.ID.Target] = append(b.ofBudget[s.ID.Target], s)
+		}
 	}
 	b.noteStuck(s)
 	b.count(s.Reports)
@@ -132,6 +137,10 @@ func (b *backlog) forget(s *sum) {
 func (b *backlog) remove(s *sum) {
 	delete(b.bySerial, s.serial)
 	b.hold(s, -1)
+	b.ofBudget[s.ID.Target] = slices.DeleteFunc(b.ofBudget[s.ID.Target], func(other *sum) bool { return other == s })
+	if len(b.ofBudget[s.ID.Target]) == 0 {
+		delete(b.ofBudget, s.ID.Target)
+	}
 }
 
 func (b *backlog) hold(s *sum, sign int) {
@@ -157,10 +166,18 @@ func (b *backlog) mayAwaitRight(s *sum) bool {
 	return b.stuck[s.ID.Target] || len(b.stuck) < sumsAtOnce/2
 }
 
-func (b *backlog) hasStuck(key []byte, sources []command.Source) bool {
+// owedBy returns the usage of a budget that waits here, and whether any of it is stuck.
+func (b *backlog) owedBy(key []byte, sources []command.Source) (hits int64, stuck bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.stuck) > 0 && b.stuck[string(target(key, sources))]
+	if len(b.ofBudget) == 0 {
+		return 0, false
+	}
+	budget := string(target(key, sources))
+	for _, s := range b.ofBudget[budget] {
+		hits += min(s.Op.N, math.MaxInt64-hits)
+	}
+	return hits, b.stuck[budget]
 }
 
 func (b *backlog) hasQueued(domain string) bool {

@@ -38,6 +38,8 @@ type check struct {
 	// crowdedOut says that err is of a kind that visitors can bring about, by filling the store
 	// or by a flood. It then refuses the request, since Envoy would admit one whose call failed.
 	crowdedOut bool
+	// owed is the usage of a budget that waited at this edge when its look began.
+	owed int64
 }
 
 // makeChecks returns a check for each descriptor. domain is nil if there are
@@ -241,7 +243,7 @@ func (c *check) record(reply command.Reply) {
 	c.verdict, c.err = readVerdict(reply, c.Sources)
 	// An empty budget has room for a debit of nothing. But whoever looks is
 	// about to spend, and an account that never paid must not get a free call.
-	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= 0) && !(c.looking && c.verdict.Left < c.hits)
+	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= c.owed) && !(c.looking && c.verdict.Left < c.hits)
 	c.over = c.err == nil && !c.refund && !hadRoom
 	if c.err == nil && c.looksAtBan() {
 		c.over = true

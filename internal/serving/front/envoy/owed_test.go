@@ -169,6 +169,19 @@ func TestABurstNearItsShareRefusesNoAccount(t *testing.T) {
 	}
 }
 
+func TestALookCountsTheUsageThatWaitsAtItsEdge(t *testing.T) {
+	f := startUnableToChargeAnn(t, command.TenantHurried)
+	conn := dial(t, f.listen(t), nil)
+	for _, step := range []struct{ report, want string }{{"hits=99", "OK"}, {"hits=1", "OVER_LIMIT"}} {
+		callAs(conn, "", "shop", "account=ann "+step.report)
+		if got := callAs(conn, "", "shop", "account=ann hits=0"); !strings.HasPrefix(got, step.want) {
+			t.Errorf("after a report of %s, a look got %s", step.report, got)
+		}
+	}
+	f.backend.change((*faulty).mend)
+	f.awaitReports(t)
+}
+
 func TestALookThatIsHurriedItselfRefusesNoAccount(t *testing.T) {
 	f := startUnableToChargeAnn(t, nil)
 	f.backend.refusesAll = command.TenantHurried

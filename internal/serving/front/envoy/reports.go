@@ -111,10 +111,15 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 
 var errUsageIsStuck = &ask.Error{Code: command.CodeTryAgain, Text: "the budget's earlier usage cannot be charged yet, for want of room or of a right"}
 
-// barStuck refuses the looks at budgets whose usage is stuck. They would find an allowance that never falls.
-func (r *reports) barStuck(checks []*check) {
+// noteOwed tells the looks at budgets of the usage that their balances still lack.
+// It refuses those whose usage is stuck, which would find an allowance that never falls.
+func (r *reports) noteOwed(checks []*check) {
 	for _, c := range checks {
-		if c.limited() && !c.barred && c.looksAtBudget() && r.backlog.hasStuck(c.Key, c.Sources) {
+		if !c.limited() || c.barred || !c.looksAtBudget() {
+			continue
+		}
+		var stuck bool
+		if c.owed, stuck = r.backlog.owedBy(c.Key, c.Sources); stuck {
 			c.bar(errUsageIsStuck)
 		}
 	}
