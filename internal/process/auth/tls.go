@@ -80,7 +80,7 @@ func (c *Certs) read() (reading, error) {
 		if err := cmp.Or(badChain, badKey, err); err != nil {
 			return nothingRead, fmt.Errorf("certificate %s: %w", c.files.Cert, err)
 		}
-		if before, err := c.loaded.Load(), checkDates(own.Certificate); err != nil && before != nil && checkDates(before.own.Certificate) == nil {
+		if err := c.loaded.Load().checkSuccessor(own.Certificate); err != nil {
 			return nothingRead, fmt.Errorf("certificate %s: %w", c.files.Cert, err)
 		}
 		m.own, m.expiry.Own = &own, firstEnd(own.Certificate)
@@ -98,6 +98,19 @@ func (c *Certs) read() (reading, error) {
 		m.expiry.Authority, m.parts["the authorities"] = firstEnd(pemBlocks(text)), sha256.Sum256(text)
 	}
 	return reading{m.parts, func() { c.loaded.Store(&m) }}, nil
+}
+
+// checkSuccessor refuses a chain whose dates are worse than those in force. The leaf is also compared
+// alone, since a chain in force may have a certificate that has ended, and that nobody needs.
+func (m *material) checkSuccessor(chain [][]byte) error {
+	switch {
+	case m == nil:
+	case checkDates(m.own.Certificate) == nil:
+		return checkDates(chain)
+	case checkDates(m.own.Certificate[:1]) == nil:
+		return checkDates(chain[:1])
+	}
+	return nil
 }
 
 // checkDates names a certificate of the chain that is not valid now.

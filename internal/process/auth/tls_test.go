@@ -148,6 +148,10 @@ func TestAValidCertificateIsReplacedOnlyByAValidOne(t *testing.T) {
 		if write(t, own, string(must(os.ReadFile(own)))+string(must(os.ReadFile(ended)))); certs.Reload() == nil {
 			t.Error("a chain whose intermediate has ended replaced a valid one")
 		}
+		certs = must(LoadCerts(CertFiles{Cert: own, Key: authority.files("edge").Key}))
+		if replace(-2*time.Hour) == nil {
+			t.Error("a leaf that has ended replaced a valid one, whose chain had one that has ended")
+		}
 		time.Sleep(2 * time.Hour)
 		if err := replace(time.Minute); err != nil {
 			t.Errorf("in place of one that has ended: %v", err)
