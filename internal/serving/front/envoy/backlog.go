@@ -173,11 +173,11 @@ func (b *backlog) owedBy(key []byte, sources []command.Source) (hits int64, stuc
 	if len(b.ofBudget) == 0 {
 		return 0, false
 	}
-	budget := string(target(key, sources))
-	for _, s := range b.ofBudget[budget] {
+	budget := target(key, sources)
+	for _, s := range b.ofBudget[string(budget)] {
 		hits += min(s.Op.N, math.MaxInt64-hits)
 	}
-	return hits, b.stuck[budget]
+	return hits, b.stuck[string(budget)]
 }
 
 func (b *backlog) hasQueued(domain string) bool {
