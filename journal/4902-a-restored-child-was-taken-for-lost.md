@@ -22,3 +22,5 @@ Format 8 has no provisional children, and keeps the bug: `TestARestoredChildIsNo
 - The copy answered listings and counts from its old keys. It now refuses them, in the same test.
 - A split that had ceded in format 8 kept the bug after `activate 9`. That is now refused until the split has ended. A child that is activated by its own addresses alone, or restored into format 9, still does not know that it is provisional.
 - A backup of the whole store fails while a child is unreleased. That stays, and the test requires it: the copy may be of a child that has been replaced, and a schedule would then save old keys with no sign of it.
+
+A later check showed that such a child still went on with a `SCAN` from an earlier cursor. It now refuses every page, and `TestARestoredChildServesNothingBesideItsSuccessor` sends one.

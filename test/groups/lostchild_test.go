@@ -153,7 +153,7 @@ func TestARestoredChildServesNothingBesideItsSuccessor(t *testing.T) {
 	replaceChild(t, c, child)
 	tool(t, true, "is done", splitOf(c.Replicas)...)
 	connect(t, restored).await("SET {a} 70", "unreleased")
-	for _, listing := range []string{"DBSIZE", "SCAN 0", "FLUSHALL"} {
+	for _, listing := range []string{"DBSIZE", "SCAN 0", "SCAN 1", "FLUSHALL"} {
 		if got := connect(t, restored).ask(listing); !strings.Contains(got, "unreleased") {
 			t.Errorf("%s gets %s", listing, got)
 		}

@@ -165,7 +165,7 @@ func (n *Node) Browse(work func(*quota.Machine), done func(sound bool)) (joined 
 // page is browse for work that goes on from a cursor.
 func (s *Server) page(ctx context.Context, cursor uint64, work func(m *quota.Machine, stamp command.Time)) error {
 	short := quota.IsShortCursor(cursor)
-	if err := s.whyNoFence(); short && err != nil {
+	if err := s.whyNoFence(); err != nil && (short || s.NotReady() == health.Unreleased) {
 		return err
 	}
 	var reached bool
