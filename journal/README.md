@@ -997,3 +997,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4807: [A receipt lost the length of a pause](4807-a-receipt-lost-a-pause.md)
 - 4909: [A new disk stopped among former peers](4909-a-new-disk-stopped-among-former-peers.md)
 - 4950: [The long suites, on cores of their own](4950-the-long-suites-on-cores-of-their-own.md)
+- 4951: [Spare blocks grew with every cut](4951-spare-blocks-grew-with-every-cut.md)
+- 4990: [The last checks of 0.3](4990-the-last-checks-of-0.3.md)
