@@ -999,3 +999,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 4950: [The long suites, on cores of their own](4950-the-long-suites-on-cores-of-their-own.md)
 - 4951: [Spare blocks grew with every cut](4951-spare-blocks-grew-with-every-cut.md)
 - 4990: [The last checks of 0.3](4990-the-last-checks-of-0.3.md)
+- 4980: [The last timings, and the checks on calm cores](4980-the-last-timings-and-the-checks-on-calm-cores.md)
