@@ -18,12 +18,15 @@ All were run once more: groups X, C and M at 7674c068, and the others at 0034600
 An independent check upgraded 0.2 to 00346002, rolled it back, upgraded again and activated, under load from 0.2's edges and compiled Go clients. Nothing was lost or answered wrongly in 8 runs of 56,000 to 98,000 calls.
 In the three runs with `--together` and TLS, 2 to 10 calls failed during `activate`. All were of a Go client of 0.2 whose user has prefixes, which the changelog says to upgrade first.
 
+Two more runs on 29e5303a, one with `--together` and kills, had no failed call.
+
 Backups that builds of formats 1, 3, 5, 7 and 8 had written were restored, and folders of 0.1 and 0.2 opened.
 
 ## Recorded requests
 
 Another recorded 7.6 million commands in 32 runs, with groups, tenants, full stores, splits and faults. It saw no lost write, double charge or divergence.
 Five runs raised alarms that it put down to its own harness, and one of those was not traced. The host was too busy to judge waits. It used no TLS, wrong clocks or disk faults.
+On 29e5303a it recorded 434,864 more, and nothing broke.
 
 ## Leads that nobody followed
 
