@@ -28,6 +28,28 @@ Another recorded 7.6 million commands in 32 runs, with groups, tenants, full sto
 Five runs raised alarms that it put down to its own harness, and one of those was not traced. The host was too busy to judge waits. It used no TLS, wrong clocks or disk faults.
 On 29e5303a it recorded 434,864 more, and nothing broke.
 
+## The check from outside, on the last code
+
+Plain rounds ran on cdec6d91. Twelve ran with eight cores each, three of them with users, but the results of only eight plain ones were read. Fifteen more ran with four cores each and `-timed=false`. **None of those 23 passed.**
+
+| what failed | rounds | |
+|---|---|---|
+| only groups that the search gave up on | 12 | Most that were searched further held. For a few, no verdict came in time. |
+| P41 | 6 | a known issue |
+| a broken group | 3 | Each holds if a settle of no hold may leave its name open, which is a known issue. One of these rounds also broke P41. |
+| P132 | 1 | The text was not kept. Late commands in a change of voters are a known issue, but failed ones are not. |
+| **P8** | 1 | **Not explained.** |
+
+For one of those groups the judge said "unless a refused command may run". So the known issue does give the verdict that 4980 could not explain.
+
+**P8 alone** means that a process logged a line about differing states, damaged memory, or a peer that has written something else. The last of these is only a hint, and the digests that the round compared were equal.
+The line was not kept, and the fifteen rounds that were played to catch it did not show it. It did not show before the mends of 4800 to 4807 either. Reading those found nothing that differs between replicas, but does not clear them.
+
+## The soak
+
+An hour on 29e5303a, beside the tests, **failed**: one replica's median disk went from 10.5 to 11.8 MiB. Its peak was 12, as everybody's was, and the cause was not traced.
+Memory was level, so the leak of [4951](4951-spare-blocks-grew-with-every-cut.md) is gone. None of 36 million requests failed, and 2,300 comparisons of checkpoints agreed.
+
 ## Leads that nobody followed
 
 - A share's metric was up to 9% over it, twice, just after a restart.
