@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
@@ -8,9 +9,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -23,6 +26,33 @@ type recording struct {
 	Stamps   []command.Time    // since the epoch
 	Replies  []command.Reply
 	Digests  []uint64
+	// From format 9 on there are also the sum of the writes at each barrier, and the pages of a last scan.
+	WriteSums []uint64
+	Scanned   []string
+}
+
+// recordedIn returns the machine for a format's recordings. From format 9 on it has enough chunks to show their hash.
+func recordedIn(f format.Number) *Machine {
+	config := worldConfig
+	if f >= format.Nine {
+		config.Chunks = 16
+	}
+	m := NewMachine(config)
+	m.SetFormat(f)
+	return m
+}
+
+// scanned lists each page of a scan, with the cursor that follows it.
+func scanned(m *Machine) (pages []string) {
+	for cursor := uint64(0); pages == nil || cursor != 0; {
+		var keys [][]byte
+		cursor, keys = m.Scan(cursor, 1)
+		slices.SortFunc(keys, bytes.Compare)
+		if len(keys) > 0 || cursor == 0 {
+			pages = append(pages, fmt.Sprintf("%s %d", keys, cursor))
+		}
+	}
+	return pages
 }
 
 func recordingsPath(f format.Number) string {
@@ -36,19 +66,23 @@ func TestReleasedFormatsKeepTheirMeanings(t *testing.T) {
 		recordHistories(t, format.Number(*recordFormat))
 		return
 	}
-	for _, f := range []format.Number{format.First, format.Eight} {
+	for _, f := range []format.Number{format.First, format.Eight, format.Nine} {
 		for n, r := range readRecordings(t, f) {
-			m := NewMachine(worldConfig)
-			m.SetFormat(f)
+			m := recordedIn(f)
+			var sums []uint64
 			for i, c := range r.Commands {
 				if len(c) == 0 {
 					m.Barrier(epoch + r.Stamps[i])
+					sums = append(sums, m.writes.atBarrier.Sum)
 				} else if got := apply(m, c, epoch+r.Stamps[i]); !slices.Equal(got, r.Replies[i]) {
 					t.Fatalf("format %d, history %d, step %d: %v gives %v, and gave %v", f, n, i, c, got, r.Replies[i])
 				}
 			}
 			if s := snapshot(m); r.Digests != nil && !slices.Equal(digests(t, s), r.Digests) {
 				t.Fatalf("format %d, history %d ends in another state than it did: %v", f, n, entries(s))
+			}
+			if got := scanned(m); r.Scanned != nil && (!slices.Equal(got, r.Scanned) || !slices.Equal(sums, r.WriteSums)) {
+				t.Fatalf("format %d, history %d scans as %q with the sums %x, and did as %q with %x", f, n, got, sums, r.Scanned, r.WriteSums)
 			}
 			m.Close()
 		}
@@ -91,14 +125,13 @@ func recordHistories(t *testing.T, f format.Number) {
 
 // recordHistory sends some commands as the commits of their drafts. One in which the release panics ends before that, without a state.
 func recordHistory(t *testing.T, f format.Number, seed uint64) (r recording) {
-	w, m := newBatchedWorld(seed), NewMachine(worldConfig)
+	w, m := newBatchedWorld(seed), recordedIn(f)
 	defer m.Close()
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.Logf("seed %d: %v", seed, cause)
 		}
 	}()
-	m.SetFormat(f)
 	for i := range 60 {
 		e := w.event()
 		if w.spends && i == 0 {
@@ -110,8 +143,46 @@ func recordHistory(t *testing.T, f format.Number, seed uint64) (r recording) {
 		if e.command != nil && w.IntN(8) == 0 {
 			e.command, _ = drafted(draftOf(m, e.stamp, e.command), e.command)
 		}
+		if e.command != nil && f >= format.Nine {
+			e.command = w.perhapsConditional(m, w.perhapsOpaque(m, e), e.stamp)
+		}
 		r.Commands, r.Stamps, r.Replies = append(r.Commands, e.command), append(r.Stamps, e.stamp-epoch), append(r.Replies, e.applyTo(m))
+		if e.command == nil {
+			r.WriteSums = append(r.WriteSums, m.writes.atBarrier.Sum)
+		}
 	}
-	r.Digests = digests(t, snapshot(m))
+	r.Digests, r.Scanned = digests(t, snapshot(m)), scanned(m)
 	return r
+}
+
+// perhapsOpaque gives some histories, in place of an event's command, commits that store strings and the pages of lists.
+func (w *world) perhapsOpaque(m *Machine, e event) command.Command {
+	if w.keys != 3 || w.IntN(3) > 0 {
+		return e.command
+	}
+	key := []byte(pick(w, "a", "c", strings.Repeat("k", 300)))
+	if w.IntN(2) == 0 {
+		return putting(m, e.stamp, string(key), make([]byte, 1+w.IntN(1<<w.IntN(13))), 0)
+	}
+	d := startOn(NewDraft(), m, e.stamp, key)
+	w.editList(d, key)
+	commit, _ := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
+	return commit
+}
+
+// perhapsConditional makes a write rely on exactly what its records have paid, or on a byte more.
+// So a price that has fallen refuses a command that ran, and one that has risen runs a command that was refused.
+func (w *world) perhapsConditional(m *Machine, c command.Command, stamp command.Time) command.Command {
+	if c.IsRead() || w.IntN(2) == 0 {
+		return c
+	}
+	var conditions claim.Conditions
+	records := slices.DeleteFunc(m.Find(nil, c, stamp), func(f found) bool { return f.unnumbered })
+	for i, f := range records {
+		conditions.Rely(i, int64(f.paidBytes)+oneIf(w.IntN(4*len(records)) == 0))
+	}
+	if w.IntN(8) == 0 {
+		conditions.Before = w.stamp()
+	}
+	return conditions.Wrap(nil, c)
 }
