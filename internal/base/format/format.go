@@ -48,6 +48,9 @@ const Eight Number = 8
 // Nine is the format of version 0.3.
 const Nine Number = 9
 
+// Ten is the format of version 0.4.
+const Ten Number = 10
+
 // FirstKeyed is the earliest whose hashes have secret keys. A backup from before it is given some as it is restored.
 const FirstKeyed Number = 6
 
@@ -55,7 +58,7 @@ const FirstKeyed Number = 6
 type Range struct{ Oldest, Newest Number }
 
 // Supported is this release's range. It must include the newest format of the release before.
-var Supported = Range{Oldest: First, Newest: Nine}
+var Supported = Range{Oldest: First, Newest: Ten}
 
 // Has reports whether f is in the range.
 func (r Range) Has(f Number) bool { return r.Oldest <= f && f <= r.Newest }

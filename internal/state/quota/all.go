@@ -36,11 +36,11 @@ func (e *evaluator) all(p command.Parts) {
 		e.out = append(e.out, command.Lapsed...)
 	} else if all.mixesRates() {
 		e.out = command.AppendError(e.out, command.CodeErr, textMixedRates)
-	} else if err := e.openSpends(all, nil, e.holdsInBalance()); err != nil {
+	} else if err := e.openSpends(all, nil, e.rules.holdsInBalance); err != nil {
 		e.out = command.AppendError(e.out, command.CodeErr, err.Error())
 	} else if granted := e.judgeAll(all); all.namesClosedHold() {
 		e.out = appendClosedHold(e.out)
-	} else if !e.chargesPartialRepeats() && all.repeatsInPart() {
+	} else if !e.rules.chargesPartialRepeats && all.repeatsInPart() {
 		e.out = command.AppendError(e.out, command.CodeErr, textPartialRepeat)
 	} else if all.overflows(granted) {
 		e.out = appendOverflow(e.out)
@@ -136,7 +136,7 @@ func (e *evaluator) judgeAll(all *checks) (granted bool) {
 	if all.hasSpend {
 		all.spending.forgetTries()
 	}
-	if all.repeat = !e.grantsAnyRepeat() && all.repeatsEveryHold(); all.repeat {
+	if all.repeat = !e.rules.grantsAnyRepeat && all.repeatsEveryHold(); all.repeat {
 		for i := range all.ops {
 			all.verdicts[i] = verdict{free: true}
 		}

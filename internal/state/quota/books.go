@@ -208,14 +208,14 @@ func (a *account) enter(figure *int64, n int64) {
 
 // save writes the books, if they have changed.
 func (a *account) save(rec *recorder, c *cell) {
-	if a.turned && (a.changed || a.hadPeriod) || a.changed && !rec.booksLeaveKeyAlone() {
+	if a.turned && (a.changed || a.hadPeriod) || a.changed && !rec.rules.booksLeaveKeyAlone {
 		c.change() // even a missing key then remembers the time, so no later command falls in the period before
 	}
 	if !a.changed {
 		return
 	}
 	idleMs := keptPeriods * a.longestMs
-	if !rec.booksLeaveKeyAlone() {
+	if !rec.rules.booksLeaveKeyAlone {
 		idleMs = max(idleMs, min(a.longestMs, hourMs)*hoursInAnyMonth)
 	}
 	a.write(rec, a.append(a.encoded[:0]), max(a.found, command.Time(0).PlusMs(a.open.end+idleMs)))
@@ -226,7 +226,7 @@ func (e *evaluator) deleteBooks(op *command.Op, c *cell) {
 	a := account{record: e.booksKeyOf(op)}
 	record := decodeRemembered(e.table.Get(a.record))
 	hadPeriod := record.deadline > c.now && len(record.contents(command.TypeBooks)) > 0
-	if hadPeriod && !e.booksLeaveKeyAlone() {
+	if hadPeriod && !e.rules.booksLeaveKeyAlone {
 		c.change()
 	}
 	if !MayBeDigested(op.Key) || !e.deadlines.sumAfter(e.advancesOn(op.Key), c.now).positive() || record.deadline <= c.now {

@@ -54,21 +54,7 @@ func (c Config) limitsWithin(room Footprint) limits {
 	}
 }
 
-// The most memory that a record takes beyond its name, and its reply if it has one.
-const (
-	keyMemoryBytes  = table.SmallRecordOverheadBytes + maxValueBytes + table.IndexBytesPerRecord
-	holdMemoryBytes = table.LargeRecordOverheadBytes + holdBytes + holdSetBytes + table.IndexBytesPerRecord + filterBytesPerHoldSet
-	onceMemoryBytes = table.LargeRecordOverheadBytes + rememberedBytes + table.IndexBytesPerRecord
-
-	sessionMemoryBytes = 224 + filterBytesPerSession
-)
-
-// The longest replies.
-const (
-	opReplyBytes    = 3 + len(textWrongType) // also covers five integers, and a 128-bit number
-	partReplyBytes  = 2 + 4*11               // of a check in TH.ALL, or a key in MGET
-	groupReplyBytes = opReplyBytes           // beyond its parts
-)
+const sessionMemoryBytes = 224 + filterBytesPerSession
 
 // Footprint is an upper bound on what some state takes.
 type Footprint struct{ MemoryBytes, SnapshotBytes int64 }

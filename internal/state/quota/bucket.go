@@ -205,7 +205,7 @@ func (bucketMeter) report(dst command.Reply, op *command.Op, c *cell, v verdict)
 func (e *evaluator) throttle(op *command.Op, c *cell) {
 	interval, limit := op.PeriodMs*int64(command.Millisecond)/op.Limit, op.Burst+1
 	b := bucket{ticksPerNs: 1, ticksPerToken: interval, capacity: product(limit, interval), burst: limit}
-	if !e.throttleCarriesTime() {
+	if !e.rules.throttleCarriesTime {
 		b.worth = worthOf(interval, 1)
 	}
 	if op.N != 0 {

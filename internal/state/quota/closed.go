@@ -43,7 +43,7 @@ func appendClosedHold(dst []byte) command.Reply {
 // Where there is none, the settle goes to a runner as a repeat would, which answers it without one.
 func (ks *keyspace) findSettle(op *command.Op) found {
 	record := ks.holdKeyOf(op)
-	if b := ks.table.Get(record); ks.leavesUnknownHoldsOpen() || b != nil && ks.takesRoom(op.Key, decodeHold(b)) {
+	if b := ks.table.Get(record); ks.rules.leavesUnknownHoldsOpen || b != nil && ks.takesRoom(op.Key, decodeHold(b)) {
 		return found{prepaidBytes: int32(opGrowth(op).MemoryBytes), unnumbered: true}
 	}
 	return found{need: ks.orCrowded(needLargeGrowth, record, op.Key, holdBytes), repeat: true, unnumbered: true}

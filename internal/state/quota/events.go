@@ -44,7 +44,7 @@ func (s *spending) noteRefusal(first int) {
 	whole, left := s.all.ops[first], s.sources[first].room(s.cell(first))
 	otherKeys := make([][]byte, 0, command.MaxSources)
 	for i := first + 1; i < s.sources[first].end; i++ {
-		if s.e.hasEventsOfFormat8() {
+		if s.e.rules.hasEventsOfFormat8 {
 			left = sumOrMost(left, s.sources[i].room(s.cell(i)))
 		} else {
 			otherKeys = append(otherKeys, s.all.ops[i].Key)
@@ -61,7 +61,7 @@ func (src *source) hasFunds(owned Int128) bool {
 // hasMoreThanItsCounter reports a source whose counter alone does not say whether it has run out.
 func (s *spending) hasMoreThanItsCounter(i int) bool {
 	op := &s.all.ops[i]
-	return op.UsesBooks() || op.IsSource() && s.sources[i].overdraft > 0 && !s.e.hasEventsOfFormat8()
+	return op.UsesBooks() || op.IsSource() && s.sources[i].overdraft > 0 && !s.e.rules.hasEventsOfFormat8
 }
 
 // noteFunds takes over from the cells of those.
@@ -144,7 +144,7 @@ func (e *evaluator) notePlainAdd(op *command.Op, mode command.Mode, last command
 
 // noteAddWithoutFunds gives an add that runs as a write the event that a blind one would have.
 func (ks *keyspace) noteAddWithoutFunds(op *command.Op, now command.Time, left int64) {
-	if op.N < 0 && left <= 0 && ks.hasFeed() && !ks.hasEventsOfFormat8() {
+	if op.N < 0 && left <= 0 && ks.hasFeed() && !ks.rules.hasEventsOfFormat8 {
 		ks.feed.Overdrawn(op.Key, left, now)
 	}
 }

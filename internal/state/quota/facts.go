@@ -75,7 +75,7 @@ func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
 	}
 	low := int64(c.balance.lo)
 	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth), cm.holdsFact(&c))
-	if held := cm.deadlines.sum(c.holds.root).minus(cm.deadlines.sumUpTo(c.holds.root, c.now)); held.positive() && !cm.ignoresOpenHolds() {
+	if held := cm.deadlines.sum(c.holds.root).minus(cm.deadlines.sumUpTo(c.holds.root, c.now)); held.positive() && !cm.rules.ignoresOpenHolds {
 		// A SPEND tells a debt from what is only held, and a joint hold its own counter from a later one.
 		dst = spellNumbers(dst, held.hi, int64(held.lo), int64(c.holds.word()))
 	}
@@ -91,7 +91,7 @@ func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
 // holdsFact is one more than the number of a key's open holds. It is zero in format 7 and negative from format 9,
 // so it also fails every commit that was drafted in an earlier format, whose commands may mean something else by now.
 func (cm *committer) holdsFact(c *cell) int64 {
-	if cm.ignoresOpenHolds() {
+	if cm.rules.ignoresOpenHolds {
 		return 0
 	}
 	fact := 1 + int64(cm.countOpenHolds(c))

@@ -1,27 +1,8 @@
 package quota
 
-import (
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
-)
+import "github.com/tallyhouse/tallyhouse/internal/state/command"
 
 // What plans and joint holds mean while format 8 is in force. A hold that was opened then keeps its rules until it is closed.
-
-// holdsInBalance reports that a hold makes no advance. It takes its whole share from the counter, which may go below zero meanwhile.
-func (ks *keyspace) holdsInBalance() bool { return ks.format < format.Nine }
-
-// booksLeaveKeyAlone reports that a change of books is no change of their key, and that they last only for keptPeriods.
-func (ks *keyspace) booksLeaveKeyAlone() bool { return ks.format < format.Nine }
-
-// chargesPartialRepeats reports that a TH.ALL is new if any of its reserves is.
-func (ks *keyspace) chargesPartialRepeats() bool { return ks.format < format.Nine }
-
-// hasEventsOfFormat8 reports that a refused SPEND shows what all its keys have, that an add which runs as a
-// write exhausts only a budget with funds, and that only the agreed clock finds the lapse of a joint hold.
-func (ks *keyspace) hasEventsOfFormat8() bool { return ks.format < format.Nine }
-
-// leavesUnknownHoldsOpen reports that a settle which finds no hold leaves no tombstone.
-func (ks *keyspace) leavesUnknownHoldsOpen() bool { return ks.format < format.Nine }
 
 // isOfFormat8 is for the record of an open hold.
 func (first remembered) isOfFormat8() bool {

@@ -55,7 +55,7 @@ func (first remembered) maxReplyBytes() int {
 }
 
 // budgetDrawFootprint is what one may take outside its record. It is paid for when the hold opens.
-var budgetDrawFootprint = Footprint{holdSetBytes + filterBytesPerHoldSet + nodeBytes + endingBytes, holdSetEntryBytes}
+var budgetDrawFootprint = Footprint{budgetDrawMemoryBytes, holdSetEntryBytes}
 
 // KeyDigest stands for a key. Two keys are confused only if their secret hashes are alike too.
 type KeyDigest [15]byte

@@ -143,7 +143,7 @@ func (e *evaluator) judgeReserve(op *command.Op, c *cell) verdict {
 
 // judgeRepeat judges a reserve under a name that holds so much already. It never changes the hold.
 func (e *evaluator) judgeRepeat(op *command.Op, held int64) verdict {
-	if op.N > held && !e.grantsAnyRepeat() {
+	if op.N > held && !e.rules.grantsAnyRepeat {
 		return verdict{wait: command.Never}
 	}
 	return verdict{free: true}
@@ -185,14 +185,14 @@ func (e *evaluator) settle(op *command.Op, c *cell) {
 		c.change()
 		c.balance = balance
 		e.deadlines.leave(&c.holds, h)
-	} else if !h.isClosed(e.clock) && !e.sparesTombstones && !e.leavesUnknownHoldsOpen() {
+	} else if !h.isClosed(e.clock) && !e.sparesTombstones && !e.rules.leavesUnknownHoldsOpen {
 		e.closeHold(key, c.now)
 	}
 	e.out = command.AppendInts(e.out, oneIf(open), int64(balance.lo))
 }
 
 func (rec *recorder) closeHold(key *table.Key, now command.Time) {
-	if rec.forgetsSettledHolds() {
+	if rec.rules.forgetsSettledHolds {
 		rec.remove(spaceHolds, key)
 	} else {
 		rec.writeHold(key, tombstone(now.Plus(tombstoneLife)))

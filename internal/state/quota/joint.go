@@ -160,7 +160,7 @@ func (o *drawOrder) fits(held remembered, ops []command.Op) bool {
 func (j *jointHold) loadDraws(held remembered) {
 	if held.reply == nil {
 		clear(j.draws[:len(j.ops)])
-		j.end, j.ofFormat8 = 0, j.e.holdsInBalance()
+		j.end, j.ofFormat8 = 0, j.e.rules.holdsInBalance
 		return
 	}
 	j.end, j.ofFormat8 = held.end(), held.isOfFormat8()

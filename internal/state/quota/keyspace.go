@@ -19,6 +19,7 @@ type keyspace struct {
 	table    *table.Table
 	clock    command.Time // the agreed clock: the highest stamp of any barrier
 	format   format.Number
+	rules    rules // the format's
 	claims   claimBoard
 	feed     *events.Feed // nil without Config.FeedBytes
 	place    place

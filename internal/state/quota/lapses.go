@@ -92,7 +92,7 @@ func (ks *keyspace) noteLapsesThrough(clock command.Time) {
 	}
 	count.last = ending{}
 	horizon := clock
-	if !ks.hasEventsOfFormat8() {
+	if !ks.rules.hasEventsOfFormat8 {
 		horizon = max(clock, ks.feed.Horizon())
 	}
 	for at := range ks.fetchedThrough(&ks.jointHolds, horizon) {

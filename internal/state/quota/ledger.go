@@ -124,7 +124,7 @@ func (l *ledger) isPressed() bool {
 func recordFootprint(space table.Space, nameBytes, valueBytes int) Footprint {
 	switch space {
 	case spaceHolds:
-		return named(holdMemoryBytes+nodeBytes+endingBytes, holdEntryBytes, nameBytes)
+		return named(holdMemoryBytes+deadlineMemoryBytes, holdEntryBytes, nameBytes)
 	case spaceOnce:
 		return named(onceMemoryBytes, onceEntryBytes, nameBytes+valueBytes-rememberedBytes)
 	}

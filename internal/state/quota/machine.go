@@ -92,9 +92,9 @@ func (m *Machine) SetFormat(f format.Number) {
 	if f >= format.Nine {
 		m.rebuildSpoiledSets()
 	}
-	m.format, m.spareVitals.format = f, f
+	m.format, m.spareVitals.format, m.rules = f, f, rulesOf(f)
 	if m.feed != nil {
-		m.feed.InFormat8 = m.hasEventsOfFormat8()
+		m.feed.InFormat8 = m.rules.hasEventsOfFormat8
 	}
 }
 

@@ -35,7 +35,7 @@ func opaqueBytes(dataBytes int) int {
 // opaqueFootprint is what an opaque value takes beyond what any key counts for.
 func opaqueFootprint(keyBytes, dataBytes int) Footprint {
 	size := opaqueBytes(dataBytes)
-	return Footprint{int64(table.RecordBytes(keyBytes+maxValueBytes+size) - keyBytes - maxValueBytes), int64(size)}
+	return Footprint{int64(largeRecordPrice(keyBytes+maxValueBytes+size) - keyBytes - maxValueBytes), int64(size)}
 }
 
 // suitsOpaque reports whether an op that is meant for counters also takes that kind of value.

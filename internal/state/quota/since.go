@@ -25,7 +25,7 @@ func isDatedBucket(b []byte) bool { return b[0]&(tagKindMask|tagSince) == byte(E
 // mayDateBucket reports that a check of an open hold meets a bucket that was made since, and has not paid for that.
 func (ks *keyspace) mayDateBucket(op *command.Op, key *table.Key) bool {
 	b := ks.table.Get(key)
-	return op.Kind == command.KindTake && !op.Flags.Any(command.FlagActual) && !ks.holdsInBalance() && b != nil && !isDatedBucket(b)
+	return op.Kind == command.KindTake && !op.Flags.Any(command.FlagActual) && !ks.rules.holdsInBalance && b != nil && !isDatedBucket(b)
 }
 
 // countDatedBucket counts the room of a bucket's since that comes or goes.

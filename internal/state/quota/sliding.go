@@ -21,7 +21,7 @@ const (
 	slidingDataBytes = 6 + slidingSteps*9
 )
 
-var slidingFootprint = Footprint{slidingDataBytes + table.LargeRecordOverheadBytes - table.SmallRecordOverheadBytes, slidingDataBytes + 2}
+var slidingFootprint = Footprint{slidingMemoryBytes, slidingDataBytes + 2}
 
 // steps is a sliding window as it stands at one moment.
 type steps struct {

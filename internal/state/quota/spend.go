@@ -287,7 +287,7 @@ func (s *spending) covered(i int, cost int64, c *cell) int64 {
 		d = &s.draws[i]
 	}
 	most := min(cost, src.allowanceLeft())
-	if s.e.holdsInBalance() {
+	if s.e.rules.holdsInBalance {
 		return most
 	}
 	payable := sumOrMost(d.forfeited(), c.balance.Plus(d.held).amount())

@@ -27,7 +27,7 @@ func (ks *keyspace) stepOf(op *command.Op) command.Time {
 	if op.Kind == command.KindSet && !ks.setsWithoutStep() {
 		return removalStep
 	}
-	if op.UsesBooks() && !ks.booksLeaveKeyAlone() { // a change may leave its key missing, as a removal does
+	if op.UsesBooks() && !ks.rules.booksLeaveKeyAlone { // a change may leave its key missing, as a removal does
 		return removalStep
 	}
 	return stepInAnyFormat(op)

@@ -1,0 +1,57 @@
+package quota
+
+import "github.com/tallyhouse/tallyhouse/internal/base/format"
+
+// rules are the differences of meaning between formats. A command in a log must do what it did when it was
+// logged, so each field names a behaviour of earlier formats, and the zero value is the newest format.
+type rules struct {
+	// Before format 8:
+
+	// hasNoFeed means that no events are recorded.
+	hasNoFeed bool
+	// forgetsSettledHolds means that settling leaves no tombstone, so that the name opens a new hold at once.
+	forgetsSettledHolds bool
+	// grantsAnyRepeat means that a reserve under an open hold's name is granted whatever
+	// its amount, and that the other checks of its TH.ALL are charged again.
+	grantsAnyRepeat bool
+	// ignoresOpenHolds means that a runner is not told of a counter's open holds, and
+	// that its commit does not check them. It drops them if it makes a string of the counter.
+	ignoresOpenHolds bool
+	// throttleCarriesTime means that CL.THROTTLE stores no rate. When that changes, the bucket is full again at the same time as before.
+	throttleCarriesTime bool
+
+	// Before format 9:
+
+	// holdsInBalance means that a hold makes no advance. It takes its whole share from the counter, which may go below zero meanwhile.
+	holdsInBalance bool
+	// booksLeaveKeyAlone means that a change of books is no change of their key, and that they last only for keptPeriods.
+	booksLeaveKeyAlone bool
+	// chargesPartialRepeats means that a TH.ALL is new if any of its reserves is.
+	chargesPartialRepeats bool
+	// hasEventsOfFormat8 means that a refused SPEND shows what all its keys have, that an add which runs as a
+	// write exhausts only a budget with funds, and that only the agreed clock finds the lapse of a joint hold.
+	hasEventsOfFormat8 bool
+	// leavesUnknownHoldsOpen means that a settle which finds no hold leaves no tombstone.
+	leavesUnknownHoldsOpen bool
+
+	// Before format 10:
+}
+
+func rulesOf(f format.Number) rules {
+	return rules{
+		hasNoFeed:           f < format.Eight,
+		forgetsSettledHolds: f < format.Eight,
+		grantsAnyRepeat:     f < format.Eight,
+		ignoresOpenHolds:    f < format.Eight,
+		throttleCarriesTime: f < format.Eight,
+
+		holdsInBalance:         f < format.Nine,
+		booksLeaveKeyAlone:     f < format.Nine,
+		chargesPartialRepeats:  f < format.Nine,
+		hasEventsOfFormat8:     f < format.Nine,
+		leavesUnknownHoldsOpen: f < format.Nine,
+	}
+}
+
+// hasFeed reports whether events are recorded.
+func (ks *keyspace) hasFeed() bool { return ks.feed != nil && !ks.rules.hasNoFeed }
