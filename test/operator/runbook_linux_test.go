@@ -221,7 +221,7 @@ func TestADrillsCopyDoesNotSpeakForTheClusterInItsSettings(t *testing.T) {
 		for s, err := copied.Status(ctx); ctx.Err() == nil && (err != nil || size == 1 && s.Cluster == ""); s, err = copied.Status(ctx) {
 			time.Sleep(10 * time.Millisecond)
 		}
-		for _, tool := range [][]string{{"status"}, {"activate", "9"}} {
+		for _, tool := range [][]string{{"status"}, {"activate", "10"}} {
 			if out, err := run(copied.Binary, append(tool, "--http", copied.HTTP)...); err == nil || !strings.Contains(out, "lists another cluster") {
 				t.Errorf("at one of %d, %v ended with %v: %s", size, tool, err, out)
 			}
