@@ -271,11 +271,7 @@ func (c *check) waitsForOthers() bool {
 func (r round) commands() []command.Command {
 	commands := make([]command.Command, 0, len(r.apart)+1)
 	for _, c := range r.apart {
-		cmd := make([]byte, 0, len(c.Key)+opBytes)
-		if c.topsUpAccount() {
-			cmd = command.AppendGroup(cmd, command.KindAll, 1)
-		}
-		commands = append(commands, appendAlone(cmd, c.op(), c.Sources))
+		commands = append(commands, appendAlone(make([]byte, 0, len(c.Key)+opBytes), c.op(), c.Sources))
 	}
 	if len(r.together) == 0 {
 		return commands
@@ -289,13 +285,7 @@ func (r round) commands() []command.Command {
 
 func (r round) record(replies []command.Reply) {
 	for i, c := range r.apart {
-		reply := replies[i]
-		if c.topsUpAccount() {
-			if _, parts, err := ask.ReadAll(reply, 1); err == nil {
-				reply = parts[0]
-			}
-		}
-		c.record(reply)
+		c.record(replies[i])
 	}
 	if len(r.together) == 0 {
 		return

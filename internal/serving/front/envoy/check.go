@@ -72,6 +72,9 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 				c.Match = found.match(request.Domain)
 			}
 		}
+		if c.refundsToUnknownSource() {
+			c.bar(errRefundHasNoSource)
+		}
 		if c.inQuotaMode() {
 			c.alternative = found.way.with(descriptor.Entries).alternative(c.Match)
 		}
@@ -186,8 +189,8 @@ func (c *check) op() command.Op {
 	switch {
 	case c.hits == 0 || c.looking: // a plain read, which commutes with other reads
 		op.N = 0
-	case c.refund && c.Sources != nil: // a top-up
-		op.Flags, op.Key = command.FlagRefund, c.Sources[len(c.Sources)-1].Key
+	case c.refund && c.Sources != nil: // it has just one; see refundsToUnknownSource
+		op.Flags, op.Key = command.FlagRefund, c.Sources[0].Key
 	case c.refund:
 		op.Flags = command.FlagRefund
 	case c.Rule.UpTo:

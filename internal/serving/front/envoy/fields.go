@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 )
 
 // These fields are in Envoy's protocol, but not yet in a release of its Go bindings.
@@ -68,6 +70,15 @@ func (s *Server) noteUnknown(request *rls.RateLimitRequest, hasRules bool) {
 	}
 	if found {
 		s.metrics.unknownFields.Inc()
+	}
+}
+
+// noteRefusedRefunds tells the operator, since Envoy ignores the answer to a call that follows a response.
+func (s *Server) noteRefusedRefunds(domain *rules.Domain, checks []*check) {
+	for _, c := range checks {
+		if c.Rule != nil && c.refundsToUnknownSource() {
+			s.refusedRefunds.once(s.config.Log, errRefundHasNoSource.Text, "rule", domain.Name+"."+c.Label)
+		}
 	}
 }
 

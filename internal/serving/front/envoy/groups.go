@@ -126,7 +126,7 @@ func inOneSlot(store *slot.Store, cmd command.Command) command.Command {
 	return rewriteOps(cmd, func(op command.Op) command.Op {
 		switch {
 		case store.KeepsTogether(domainPrefix(op.Key)):
-		case op.UsesBooks(), op.Flags.Any(command.FlagRefund) && cmd.Kind() == command.KindAll: // see topsUpAccount
+		case op.UsesBooks():
 			op.Key = rules.TaggedWithin(op.Key, command.MaxAccountBytes)
 		default:
 			op.Key = rules.Tagged(op.Key)

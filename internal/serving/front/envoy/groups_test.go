@@ -41,17 +41,6 @@ func TestACallWaitsUntilTheEdgeKnowsItsStore(t *testing.T) {
 	}
 }
 
-func TestATopUpReachesALongAccountThatHasAPlanAndATag(t *testing.T) {
-	f := start(t, "{domain: shop, descriptors: [{key: account, rate_limit: {algorithm: budget, charge: admitted, plan: free}}]}", Config{})
-	f.server.config.Backend = ByDomain{Backend: f.backend, Store: func() (*slot.Store, bool) { return new(slot.Store), true }}
-	f.backend.Do(command.SetPlan([]byte("free"), &command.Plan{Calendar: command.Calendar{Unit: command.Daily}, Allowance: 1}).Append(nil))
-	conn, account := dial(t, f.listen(t), nil), "account="+strings.Repeat("x", 600)
-	callAs(conn, "", "shop", account+" hits=50 refund")
-	if got := callAs(conn, "", "shop", account+" hits=11"); got != "OK\n  OK left=40" {
-		t.Errorf("got %s", got)
-	}
-}
-
 func TestALostReportIsLoggedUnderItsKeyInTheStore(t *testing.T) {
 	f := start(t, metered, Config{})
 	tagging := ByDomain{Backend: f.backend, Store: func() (*slot.Store, bool) { return new(slot.Store), true }}

@@ -250,6 +250,14 @@ func TestEveryReportOfAnOutageIsKept(t *testing.T) {
 	})
 }
 
+func TestARefundThatIsRefusedIsLoggedOnce(t *testing.T) {
+	f := start(t, metered+"  - {key: planned, rate_limit: {algorithm: budget, charge: always, plan: pro}}\n", Config{})
+	callAs(dial(t, f.listen(t), nil), "", "shop", "planned=ann refund", "planned=bob refund")
+	if log := f.log.String(); strings.Count(log, "takes no refund") != 1 || !strings.Contains(log, "rule=shop.planned") {
+		t.Errorf("the log is:\n%s", log)
+	}
+}
+
 func TestARefundOfNothingUnderAPlanThatIsNotSetFailsNoCall(t *testing.T) {
 	f := start(t, metered+"  - {key: planned, rate_limit: {algorithm: budget, charge: always, plan: unset}}\n", Config{})
 	if got := callAs(dial(t, f.listen(t), nil), "", "shop", "planned=ann hits=0 refund", "tokens=ann"); strings.HasPrefix(got, "error") {

@@ -87,7 +87,7 @@ type Server struct {
 	progress progress
 	reports  *reports
 
-	unknownFields, unknownDomains notices
+	unknownFields, unknownDomains, refusedRefunds notices
 }
 
 // progress takes the cluster for silent only if both the calls and the backend find it so. A call that is refused

@@ -20,10 +20,13 @@ func appendAlone(dst []byte, op command.Op, sources []command.Source) command.Co
 	return op.Append(dst)
 }
 
-// topsUpAccount reports whether the check refunds to a counter with a plan. That op goes in a
-// TH.ALL of its own, by which ByDomain knows to shorten the key as it does in a SPEND.
-func (c *check) topsUpAccount() bool {
-	return c.Sources != nil && c.Sources[len(c.Sources)-1].Plan != nil && c.op().Flags.Any(command.FlagRefund)
+var errRefundHasNoSource = &ask.Error{Code: command.CodeErr,
+	Text: "a budget with a plan or several sources takes no refund, since a call does not say what paid; charge the real cost after the response"}
+
+// refundsToUnknownSource reports whether the check would give hits back without knowing which allowance or counter they came from.
+// Any guess could turn an allowance or a promotion into credit that never ends.
+func (c *check) refundsToUnknownSource() bool {
+	return c.refund && c.hits > 0 && (len(c.Sources) > 1 || len(c.Sources) == 1 && c.Sources[0].Plan != nil)
 }
 
 // appendInAll appends the parts of a TH.ALL that stand for the check.
