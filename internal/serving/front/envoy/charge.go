@@ -175,13 +175,13 @@ func crossesSlots(err error) bool {
 
 // probe makes sure of room and rights for the limits that were only looked at, and whose usage will be
 // reported later. Envoy ignores the answer to a report, so it is now or never that they can refuse.
-// It also gives the rule's rate to the buckets that refused such a look.
+// It also tells the replicas of the looks that have refused the request.
 func (c *charging) probe(next func()) {
 	var probed []*check
 	var probes []command.Command
 	mayAdmit := !refused(c.checks)
 	for _, one := range c.checks {
-		if mayAdmit && (one.awaitsFirstReport() || one.looksAheadOfSpend()) || one.isOverdrawnBucket() {
+		if mayAdmit && (one.awaitsFirstReport() || one.looksAheadOfSpend()) || one.isRefusedLook() {
 			if probe := one.probe(); ask.Vet(c.caller.User, probe) == nil { // who may not spend will not report
 				probed, probes = append(probed, one), append(probes, probe)
 			}
@@ -278,7 +278,7 @@ func (r round) commands() []command.Command {
 	}
 	all := command.AppendGroup(nil, command.KindAll, countOps(r.together))
 	for _, c := range r.together {
-		all = c.appendInAll(all)
+		all = appendInAll(all, c.op(), c.Sources)
 	}
 	return append(commands, all)
 }

@@ -211,20 +211,34 @@ func (c *check) awaitsFirstReport() bool {
 	return c.looksAheadOfReport() && c.err == nil && c.verdict.Left >= c.capacity()
 }
 
-// isOverdrawnBucket reports whether such a look was refused by a bucket. No report
-// will follow, so nothing else would tell the bucket that its rate has been raised.
-func (c *check) isOverdrawnBucket() bool {
-	return c.looksAheadOfReport() && c.Rule.Algorithm == rules.Bucket && c.over
+// isRefusedLook reports whether a look has refused the request. To the replicas it was only a read, and no report will follow.
+func (c *check) isRefusedLook() bool {
+	return c.over && (c.looksAheadOfReport() || c.binding() && c.looksAtBudget())
 }
 
-// probe charges nothing, but needs rights and room like any charge. Of a rate limit it asks more than that can ever grant, which also sets its rate.
+// probe charges nothing, but needs rights and room like any charge. Of a rate limit it asks more than that can ever grant.
 func (c *check) probe() command.Command {
-	if c.Sources != nil {
+	switch {
+	case c.over:
+		return c.refusal()
+	case c.Sources != nil:
 		return rehearsal(c.Sources)
 	}
 	op := c.op()
 	op.N = command.Probe
 	return op.Append(nil)
+}
+
+// refusal asks for one hit in place of a refused look. So the refusal counts for its tenant and raises its event, and a bucket
+// learns a rate that has been raised. A probe beside it fails the TH.ALL, so nothing is charged even if room has come meanwhile.
+func (c *check) refusal() command.Command {
+	hit, probe := c.op(), c.op()
+	if c.Rule.Algorithm == rules.Budget { // a counter can grant any amount
+		probe = command.Op{Kind: command.KindWindow, Key: rules.UnusedKeyBeside(c.Key), Limit: 1, PeriodMs: 1}
+	}
+	hit.N, probe.N = 1, command.Probe
+	all := command.AppendGroup(nil, command.KindAll, max(len(c.Sources), 1)+1)
+	return probe.Append(appendInAll(all, hit, c.Sources))
 }
 
 // readProbe returns what stands in the way of a report, or nil. A budget's can wait until its tenant is less hurried.

@@ -58,7 +58,7 @@ func start(t testing.TB, rulesText string, config Config) *fixture {
 		t.Fatal(err)
 	}
 	now := func() time.Time { return time.Unix(0, f.clock.Load()) }
-	f.backend = &faulty{Backend: submittest.New(submittest.Options{Now: now}), broken: map[string]command.Code{}}
+	f.backend = &faulty{Backend: submittest.New(submittest.Options{Now: now, Usage: config.Usage}), broken: map[string]command.Code{}}
 	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.NewTextHandler(&f.log, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	config.Now = now
 	config.Buffers = cmp.Or(config.Buffers, share.NewPool(256<<20))

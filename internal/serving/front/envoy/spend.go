@@ -29,11 +29,11 @@ func (c *check) refundsToUnknownSource() bool {
 	return c.refund && c.hits > 0 && (len(c.Sources) > 1 || len(c.Sources) == 1 && c.Sources[0].Plan != nil)
 }
 
-// appendInAll appends the parts of a TH.ALL that stand for the check.
-func (c *check) appendInAll(dst []byte) command.Command {
-	s, isSpend := spendFor(c.op(), c.Sources)
+// appendInAll appends the parts of a TH.ALL that stand for an op.
+func appendInAll(dst []byte, op command.Op, sources []command.Source) command.Command {
+	s, isSpend := spendFor(op, sources)
 	if !isSpend {
-		return c.op().Append(dst)
+		return op.Append(dst)
 	}
 	for op := range s.Ops {
 		dst = op.Append(dst)

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // Options are all optional. With none, commands are run and answered in order,
@@ -29,6 +30,8 @@ type Options struct {
 	OrdersWrites bool
 	// Now replaces the clock.
 	Now func() time.Time
+	// Usage counts the verdicts.
+	Usage *usage.Meter
 }
 
 // Backend is a submit.Backend and a submit.Browser.
@@ -45,7 +48,7 @@ func New(options Options) *Backend {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	return &Backend{options: options, machine: quota.NewMachine(quota.Config{Chunks: 4, FeedBytes: 64 << 10})}
+	return &Backend{options: options, machine: quota.NewMachine(quota.Config{Chunks: 4, FeedBytes: 64 << 10, Usage: options.Usage})}
 }
 
 // SetFormat moves it from the newest format to another.

@@ -48,6 +48,11 @@ func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
 	return shorten(key, maxKeyBytes)
 }
 
+// UnusedKeyBeside returns a key that no limit has, and that begins as this one does.
+func UnusedKeyBeside(key []byte) []byte {
+	return shorten(slices.Concat(key, []byte("#unused")), maxKeyBytes)
+}
+
 // maxTagBytes is as much of a domain's name as a tag holds.
 const maxTagBytes = 64
 
