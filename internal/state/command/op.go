@@ -105,6 +105,7 @@ type Flags uint16
 const (
 	// FlagForce charges even when there is no room; the reply still says
 	// whether there was. In TH.ALL the check is charged whatever the verdict.
+	// A limit's retry_after_ms allows for the charge, even if there was room.
 	FlagForce Flags = 1 << iota
 	// FlagRefund gives N back, and is always granted. A window or bucket stops
 	// at nothing used. In TH.ALL it takes effect whatever the verdict.

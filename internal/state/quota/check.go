@@ -10,7 +10,9 @@ type verdict struct {
 	// wait is zero if there is room. Otherwise it is how long until there is,
 	// or never if waiting does not help.
 	wait command.Time
-	free bool // there is nothing to charge: it only looks, or repeats an open hold
+	// waitAfter is how long until there is room for the same again, once a forced charge has been made.
+	waitAfter command.Time
+	free      bool // there is nothing to charge: it only looks, or repeats an open hold
 	// A reserve may repeat a hold that an earlier command opened, or name one that is closed.
 	repeat, closed bool
 }
@@ -95,6 +97,9 @@ func (e *evaluator) charge(op *command.Op, c *cell) {
 func chargeValue(op *command.Op, c *cell) { meters[op.Kind].charge(op, c, spent(op)) }
 
 func (e *evaluator) report(op *command.Op, c *cell, v verdict) {
+	if op.Flags.Any(command.FlagForce) && op.Kind.IsLimit() && !e.rules.waitLeavesOutForcedCharge {
+		v.waitAfter = meters[op.Kind].wait(op, c)
+	}
 	e.out = meters[op.Kind].report(e.out, op, c, v)
 }
 

@@ -65,8 +65,8 @@ func appendVerdict(dst []byte, granted bool, balance int64) command.Reply {
 // appendLimitVerdict appends the reply of a check on a limit.
 func appendLimitVerdict(dst []byte, v verdict, remaining int64, reset command.Time) command.Reply {
 	retryAfterMs := int64(-1)
-	if v.wait != command.Never {
-		retryAfterMs = ceilMs(v.wait)
+	if wait := max(v.wait, v.waitAfter); wait != command.Never {
+		retryAfterMs = ceilMs(wait)
 	}
 	return command.AppendInts(dst, oneIf(v.room()), remaining, retryAfterMs, ceilMs(reset))
 }

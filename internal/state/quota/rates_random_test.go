@@ -42,7 +42,7 @@ func TestRepliesStayTrueAsLimitsChange(t *testing.T) {
 			}
 			expect("taking one more", left+1, 0, false)
 			expect("taking all after the reset", cmp.Or(op.Burst, op.Limit), resetMs, true)
-			if retryMs > 0 && op.Flags == 0 {
+			if retryMs > 0 && op.Flags == 0 || retryMs >= 0 && op.Flags == command.FlagForce {
 				expect("coming back when told", op.N, retryMs, true)
 			}
 			inAll := apply(restore(t, Config{Chunks: 1}, before), groupOf(command.KindAll, op.Append(nil)), at(ms))

@@ -35,6 +35,9 @@ type rules struct {
 	leavesUnknownHoldsOpen bool
 
 	// Before format 10:
+
+	// waitLeavesOutForcedCharge means that a forced check of a limit tells how long it would have had to wait, and not how long a repeat must.
+	waitLeavesOutForcedCharge bool
 }
 
 func rulesOf(f format.Number) rules {
@@ -50,6 +53,8 @@ func rulesOf(f format.Number) rules {
 		chargesPartialRepeats:  f < format.Nine,
 		hasEventsOfFormat8:     f < format.Nine,
 		leavesUnknownHoldsOpen: f < format.Nine,
+
+		waitLeavesOutForcedCharge: f < format.Ten,
 	}
 }
 

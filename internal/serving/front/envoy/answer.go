@@ -4,11 +4,9 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	core "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,17 +27,22 @@ type descriptorStatus = rls.RateLimitResponse_DescriptorStatus
 // otherwise a client over one limit could slip past while another had no answer.
 func answer(domain *rules.Domain, checks []*check) (*rls.RateLimitResponse, error) {
 	response := &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OK}
-	if refused(checks) {
+	isRefused := refused(checks)
+	if isRefused {
 		response.OverallCode = rls.RateLimitResponse_OVER_LIMIT
 	} else if err := firstError(checks); err != nil {
 		return nil, partialFailure(checks, err)
 	}
 	response.Statuses = make([]*descriptorStatus, len(checks))
 	for i, c := range checks {
-		response.Statuses[i] = c.status()
+		response.Statuses[i] = c.status(isRefused)
 	}
-	if domain != nil && domain.Headers {
-		response.ResponseHeadersToAdd = headers(checks)
+	tightest := tightestOf(checks, isRefused)
+	if isRefused && (tightest == nil || tightest.Rule.Algorithm == rules.Budget) {
+		hideRateLimits(response.Statuses, checks, tightest)
+	}
+	if tightest != nil && domain.Headers {
+		response.ResponseHeadersToAdd = tightest.headers(isRefused)
 	}
 	response.DynamicMetadata = dynamicMetadata(checks)
 	if at := slices.IndexFunc(checks, (*check).failedQuietly); at >= 0 {
@@ -53,7 +56,7 @@ func (c *check) failedQuietly() bool {
 	return c.err != nil && (c.crowdedOut && (!c.refund || grpcCode(c.err) == codes.InvalidArgument) || c.barred || c.Rule.Shadow)
 }
 
-func (c *check) status() *descriptorStatus {
+func (c *check) status(isRefused bool) *descriptorStatus {
 	s := &descriptorStatus{Code: rls.RateLimitResponse_OK}
 	switch {
 	case c.Rule == nil, c.err != nil && c.Rule.Shadow:
@@ -72,8 +75,8 @@ func (c *check) status() *descriptorStatus {
 	if c.Rule.Algorithm != rules.Budget {
 		s.CurrentLimit = currentLimit(c.Rule)
 	}
-	if c.Rule.Algorithm != rules.Budget || c.verdict.ResetAfterMs > 0 {
-		s.DurationUntilReset = durationpb.New(c.verdict.Wait())
+	if c.resets() {
+		s.DurationUntilReset = durationpb.New(c.wait(isRefused))
 	}
 	return s
 }
@@ -99,37 +102,6 @@ var units = func() map[time.Duration]rls.RateLimitResponse_RateLimit_Unit {
 	}
 	return byPeriod
 }()
-
-// headers describe the tightest rate limit.
-func headers(checks []*check) []*core.HeaderValue {
-	var tightest *check
-	for _, c := range checks {
-		if c.binding() && c.err == nil && c.Rule.Algorithm != rules.Budget && (tightest == nil || c.tighter(tightest)) {
-			tightest = c
-		}
-	}
-	if tightest == nil {
-		return nil
-	}
-	header := func(name string, value int64) *core.HeaderValue {
-		return &core.HeaderValue{Key: name, Value: strconv.FormatInt(value, 10)}
-	}
-	return []*core.HeaderValue{
-		header("RateLimit-Limit", int64(tightest.Rule.Limit)),
-		header("RateLimit-Remaining", int64(tightest.remaining())),
-		header("RateLimit-Reset", int64(tightest.verdict.Wait().Seconds())),
-	}
-}
-
-func (c *check) tighter(other *check) bool {
-	switch {
-	case c.over != other.over:
-		return c.over
-	case c.over:
-		return c.verdict.Wait() > other.verdict.Wait()
-	}
-	return c.remaining() < other.remaining()
-}
 
 // dynamicMetadata merges the metadata of the rules that had room, from which
 // Envoy can route to whichever service still has quota. Earlier descriptors win.
