@@ -29,7 +29,9 @@ func TestALookThatRefusesCountsForItsTenant(t *testing.T) {
 		tenants, _ := tenant.NewSet([]tenant.Tenant{{Name: "ann", Prefixes: []string{"shop:k=ann"}}})
 		meter := usage.NewMeter(func() *tenant.Set { return tenants })
 		conn := dial(t, startWithTen(t, limit, Config{Usage: meter}).listen(t), nil)
-		refusals := func() int { return int(meter.Report(func(tenant.Tenant) bool { return true }).Tenants[0].Total.Refused) }
+		refusals := func() int {
+			return int(meter.Report(func(tenant.Tenant) bool { return true }).Tenants[0].Total.Refused)
+		}
 		callAs(conn, "", "shop", "k=ann hits=11")
 		before := refusals()
 		for range 20 {
