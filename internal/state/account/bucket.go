@@ -1,0 +1,54 @@
+package account
+
+import "math/bits"
+
+// buckets is how many limits are token buckets. They are the first options.
+const buckets = int(perDay) * int(meters)
+
+var bucketMs = [perDay]int64{second, minute, hour}
+
+// bucket says how much a token bucket lacks, so that it keeps its usage when its size changes. The zero value is full.
+// It refills by its size in every span.
+type bucket struct {
+	lacks int64 // rounded up
+	// refilled is the part of the next token that has come, in units of which a token has as many as the span has milliseconds.
+	refilled uint32
+}
+
+// refill goes by the present size, whatever that was meanwhile.
+func (b *bucket) refill(size, spanMs, elapsedMs int64) {
+	b.limit(size)
+	if b.lacks == 0 || elapsedMs == 0 {
+		return
+	}
+	hi, lo := bits.Mul64(uint64(size), uint64(min(elapsedMs, 2*spanMs)))
+	lo, carry := bits.Add64(lo, uint64(b.refilled), 0)
+	tokens, rest := bits.Div64(hi+carry, lo, uint64(spanMs))
+	if *b = (bucket{b.lacks - int64(tokens), uint32(rest)}); b.lacks <= 0 {
+		*b = bucket{}
+	}
+}
+
+func (b *bucket) take(size, n int64) {
+	b.lacks += n
+	b.limit(size)
+}
+
+// limit keeps a call that cost far more than its estimate, or a lowered size, from locking the account out for long.
+func (b *bucket) limit(size int64) {
+	if b.lacks > 2*size {
+		*b = bucket{lacks: 2 * size}
+	}
+}
+
+// msUntil is how long it takes until the bucket has n tokens, which are no more than its size.
+func (b *bucket) msUntil(size, spanMs, n int64) int64 {
+	missing := b.lacks - (size - n)
+	if missing <= 0 {
+		return 0
+	}
+	hi, lo := bits.Mul64(uint64(missing), uint64(spanMs))
+	lo, borrow := bits.Sub64(lo, uint64(b.refilled), 0)
+	ms, rest := bits.Div64(hi-borrow, lo, uint64(size))
+	return int64(ms + min(rest, 1))
+}

@@ -1,0 +1,78 @@
+package account
+
+// customerRecord is the first level of a path, with what only a customer has. The level's
+// at is the customer's time, and its period is the identity of the present one.
+//
+// A customer that is deleted stays for a moment as an unset level. So if it is set again, its time has not gone back,
+// and none of its periods can pass for an earlier one, which unset levels below it may still have usage in.
+type customerRecord struct {
+	level
+	start, periodEnd int64
+	// setLevels counts the levels below that have been set, and statements those that were ever made.
+	setLevels, statements int64
+	wallet                wallet
+}
+
+func (cu *customerRecord) code(c *codec) {
+	cu.level.code(c)
+	c.word(&cu.start)
+	c.word(&cu.periodEnd)
+	c.word(&cu.setLevels)
+	c.word(&cu.statements)
+	cu.wallet.code(c)
+}
+
+// forget leaves only the time and the identity of the period.
+func (cu *customerRecord) forget() {
+	at, period := cu.at, cu.period
+	*cu = customerRecord{}
+	cu.at, cu.period, cu.end = at, period, max(at, period)+1
+}
+
+func (cu *customerRecord) schedule() schedule {
+	return schedule{cu.number(optionEvery), cu.number(optionFrom)}
+}
+
+// advance brings the customer up to a later time. It returns the statement of a period that has ended, if there is one.
+func (cu *customerRecord) advance(now int64) (closed *statement) {
+	if now >= cu.periodEnd {
+		cu.wallet.expire(cu.periodEnd)
+		closed = cu.closePeriod(cu.periodEnd)
+		start, _ := cu.schedule().around(now)
+		cu.beginPeriod(start, now)
+	}
+	cu.wallet.expire(now)
+	cu.level.advance(now, cu.period)
+	return closed
+}
+
+func (cu *customerRecord) closePeriod(end int64) *statement {
+	if !cu.wallet.changed {
+		return nil
+	}
+	cu.statements++
+	s := &statement{number: cu.statements, start: cu.start, end: end, totals: cu.wallet.totals}
+	s.tier.set(cu.tier.name)
+	return s
+}
+
+// beginPeriod gives it an identity that is at least the time, and that only rises.
+func (cu *customerRecord) beginPeriod(start, now int64) {
+	_, cu.periodEnd = cu.schedule().around(now)
+	cu.start, cu.period, cu.inPeriod = start, max(cu.period+1, now), Amounts{}
+	cu.wallet.allowanceUsed, cu.wallet.changed = 0, false
+}
+
+func (cu *customerRecord) funds() int64 {
+	return cu.wallet.funds(cu.number(optionAllowance), cu.number(optionOverdraft))
+}
+
+func (cu *customerRecord) available() int64 { return max(0, cu.funds()-cu.holds.of(Cost)) }
+
+// pay is the part of a charge that only a customer has.
+func (cu *customerRecord) pay(amounts *Amounts) {
+	cu.wallet.pay(amounts[Cost], cu.number(optionAllowance), cu.periodEnd)
+	cu.wallet.count(totalRequests, amounts[Requests])
+	cu.wallet.count(totalTokens, amounts[Tokens])
+	cu.wallet.count(totalUnits, amounts[Units])
+}

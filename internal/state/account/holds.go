@@ -1,0 +1,88 @@
+package account
+
+// call is the record of a path and an id: an open call, or the receipt of one that was charged.
+type call struct {
+	end     int64
+	receipt bool
+	// held is for an open call. It counts the call as one request.
+	held Amounts
+}
+
+func (k *call) code(c *codec) {
+	c.word(&k.end)
+	if c.flag(&k.receipt); !k.receipt {
+		c.words(k.held[:])
+	}
+}
+
+// holds are a level's open calls. These end at multiples of the customer's lease, so two sums are
+// enough for them all, and a lapse needs no timer and no visit to any call's record.
+type holds [2]struct {
+	end int64 // zero if it has no calls
+	sum Amounts
+}
+
+func (h *holds) code(c *codec) {
+	for i := range h {
+		c.word(&h[i].end)
+		c.words(h[i].sum[:])
+	}
+}
+
+func (h *holds) lapse(now int64) {
+	for i := range h {
+		if h[i].end <= now {
+			h[i].end, h[i].sum = 0, Amounts{}
+		}
+	}
+}
+
+func (h *holds) calls() int64 { return h[0].sum[Requests] + h[1].sum[Requests] }
+
+// of is what is held of a meter. A call's request has been charged, and is not held.
+func (h *holds) of(m Meter) int64 {
+	if m == Requests {
+		return 0
+	}
+	return h[0].sum[m] + h[1].sum[m]
+}
+
+func (h *holds) lastEnd() int64 { return max(h[0].end, h[1].end) }
+
+// endFor is for a customer's holds. It returns the end of a call that is granted now. If the lease
+// has changed, both sums may be in use for other ends, and the call then joins the later.
+func (h *holds) endFor(now, lease int64) int64 {
+	end := (now/lease + 2) * lease
+	if h.sumFor(end) < 0 {
+		return h.lastEnd()
+	}
+	return end
+}
+
+// sumFor finds the sum with that end, or else a free one. A level has only ends that its customer has.
+func (h *holds) sumFor(end int64) int {
+	switch {
+	case h[0].end == end:
+		return 0
+	case h[1].end == end:
+		return 1
+	case h[0].end == 0:
+		return 0
+	case h[1].end == 0:
+		return 1
+	}
+	return -1
+}
+
+func (h *holds) add(k *call) {
+	s := &h[h.sumFor(k.end)]
+	s.end = k.end
+	s.sum.add(&k.held)
+}
+
+func (h *holds) release(k *call) {
+	s := &h[h.sumFor(k.end)]
+	if s.sum.subtract(&k.held); s.sum[Requests] == 0 {
+		s.end = 0
+	}
+}

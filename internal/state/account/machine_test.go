@@ -1,0 +1,146 @@
+package account_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
+	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func do(s *accounttest.Store, now int64, line string) command.Reply {
+	return s.Do(now, strings.Fields(line)...)
+}
+
+func words(line string) [][]byte { return bytes.Fields([]byte(line)) }
+
+func TestACommandThatWouldPassTheLargestSumChangesNothing(t *testing.T) {
+	s, most := accounttest.New(), strconv.Itoa(account.MaxAmount)
+	do(s, 0, "th.account set acme")
+	for _, form := range []string{"th.end acme/lab e%d cost ", "th.begin acme/lab b%d units ", "th.grant acme g%d "} {
+		for i := range 1000 {
+			if reply := do(s, 0, fmt.Sprintf(form, i)+most); reply.Code() != 0 {
+				t.Fatalf("%q, number %d: %v", form, i, reply)
+			}
+		}
+		before, _ := s.Reloaded()
+		if reply := do(s, 5, fmt.Sprintf(form, 1000)+"1"); reply.Code() != command.CodeErr || !maps.EqualFunc(s.Records, before.Records, bytes.Equal) {
+			t.Errorf("%q beyond the sum gives %v, and must change no record", form, reply)
+		}
+	}
+}
+
+func TestThereAreAtMostAThousandTiers(t *testing.T) {
+	s := accounttest.New()
+	for i := range account.MaxTiers + 1 {
+		if reply := do(s, 0, fmt.Sprint("th.tier set t", i)); (reply.Code() != 0) != (i == account.MaxTiers) {
+			t.Fatalf("tier %d: %v", i, reply)
+		}
+	}
+	if reply := do(s, 0, "th.tier set t0 calls 1"); reply.Code() != 0 {
+		t.Errorf("one that is there cannot be changed: %v", reply)
+	}
+}
+
+// A restore can bring back a customer without its tier. That must not lift its limits.
+func TestAnAccountWhoseTierIsMissingIsNotServed(t *testing.T) {
+	s := accounttest.New()
+	do(s, 0, "th.tier set free requests/day 0")
+	do(s, 0, "th.account set acme tier free")
+	s.Records.Delete(account.KindTier, []byte("free"))
+	s, _ = s.Reloaded()
+	if reply := do(s, 0, "th.charge acme"); reply.Code() != command.CodeErr {
+		t.Errorf("got %v", reply)
+	}
+}
+
+var gateway = []string{
+	"th.tier set key requests/second 10000 tokens/minute 1000000000 calls 50000",
+	"th.tier set team members key cost/period 1000000000000 tokens/day 500000000000",
+	"th.tier set pro members team allowance 10000000 requests/minute 10000000 tokens/minute 20000000000 calls 1000000",
+}
+
+func TestWhatARequestTouchesIsSmall(t *testing.T) {
+	s := accounttest.New()
+	for _, line := range append(gateway, "th.account set acme tier pro", "th.begin acme/lab/key a tokens 5", "th.end acme/lab/key a cost 5") {
+		do(s, 0, line)
+	}
+	most := map[account.Kind]int{account.KindCustomer: 330, account.KindLevel: 210, account.KindCall: 9, account.KindTier: 100}
+	for name, value := range s.Records {
+		if len(value) > most[name.Kind] {
+			t.Errorf("%v takes %d bytes", name, len(value))
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, line := range append(gateway, "th.charge a/b id c cost 5 left", "th.end a b ifopen units 1", "th.grant a b 5 expires 9", "th.account list a 1 below 4", "th.account set a every month tier -") {
+		var c account.Command
+		if err := account.Parse(&c, words(line)); err != nil {
+			f.Fatal(err)
+		}
+		f.Add(c.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var c, again account.Command
+		if c.Decode(encoded) != nil {
+			return
+		}
+		if err := again.Decode(c.Append(nil)); err != nil || !slices.Equal(again.Append(nil), c.Append(nil)) {
+			t.Fatalf("%+v comes back as %+v: %v", c, again, err)
+		}
+		s := accounttest.New()
+		do(s, 0, "th.account set a overdraft 9 cost/second 3")
+		if reply := account.NewMachine(s.Records).Apply(nil, &c, 7); !reply.Valid() {
+			t.Fatalf("%+v gets %v", c, reply)
+		}
+		if _, err := s.Reloaded(); err != nil {
+			t.Fatalf("after %+v: %v", c, err)
+		}
+	})
+}
+
+// BenchmarkCall is a begin or an end on three levels, from its encoded form. The records are in Go's map, and nothing is prefetched.
+func BenchmarkCall(b *testing.B) {
+	const customers, calls = 1000, 1 << 14
+	s, random := accounttest.New(), rand.New(rand.NewPCG(1, 2))
+	m := account.NewMachine(s.Records)
+	encode := func(line string, args ...any) []byte {
+		var c account.Command
+		if err := account.Parse(&c, words(fmt.Sprintf(line, args...))); err != nil {
+			b.Fatal(err)
+		}
+		return c.Append(nil)
+	}
+	var c account.Command
+	var reply command.Reply
+	apply := func(encoded []byte, now int64) {
+		if c.Decode(encoded) != nil {
+			b.Fatal("a command cannot be decoded")
+		}
+		if reply = m.Apply(reply[:0], &c, now); reply.Code() != 0 {
+			b.Fatal(reply)
+		}
+	}
+	for _, line := range gateway {
+		apply(encode("%s", line), 0)
+	}
+	for i := range customers {
+		apply(encode("th.account set org:%d tier pro overdraft 1000000000000", i), 0)
+	}
+	var log [][]byte
+	for i := range calls {
+		path := fmt.Sprintf("org:%d/%d/%d", random.IntN(customers), random.IntN(2), random.IntN(2))
+		log = append(log, encode("th.begin %s %d tokens 500 cost 1000", path, i), encode("th.end %s %d tokens 550 cost 1100", path, i))
+	}
+	for i := 0; b.Loop(); i++ {
+		apply(log[i%len(log)], int64(i)) // the receipts have ended when their ids come round
+	}
+}

@@ -1,0 +1,191 @@
+package account
+
+import (
+	"errors"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+var (
+	errEnded = errors.New("that id has been charged already, so it cannot begin a call")
+	errOpen  = errors.New("that id is an open call's, which TH.END charges")
+)
+
+// callState is what a path and an id have.
+type callState uint8
+
+const (
+	callUnknown callState = iota // or it has lapsed, or its receipt has ended
+	callOpen
+	callCharged
+)
+
+// findCall reads the record of an id into m.call.
+func (m *Machine) findCall(id []byte) callState {
+	switch ch := &m.chain; {
+	case len(id) == 0 || !m.store.read(KindCall, ch.names.withID(id), &m.call) || m.call.end <= ch.now():
+		return callUnknown
+	case m.call.receipt:
+		return callCharged
+	}
+	return callOpen
+}
+
+// saveWithCall saves the chain, and m.call if there is an id.
+func (m *Machine) saveWithCall(id []byte) error {
+	err := m.chain.save()
+	if err == nil && len(id) > 0 {
+		m.store.write(KindCall, m.chain.names.withID(id), &m.call)
+	}
+	return err
+}
+
+// chargeWithReceipt charges some amounts, beyond any limit.
+func (m *Machine) chargeWithReceipt(amounts *Amounts, id []byte) error {
+	ch := &m.chain
+	ch.charge(amounts)
+	m.call = call{end: ch.now() + ch.customer.number(optionKeep), receipt: true}
+	return m.saveWithCall(id)
+}
+
+// request runs a TH.CHARGE or a TH.BEGIN.
+func (m *Machine) request(dst []byte, c *Command, now int64) (command.Reply, error) {
+	ch := &m.chain
+	known, err := ch.load(c.Path, now)
+	switch {
+	case err != nil:
+		return nil, err
+	case !known:
+		return appendUnknown(dst, c.Left), nil
+	}
+	var r refusal
+	if c.Op == OpCharge {
+		r, err = m.charge(c)
+	} else {
+		r, err = m.begin(c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.refuses() {
+		m.recordRefusal(r)
+	}
+	return ch.appendVerdict(dst, r, c.Left), nil
+}
+
+func (m *Machine) charge(c *Command) (refusal, error) {
+	switch m.findCall(c.ID) {
+	case callOpen:
+		return refusal{}, errOpen
+	case callCharged:
+		m.chain.saveCustomer()
+		return refusal{}, nil
+	}
+	amounts := c.Amounts
+	amounts[Requests] = 1
+	if r := m.chain.judge(&amounts, false); r.refuses() {
+		return r, nil
+	}
+	return refusal{}, m.chargeWithReceipt(&amounts, c.ID)
+}
+
+// begin opens a call, or raises an open one. Only what it adds is judged, so a repeat is always granted.
+func (m *Machine) begin(c *Command) (refusal, error) {
+	ch, k := &m.chain, &m.call
+	state := m.findCall(c.ID)
+	switch state {
+	case callCharged:
+		return refusal{}, errEnded
+	case callUnknown:
+		*k = call{}
+	}
+	more := c.Amounts
+	more[Requests] = 1
+	for meter := range more {
+		more[meter] = max(0, more[meter]-k.held[meter])
+	}
+	if more != (Amounts{}) {
+		if r := ch.judge(&more, state == callUnknown); r.refuses() {
+			return r, nil
+		}
+	}
+	if state == callOpen {
+		ch.release(k)
+	} else {
+		ch.charge(&Amounts{Requests: 1})
+	}
+	k.held.add(&more)
+	k.end = ch.customer.holds.endFor(ch.now(), ch.customer.number(optionLease))
+	ch.hold(k)
+	return refusal{}, m.saveWithCall(c.ID)
+}
+
+// The replies of TH.END.
+const (
+	endedNothing = iota
+	endedOpenCall
+	endedUnknownCall
+)
+
+func (m *Machine) end(dst []byte, c *Command, now int64) (command.Reply, error) {
+	if err := m.chain.loadKnown(c.Path, now); err != nil {
+		return nil, err
+	}
+	reply := int64(endedUnknownCall)
+	switch state := m.findCall(c.ID); {
+	case state == callOpen:
+		m.chain.release(&m.call)
+		reply = endedOpenCall
+	case state == callCharged || c.IfOpen:
+		m.chain.saveCustomer()
+		return command.AppendInt(dst, endedNothing), nil
+	}
+	return command.AppendInt(dst, reply), m.chargeWithReceipt(&c.Amounts, c.ID)
+}
+
+func (m *Machine) recordRefusal(r refusal) {
+	ch := &m.chain
+	ch.saveCustomer()
+	m.readRefusals().add(r, ch.now())
+	m.store.write(KindRefusals, ch.names.level(0), &m.refusals)
+}
+
+func (m *Machine) readRefusals() *refusals {
+	m.refusals = m.refusals[:0]
+	m.store.read(KindRefusals, m.chain.names.level(0), &m.refusals)
+	return &m.refusals
+}
+
+func appendUnknown(dst []byte, left bool) command.Reply {
+	dst = appendVerdictHead(dst, left, "unknown", refusal{level: 1, waitMs: waitForever}, 0)
+	if left {
+		return command.AppendInts(dst)
+	}
+	return dst
+}
+
+func (ch *chain) appendVerdict(dst []byte, r refusal, left bool) command.Reply {
+	reason := ""
+	if r.refuses() {
+		reason = r.reason.String()
+	}
+	if dst = appendVerdictHead(dst, left, reason, r, ch.customer.available()); !left {
+		return dst
+	}
+	l, limit := ch.tightest()
+	if l == nil {
+		return command.AppendInts(dst)
+	}
+	size := l.number(limit)
+	return command.AppendInts(dst, size, max(0, l.left(limit)), l.msUntil(limit, size, ch.customer.periodEnd))
+}
+
+// appendVerdictHead leaves the last element to its caller, if the command said LEFT.
+func appendVerdictHead(dst []byte, left bool, reason string, r refusal, available int64) command.Reply {
+	elements := 5
+	if left {
+		elements++
+	}
+	dst = appendText(appendBool(command.AppendArray(dst, elements), !r.refuses()), reason)
+	return command.AppendInt(command.AppendInt(command.AppendInt(dst, int64(r.level)), r.waitMs), available)
+}
