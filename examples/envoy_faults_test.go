@@ -86,9 +86,9 @@ type visitor struct{ team, tier string }
 func startMetering(t *testing.T) *metering {
 	r := &metering{cluster: localtest.Start(t, local.Config{Groups: 2, Replicas: 3, Edges: 2, Rules: rulesByTier(t)}), served: map[visitor]*atomic.Int64{}}
 	edges := r.cluster.Edges
-	const endpoints, action = "- lb_endpoints: # one for each edge", "descriptor_key: tokens}"
+	const action = "descriptor_key: tokens}"
 	r.example, r.reached = startEnvoy(t, edges[0], "failure_mode_deny: true", "failure_mode_deny: false",
-		endpoints, endpoints+"\n              - endpoint: {address: {socket_address: {address: 127.0.0.1, port_value: "+port(edges[1].GRPC)+"}}}",
+		firstEdge, withEdge(edges[1]),
 		action, action+"\n                            - request_headers: {header_name: x-tier, descriptor_key: tier}")
 	for tier, allowance := range map[string]int{"free": 0, "pro": ampleBudget} {
 		send("http://"+edges[0].HTTP+"/v1/plan", fmt.Sprintf(`{"name": %q, "allowance": %d, "every": "month"}`, tier, allowance)).expect(t, 200, "")

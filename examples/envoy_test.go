@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,6 +27,13 @@ func startEnvoy(t *testing.T, edge *local.Process, oldNew ...string) (e example,
 	e.run(nil, needEnvoy(t), "-c", config, "--concurrency", "2", "--disable-hot-restart", "--log-level", "error")
 	return e, reached
 }
+
+// withEdge takes the place of firstEdge in the example's settings.
+func withEdge(another *local.Process) string {
+	return firstEdge + "\n              - endpoint: {address: {socket_address: {address: 127.0.0.1, port_value: " + port(another.GRPC) + "}}}"
+}
+
+const firstEdge = "- lb_endpoints: # one for each edge"
 
 // restOfTheDay is how long the example's window has to run. If it is about to
 // turn, which would admit more, this waits for the next one.
@@ -64,13 +70,9 @@ func testEnvoyLateUsage(t *testing.T, edge *local.Process) {
 	e, _ := startEnvoy(t, edge)
 	e.get("X-Team: red").expect(t, 429, "")
 	topUp(t, edge, "shop:tokens=red", 100)
-	for _, balance := range []string{`"value":30}`, `"value":-40}`} {
+	for _, balance := range []int64{30, -40} {
 		e.get("X-Team: red").expect(t, 200, "")
-		read := func() response { return send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=red", "") }
-		for patience := localtest.Context(t); !strings.Contains(read().body, balance) && patience.Err() == nil; {
-			time.Sleep(10 * time.Millisecond) // Envoy reports after it has answered
-		}
-		read().expect(t, 200, balance)
+		awaitValue(t, edge, "shop:tokens=red", balance)
 	}
 	e.get("X-Team: red").expect(t, 429, "")
 }
@@ -142,9 +144,7 @@ func TestEnvoysReportsOfUsageAreChargedOnceThroughAnOutage(t *testing.T) {
 func TestEnvoyLosesNoReportWhileItsEdgesRestartInTurn(t *testing.T) {
 	needEnvoy(t)
 	edges := localtest.Start(t, local.Config{Replicas: 1, Edges: 2, Rules: "envoy/rules"}).Edges
-	const marker = "- lb_endpoints: # one for each edge"
-	second := "\n              - endpoint: {address: {socket_address: {address: 127.0.0.1, port_value: " + port(edges[1].GRPC) + "}}}"
-	e, reached := startEnvoy(t, edges[0], marker, marker+second)
+	e, reached := startEnvoy(t, edges[0], firstEdge, withEdge(edges[1]))
 	topUp(t, edges[0], "shop:tokens=red", ampleBudget)
 
 	stop := spendTokens(e)
@@ -184,13 +184,10 @@ func spendTokens(e example) (stop func()) {
 
 func expectTokensCharged(t *testing.T, edge *local.Process, requests int64) {
 	t.Helper()
-	balance := fmt.Sprintf(`"value":%d}`, ampleBudget-tokensEach*requests)
-	read := func() response { return send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=red", "") }
-	for patience := localtest.Context(t); !strings.Contains(read().body, balance) && patience.Err() == nil; {
-		time.Sleep(10 * time.Millisecond)
-	}
+	balance := ampleBudget - tokensEach*requests
+	awaitValue(t, edge, "shop:tokens=red", balance)
 	time.Sleep(2 * timeouts.LongestResendOfUsage) // for a second charge to show
-	read().expect(t, 200, balance)
+	send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=red", "").expect(t, 200, fmt.Sprintf(`"value":%d}`, balance))
 }
 
 func untilRefused(e example, header string, admitted *atomic.Int64, giveUpAt int64) {

@@ -60,6 +60,9 @@ metadata:
   name: tallyhouse-grpc
 spec:
   clusterIP: None
+  # In an outage no edge is ready, but they must still get the reports of usage, which they keep.
+  # With the health check of examples/envoy, Envoy sends its other calls to those that are ready.
+  publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: tallyhouse, app.kubernetes.io/component: edge}
   ports:
     - {name: grpc, port: 9379, appProtocol: grpc}

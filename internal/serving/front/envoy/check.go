@@ -1,11 +1,13 @@
 package envoy
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
@@ -57,11 +59,10 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 	checks, limits := make([]*check, len(request.Descriptors)), 0
 	for i, descriptor := range request.Descriptors {
 		match, err := findRule(domain, descriptor)
-		c := &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
-		if err != nil {
+		c := &check{Match: match, refund: descriptor.IsNegativeHits}
+		if err := cmp.Or(err, c.readHits(request, descriptor)); err != nil && c.limited() {
 			c.bar(&ask.Error{Code: command.CodeErr, Text: err.Error()})
 		}
-		c.namesHits = descriptor.HitsAddend != nil || request.HitsAddend > 1
 		var found finding
 		if c.keyIsLost = len(stripped) > 0 && stripped[0].descriptor == i; c.keyIsLost {
 			if found, stripped = stripped[0], stripped[1:]; descriptor.Limit == nil {
@@ -98,9 +99,11 @@ func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rul
 	if domain == nil {
 		return rules.Match{}, nil
 	}
-	entries := make([]rules.Entry, len(descriptor.Entries))
-	for i, entry := range descriptor.Entries {
-		entries[i] = rules.Entry{Key: entry.Key, Value: entry.Value}
+	entries := make([]rules.Entry, 0, len(descriptor.Entries))
+	for _, entry := range descriptor.Entries {
+		if entry.Key != rules.HitsKey {
+			entries = append(entries, rules.Entry{Key: entry.Key, Value: entry.Value})
+		}
 	}
 	match, found := domain.Match(entries)
 	override := descriptor.Limit
@@ -119,13 +122,24 @@ func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rul
 	return domain.Override(entries, rule), err
 }
 
-// hits is what a descriptor costs. Zero in the request means one, because that
+// readHits finds what a descriptor costs. Zero in the request means one, because that
 // field cannot tell zero from absent. The descriptor's can, and zero only looks.
-func hits(request *rls.RateLimitRequest, descriptor *common.RateLimitDescriptor) int64 {
-	if descriptor.HitsAddend != nil {
-		return int64(min(descriptor.HitsAddend.Value, math.MaxInt64))
+func (c *check) readHits(request *rls.RateLimitRequest, descriptor *common.RateLimitDescriptor) error {
+	c.hits, c.namesHits = int64(max(request.HitsAddend, 1)), request.HitsAddend > 1
+	if own := descriptor.HitsAddend; own != nil {
+		c.hits, c.namesHits = int64(min(own.Value, math.MaxInt64)), true
 	}
-	return int64(max(request.HitsAddend, 1))
+	for _, entry := range descriptor.Entries {
+		if entry.Key != rules.HitsKey {
+			continue
+		}
+		hits, err := strconv.ParseUint(entry.Value, 10, 63)
+		if c.hits, c.namesHits = int64(hits), true; err != nil {
+			c.hits = 1 // so that a report counts as lost
+			return fmt.Errorf("the entry %s must be a whole number from 0 to %d, not %.40q", rules.HitsKey, int64(math.MaxInt64), entry.Value)
+		}
+	}
+	return nil
 }
 
 // dropReplaced removes the rules that another on the request names in its

@@ -250,6 +250,20 @@ func TestEveryReportOfAnOutageIsKept(t *testing.T) {
 	})
 }
 
+func TestAReportWhoseCostIsNoNumberCountsAsLost(t *testing.T) {
+	f := start(t, metered, Config{})
+	conn := dial(t, f.listen(t), nil)
+	costs := []string{"", "-1", "1.5", "1e3", "9223372036854775808", "\u0663"}
+	for _, cost := range costs {
+		if got := callAs(conn, "", "shop", "account=ann,hits_addend="+cost); !strings.HasPrefix(got, "OVER_LIMIT") || !strings.Contains(got, "whole number") {
+			t.Errorf("%q got %s", cost, got)
+		}
+	}
+	if f.balance(annsAccount) != "nil" || f.lost(lostRefused) != len(costs) || !strings.Contains(f.log.String(), "1.5") {
+		t.Errorf("the balance is %s, %d are counted, and the log has:\n%s", f.balance(annsAccount), f.lost(lostRefused), &f.log)
+	}
+}
+
 func TestARefundThatIsRefusedIsLoggedOnce(t *testing.T) {
 	f := start(t, metered+"  - {key: planned, rate_limit: {algorithm: budget, charge: always, plan: pro}}\n", Config{})
 	callAs(dial(t, f.listen(t), nil), "", "shop", "planned=ann refund", "planned=bob refund")

@@ -67,6 +67,18 @@ func readWhole(set *rules.Set, message []byte) ([]*check, bool) {
 	return checks, err == nil
 }
 
+func TestACallWithoutRoomKeepsTheCostInItsEntries(t *testing.T) {
+	set := start(t, metered, Config{}).server.config.Rules.Rules()
+	for account, isKept := range map[string]bool{"ann": true, strings.Repeat("x", maxEntriesBytes): false} {
+		message, _ := proto.Marshal(makeRequest("shop", "account="+account+",hits_addend=5000000000"))
+		s := skimmer{rules: set}
+		s.Skim(message)
+		if got, ok := s.checks(); !ok || !got[0].isReport() || got[0].keyIsLost == isKept || isKept && got[0].hits != 5e9 {
+			t.Errorf("an account of %d bytes is skimmed as %+v", len(account), got)
+		}
+	}
+}
+
 func TestSkimmingFindsWhatReadingDoes(t *testing.T) {
 	r, set := rand.New(rand.NewPCG(1, 0)), start(t, intricate, Config{}).server.config.Rules.Rules()
 	stripped := 0

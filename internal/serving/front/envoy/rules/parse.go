@@ -42,7 +42,7 @@ func Parse(files ...File) (*Set, error) {
 		domain := set.domains[name]
 		set.Warnings = append(set.Warnings, domain.idleReplaces()...)
 		set.noteRules(&domain.root)
-		domain.longest = domain.root.longestText()
+		domain.longest = max(domain.root.longestText(), len(HitsKey))
 	}
 	return set, nil
 }
@@ -169,6 +169,9 @@ func (p *parser) descriptor(n *yaml.Node, depth int) *node {
 	}
 	if child.Key == "" {
 		m.refuse("key", "is required")
+	}
+	if child.Key == HitsKey {
+		m.refuse("key", "must not be %s: such an entry gives a descriptor's hits, and picks no rule", HitsKey)
 	}
 	if strings.Contains(child.Key, "*") {
 		m.warn("key", "is matched as it is written; a * is a pattern only in a value")

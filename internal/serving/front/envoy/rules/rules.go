@@ -130,6 +130,10 @@ func (n *node) longestText() int {
 // Entry is one step of a descriptor.
 type Entry struct{ Key, Value string }
 
+// HitsKey is the key of an entry that is no step, but gives the descriptor's hits. Envoy drops
+// a descriptor whose own hits_addend is above a billion, but passes any text in an entry.
+const HitsKey = "hits_addend"
+
 // node is a place in a domain's tree.
 type node struct {
 	Entry           // Value is empty for a bare key, and may be a pattern

@@ -64,7 +64,7 @@ func (w *Walk) slide() {
 
 // Step ends an entry.
 func (w *Walk) Step() {
-	if w.at != nil {
+	if w.at != nil && string(w.key) != HitsKey {
 		w.at = w.child()
 	}
 	w.key, w.window, w.offset, w.fittings = w.key[:0], w.window[:0], 0, w.fittings[:0]
