@@ -254,6 +254,9 @@ const (
 	// LeftUsage is how long after an edge's end another may charge the reports that it left. That outlasts
 	// a supervisor's longest pause between restarts. Later, an operator may have charged them by hand.
 	LeftUsage = time.Hour
+	// LeftUsageReceipt is how long the store remembers that such a report was charged, by the edge or by the operator.
+	// It is the longest that --max-id-life allows by default.
+	LeftUsageReceipt = 7 * 24 * time.Hour
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
 	CopyOfUsageRetry = 10 * time.Second
 	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.

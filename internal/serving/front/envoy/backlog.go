@@ -208,8 +208,11 @@ func (b *backlog) close(now time.Time) (left []sum, file string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, serial := range slices.Sorted(maps.Keys(b.bySerial)) {
-		b.bySerial[serial].Logged = true
-		left = append(left, *b.bySerial[serial])
+		s := b.bySerial[serial]
+		if s.Logged = true; b.copy.files != nil {
+			s.giveName()
+		}
+		left = append(left, *s)
 	}
 	return left, b.copy.close(now)
 }

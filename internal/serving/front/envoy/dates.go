@@ -96,11 +96,16 @@ func lapseOf(op command.Op, cameMs int64) int64 {
 	return cameMs + int64(float64(op.Burst)*float64(op.PeriodMs)/float64(op.Limit))
 }
 
-// rewriteOps takes an op, a TH.SPEND or a TH.ALL.
+// rewriteOps takes an op, a TH.SPEND, a TH.ALL or a TH.CLOSE.
 func rewriteOps(cmd command.Command, rewrite func(command.Op) command.Op) (out command.Command) {
-	if r := cmd.Body(); r.Kind().IsGroup() {
+	r := cmd.Body()
+	if r.Kind() == command.KindOnce {
+		name, lifeMs := r.Once()
+		out = command.AppendOnce(out, name, lifeMs)
+	}
+	if r.Kind().IsGroup() {
 		kind, parts := r.Group()
-		out = command.AppendGroup(nil, kind, parts)
+		out = command.AppendGroup(out, kind, parts)
 	}
 	for op := range cmd.Ops() {
 		out = rewrite(op).Append(out)

@@ -93,6 +93,8 @@ type faulty struct {
 	noRoom command.Reply
 	// refusesAll, if set, is the reply to every command.
 	refusesAll command.Reply
+	// longestIDLife, if set, is the cluster's --max-id-life.
+	longestIDLife time.Duration
 	// slots, if set, keeps each command to one.
 	slots *slot.Store
 	// observe, if set, sees the terms of each submission.
@@ -153,6 +155,8 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 			p.deliver(submit.Pack(nil).Append(tag, command.CrossSlot))
 		} else if p.backend.refusesDates != nil && command.Command(cmd).Lapses() {
 			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesDates))
+		} else if most := p.backend.longestIDLife; most > 0 && idLife(cmd) > most {
+			p.deliver(submit.Pack(nil).Append(tag, command.KeptTooLong(most)))
 		} else if p.backend.refusesAll != nil {
 			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesAll))
 		} else if stalled {
@@ -169,4 +173,13 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 		}
 	}
 	p.Source.Submit(sound, terms)
+}
+
+func idLife(cmd command.Command) time.Duration {
+	r := cmd.Body()
+	if r.Kind() != command.KindOnce {
+		return 0
+	}
+	_, lifeMs := r.Once()
+	return time.Duration(lifeMs) * time.Millisecond
 }

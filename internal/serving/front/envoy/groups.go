@@ -121,7 +121,6 @@ func (s *domainSource) Close() {
 	s.Source.Close()
 }
 
-// inOneSlot takes an op, a TH.SPEND or a TH.ALL.
 func inOneSlot(store *slot.Store, cmd command.Command) command.Command {
 	return rewriteOps(cmd, func(op command.Op) command.Op {
 		switch {

@@ -73,8 +73,8 @@ func (c *backlogCopy) close(now time.Time) (file string) {
 // Inherit takes over the reports of usage that the edge's earlier processes leave at a path, and leaves
 // this one's there for the next. The path must end with the machine's boot. It comes before Serve.
 //
-// A report has one keeper at a time. When that ends, another process may take it over for timeouts.LeftUsage.
-// After that it is the operator's, who learns of it from one line of a log.
+// Only one process has a report at a time. When that ends, another may take it over for timeouts.LeftUsage.
+// After that it is the operator's alone, who learns of it from one line of a log.
 func (s *Server) Inherit(path string) error {
 	files, err := leftover.Create[sum](path)
 	if err != nil {
@@ -163,8 +163,8 @@ func (r *reports) bequeath() {
 		case file == "":
 			r.countAndLog(&s, lostStopped, context.Canceled)
 		case s.isBudget():
-			r.log.Error("reported usage is left to the edge's next process, and is lost if none takes it over in time; delete the file before you charge it by hand",
-				"domain", s.Domain, "key", s.shownKey(r.config.Backend), "hits", s.Op.N, "file", file, "until", now.Add(timeouts.LeftUsage))
+			r.log.With(s.shown(r.config.Backend)...).Error("reported usage is left to the edge's next process; if none takes it over in time, run this command",
+				"file", file, "until", now.Add(timeouts.LeftUsage))
 		}
 	}
 }

@@ -183,7 +183,7 @@ func (r *reports) countAndLog(s *sum, reason string, cause error) {
 // loseLoudly is for losses that no visitor can bring about.
 func (r *reports) loseLoudly(s *sum, reason string, cause error) {
 	r.lost.WithLabelValues(reason).Add(float64(s.Reports))
-	r.log.Error("reported usage is lost", "reason", reason, "domain", s.Domain, "key", s.shownKey(r.config.Backend), "hits", s.Op.N, "error", cause)
+	r.log.With("reason", reason).With(s.shown(r.config.Backend)...).Error("reported usage is lost", "error", cause)
 }
 
 func (r *reports) mayLog() bool {
@@ -220,6 +220,8 @@ func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || r.backlog.w
 func (r *reports) settle(s *sum, err error) {
 	if err == nil {
 		r.backlog.drop(s)
+	} else if s.shortenReceipt(err) {
+		r.backlog.putBack(s)
 	} else if reason := r.whyLost(s, err); reason == "" {
 		s.noteRefusal(err)
 		r.backlog.putBack(s)

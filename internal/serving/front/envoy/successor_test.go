@@ -2,10 +2,8 @@ package envoy
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -96,33 +93,10 @@ func TestReportsThatWereLeftLongAgoAreCountedAndLoggedOnce(t *testing.T) {
 		next := startIn(t, dir, 1)
 		next.listen(t)
 		next.awaitReports(t)
-		if logs := first.log.String() + next.log.String(); next.balance(annsAccount) != "nil" || next.lost(lostStopped) != 1 || strings.Count(logs, "hits=7") != 1 || !strings.Contains(logs, "have lapsed") {
+		if logs := first.log.String() + next.log.String(); next.balance(annsAccount) != "nil" || next.lost(lostStopped) != 1 || strings.Count(logs, annsAccount+`" hits=7`)+strings.Count(logs, annsAccount+" 7") != 1 || !strings.Contains(logs, "have lapsed") {
 			t.Errorf("the balance is %s, %d are counted, and the logs have:\n%s", next.balance(annsAccount), next.lost(lostStopped), logs)
 		}
 	}
-}
-
-func TestAReportThatWasChargedByHandIsNotChargedAgain(t *testing.T) {
-	balanceAfter := func(deletesTheFile bool) string {
-		first, dir := withAReport(t, "")
-		first.server.reports.bequeath()
-		if deletesTheFile {
-			os.Remove(regexp.MustCompile(`file=(\S+)`).FindStringSubmatch(first.log.String())[1])
-		}
-		next := startIn(t, dir, 1)
-		callAs(dial(t, next.listen(t), nil), "", "shop", "account=ann hits=7")
-		next.awaitReports(t)
-		return next.balance(annsAccount)
-	}
-	if balance := balanceAfter(true); balance != `"-7"` {
-		t.Errorf("though the file was deleted, the balance is %s", balance)
-	}
-	knownbug.Expect(t, "An edge can charge reports that were charged by hand in the last hour.", `^"-14"$`, func() error {
-		if balance := balanceAfter(false); balance != `"-7"` {
-			return errors.New(balance)
-		}
-		return nil
-	})
 }
 
 func TestLeftReportsGoOnlyToAStoreWithAGroupOfTheirs(t *testing.T) {

@@ -28,6 +28,8 @@ type sum struct {
 	Sent bool
 	// Logged means that the process which left it has told the operator of it.
 	Logged bool
+	// KeepMs is the life of its receipt, if it has a name.
+	KeepMs int64
 
 	serial uint64
 	// isStuck means that it is a budget's, and that a cluster which answers lacks the room or the right for it.
@@ -40,6 +42,8 @@ type sumID struct {
 	// Window counts a fixed window's periods since the epoch, or a sliding one's steps.
 	Window int64
 	Store  storeID
+	// Name is empty until a budget's sum is left by a stopping edge. See receipt.go.
+	Name string
 	// inherited means that they came to an earlier process.
 	inherited bool
 }
@@ -96,7 +100,20 @@ func (s *sum) lapse(now time.Time) {
 
 func (s *sum) bytes() int { return sumBytes*(1+len(s.Sources)) + 2*len(s.ID.Target) }
 
-func (s *sum) command() command.Command { return appendAlone(nil, s.Op, s.Sources) }
+func (s *sum) command() command.Command {
+	if s.ID.Name != "" {
+		return s.closing()
+	}
+	return appendAlone(nil, s.Op, s.Sources)
+}
+
+// commandAsSent has the keys as the backend knows them.
+func (s *sum) commandAsSent(backend submit.Backend) command.Command {
+	if byDomain, ok := backend.(ByDomain); ok {
+		return byDomain.asSent(s.command())
+	}
+	return s.command()
+}
 
 // look is a read that goes wherever the command does.
 func (s *sum) look() command.Command {
@@ -111,18 +128,22 @@ func (s *sum) isBudget() bool { return s.Op.Kind == command.KindDebit }
 
 func (s *sum) noteRefusal(err error) { s.isStuck = s.isBudget() && lasts(err) && !isHurried(err) }
 
-// shownKey lets an operator charge a budget by hand. It names its counters as TH.SPEND does, and as the backend knows them.
+// shown has the fields of a line in the log that let an operator charge a budget by hand.
+func (s *sum) shown(backend submit.Backend) []any {
+	if s.ID.Name != "" {
+		return []any{"domain", s.Domain, "command", s.shownCommand(backend)}
+	}
+	return []any{"domain", s.Domain, "key", s.shownKey(backend), "hits", s.Op.N}
+}
+
+// shownKey names a budget's counters as TH.SPEND does.
 // The key of a rate limit is of no such use, and may hold a visitor's secret.
 func (s *sum) shownKey(backend submit.Backend) string {
 	if !s.isBudget() {
 		return "(a rate limit)"
 	}
-	cmd := s.command()
-	if byDomain, ok := backend.(ByDomain); ok {
-		cmd = byDomain.asSent(cmd)
-	}
 	var counters []string
-	for op := range cmd.Ops() {
+	for op := range s.commandAsSent(backend).Ops() {
 		counter := string(op.Key)
 		if op.UsesBooks() {
 			counter += " PLAN " + string(op.Facts)
