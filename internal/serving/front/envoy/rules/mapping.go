@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 
 	"go.yaml.in/yaml/v3"
 
@@ -55,9 +56,40 @@ func (p *parser) mapping(n *yaml.Node, known ...string) mapping {
 			m.warn(name, "is blank, and is taken to be left out")
 		} else if form.InCurlyQuotes(m.get(name)) {
 			m.warn(name, form.CurlyQuotes)
+		} else if r, found := invisibleIn(resolve(m.get(name)).Value); found {
+			m.warn(name, "has the invisible character %U (%s), and matches only text that has it too", r, nameOf(r))
 		}
 	}
 	return m
+}
+
+// invisibleIn finds a character that a web page, a template or a YAML block has left in a text.
+func invisibleIn(text string) (r rune, found bool) {
+	if strings.Trim(text, " ") != text {
+		return ' ', true
+	}
+	for _, r := range text {
+		if !unicode.IsPrint(r) || unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector) {
+			return r, true
+		}
+	}
+	return 0, false
+}
+
+func nameOf(invisible rune) string {
+	switch invisible {
+	case ' ':
+		return "a space at one end"
+	case '\n':
+		return "a line break; a block that begins with > or | ends with one, unless it begins with >- or |-"
+	case '\t':
+		return "a tab"
+	case '\u00a0':
+		return "a no-break space"
+	case '\u200b':
+		return "a zero-width space"
+	}
+	return "type the text again"
 }
 
 func resolve(n *yaml.Node) *yaml.Node {

@@ -117,6 +117,13 @@ func TestWhatHasNoEffectOrIsGuessedGetsAWarning(t *testing.T) {
 		list + "- key: a*":                     "3: key is matched as it is written",
 		list + "- key: a\n  shadow_mode: true": "4: shadow_mode has no effect without a rate_limit",
 
+		list + "- key: a\n  value: /login\u00a0":    "4: value has the invisible character U+00A0 (a no-break space)",
+		list + "- key: a\n  value: \u200b/login":    "4: value has the invisible character U+200B",
+		list + "- key: a\n  value: >\n    /login\n": "4: value has the invisible character U+000A (a line break",
+		list + "- key: a\n  value: '/login '":       "4: value has the invisible character U+0020",
+		list + "- key: us\u00ader":                  "3: key has the invisible character U+00AD",
+		"domain: d\u2060":                           "1: domain has the invisible character U+2060",
+
 		limit + "unit: day":                                  "5: requests_per_unit is missing",
 		limit + "{unit: day, requests_per_unit: 010}":        "5: requests_per_unit begins with 0, so YAML reads 010 as 8",
 		limit + "{unlimited: true, requests_per_unit: 5}":    "5: requests_per_unit has no effect",
@@ -129,7 +136,7 @@ func TestWhatHasNoEffectOrIsGuessedGetsAWarning(t *testing.T) {
 			t.Errorf("%q:\ngot  %q\nwant odd.yaml:%s", text, set.Warnings, want)
 		}
 	}
-	clean := limit + "{name: n, unit: day, requests_per_unit: 0}\n- {key: vip, rate_limit: {unlimited: true, replaces: [{name: n}]}}"
+	clean := limit + "{name: n, unit: day, requests_per_unit: 0}\n- {key: vip, value: Zoë 李, rate_limit: {unlimited: true, replaces: [{name: n}]}}"
 	if warnings := mustParse(t, clean).Warnings; warnings != nil {
 		t.Errorf("a clean file got %q", warnings)
 	}
