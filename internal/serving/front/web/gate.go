@@ -2,10 +2,14 @@ package web
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
@@ -145,6 +149,10 @@ func readGate(r *http.Request) (op command.Op, refusal int, err error) {
 		// We might charge one, and the service behind the proxy believe another.
 		return op, 0, badRequest("the request must have the header %s only once", header)
 	}
+	hash := take("hash", strconv.FormatBool(name != "debit" && namesASecret.MatchString(header)))
+	if hash != "true" && hash != "false" {
+		return op, 0, badRequest(`"hash" must be true or false`)
+	}
 	// nginx's auth_request turns anything but 401 and 403 into a 500.
 	refusal = map[string]int{"429": http.StatusTooManyRequests, "403": http.StatusForbidden}[take("refuse_with", "429")]
 	if refusal == 0 {
@@ -157,13 +165,31 @@ func readGate(r *http.Request) (op command.Op, refusal int, err error) {
 		args[field] = json.RawMessage(query.Get(field))
 	}
 	op, err = operations[name].op(args)
-	op.Key = []byte(key + r.Header.Get(header))
+	op.Key = gateKey(key, r.Header.Get(header), hash == "true")
 	return op, refusal, err
 }
 
-// describeLimit writes the fields of draft-ietf-httpapi-ratelimit-headers.
+// namesASecret finds the headers whose values must not show in listings, events and backups.
+// A budget's key keeps its value all the same, since somebody has to top it up by that name.
+var namesASecret = regexp.MustCompile(`(?i)auth|cookie|key|token|secret|session|password|jwt`)
+
+// gateKey completes a key with a header's value, or with its hash. A value that is too
+// long gets that too, and so does one that could pass for the hash of another.
+func gateKey(start, value string, hash bool) []byte {
+	const mark = "#h"
+	if value != "" && (hash || len(start)+len(value) > command.MaxKeyBytes || strings.HasPrefix(value, mark)) {
+		return fmt.Appendf(nil, "%s%s%x", start, mark, sha256.Sum256([]byte(value)))
+	}
+	return []byte(start + value)
+}
+
+// maxFieldInteger is the largest in a structured field of HTTP.
+const maxFieldInteger = 999_999_999_999_999
+
+// describeLimit writes the fields of draft-ietf-httpapi-ratelimit-headers-12. Up to draft 11, a and w were called
+// r and t. Clients ignore the parameters that they do not know, so each finds its own.
 func describeLimit(header http.Header, op command.Op, verdict ask.Verdict) {
-	policy := fmt.Sprintf(`"default";q=%d`, op.Limit)
+	policy := fmt.Sprintf(`"default";q=%d`, min(op.Limit, maxFieldInteger))
 	if op.PeriodMs%1000 == 0 {
 		policy += fmt.Sprintf(";w=%d", op.PeriodMs/1000)
 	}
@@ -172,7 +198,7 @@ func describeLimit(header http.Header, op command.Op, verdict ask.Verdict) {
 	}
 	seconds := int64(verdict.Wait().Seconds())
 	header.Set("RateLimit-Policy", policy)
-	header.Set("RateLimit", fmt.Sprintf(`"default";r=%d;t=%d`, verdict.Left, seconds))
+	header.Set("RateLimit", fmt.Sprintf(`"default";r=%[1]d;t=%[2]d;a=%[1]d;w=%[2]d`, min(verdict.Left, maxFieldInteger), seconds))
 	if verdict.RetryAfterMs > 0 {
 		header.Set("Retry-After", fmt.Sprint(seconds))
 	}

@@ -447,6 +447,7 @@ paths:
         - {name: op, in: query, schema: {type: string, enum: [take, window, slide, debit], default: take}}
         - {name: key, in: query, description: "The key, or its start if header is given.", schema: {type: string}}
         - {name: header, in: query, description: The request header whose value completes the key., schema: {type: string}}
+        - {name: hash, in: query, description: "Puts #h and the value's SHA-256 in the key, in place of the value. It is the default for a rate limit whose header's name suggests a secret.", schema: {type: boolean}}
         - {name: "n", in: query, description: The cost. The default is 1., schema: {$ref: "#/components/schemas/Amount"}}
         - {name: limit, in: query, description: "For take, window and slide.", schema: {$ref: "#/components/schemas/Amount"}}
         - {name: period_ms, in: query, description: "For take, window and slide.", schema: {$ref: "#/components/schemas/Milliseconds"}}
@@ -509,8 +510,8 @@ components:
       description: The verdict. A debit has none of these headers.
       headers:
         RateLimit:
-          description: What remains, and the seconds until more does. A sliding window that still has room gives the seconds until all does.
-          schema: {type: string, pattern: '^"default";r=\d+;t=\d+$'}
+          description: What remains (a and r), and the seconds until more does (w and t). A sliding window that still has room gives the seconds until all does.
+          schema: {type: string, pattern: '^"default";r=\d+;t=\d+;a=\d+;w=\d+$'}
         RateLimit-Policy:
           description: The limit, and its period if that is whole seconds.
           schema: {type: string, pattern: '^"default";q=\d+(;w=\d+)?$'}

@@ -170,11 +170,11 @@ func TestGate(t *testing.T) {
 		status            int
 		limit, retryAfter string
 	}{
-		{"", 200, `"default";r=1;t=30`, ""},
-		{"", 200, `"default";r=0;t=30`, ""},
-		{"", 429, `"default";r=0;t=30`, "30"},
-		{"&refuse_with=403", 403, `"default";r=0;t=30`, "30"},
-		{"&n=3", 429, `"default";r=0;t=30`, ""},
+		{"", 200, `"default";r=1;t=30;a=1;w=30`, ""},
+		{"", 200, `"default";r=0;t=30;a=0;w=30`, ""},
+		{"", 429, `"default";r=0;t=30;a=0;w=30`, "30"},
+		{"&refuse_with=403", 403, `"default";r=0;t=30;a=0;w=30`, "30"},
+		{"&n=3", 429, `"default";r=0;t=30;a=0;w=30`, ""},
 	} {
 		got := f.expect(gate+want.query, want.status, `"granted"`, ann...)
 		if got.Get("RateLimit") != want.limit || got.Get("Retry-After") != want.retryAfter || got.Get("RateLimit-Policy") != `"default";q=2;w=60` {
