@@ -187,13 +187,7 @@ func (c *charging) probe(next func()) {
 			}
 		}
 	}
-	if len(probes) == 0 {
-		next()
-		return
-	}
-	c.progress.Asked(time.Now())
-	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) {
-		c.caller = c.caller.FromNow()
+	c.askAside(probes, func(replies []command.Reply) {
 		for i, reply := range replies {
 			err := probed[i].readProbe(reply)
 			if c.noteProgress(err); c.isVisitorsDoing(err) && !probed[i].over {
@@ -201,6 +195,21 @@ func (c *charging) probe(next func()) {
 			}
 		}
 		next()
+	})
+}
+
+// askAside is for commands that charge none of the call's hits. There are no replies if the user may not run them.
+func (c *charging) askAside(commands []command.Command, done func([]command.Reply)) {
+	if len(commands) == 0 || ask.Vet(c.caller.User, commands...) != nil {
+		done(nil)
+		return
+	}
+	caller := c.caller
+	caller.Persistent = false
+	c.progress.Asked(time.Now())
+	c.line.Ask(caller, commands, func(replies []command.Reply, _ error) {
+		c.caller = c.caller.FromNow()
+		done(replies)
 	})
 }
 

@@ -191,15 +191,19 @@ func (c *check) looksAtBan() bool {
 
 var kinds = [...]command.Kind{rules.Window: command.KindWindow, rules.Sliding: command.KindSlide, rules.Bucket: command.KindTake, rules.Budget: command.KindDebit}
 
-func (c *check) op() command.Op {
-	op := command.Op{
-		Kind:     kinds[c.Rule.Algorithm],
-		Key:      c.Key,
-		N:        c.hits,
-		Limit:    int64(c.Rule.Limit),
-		PeriodMs: c.Rule.Period.Milliseconds(),
-		Burst:    int64(c.Rule.Burst),
+func plainOp(rule *rules.Rule, key []byte, hits int64) command.Op {
+	return command.Op{
+		Kind:     kinds[rule.Algorithm],
+		Key:      key,
+		N:        hits,
+		Limit:    int64(rule.Limit),
+		PeriodMs: rule.Period.Milliseconds(),
+		Burst:    int64(rule.Burst),
 	}
+}
+
+func (c *check) op() command.Op {
+	op := plainOp(c.Rule, c.Key, c.hits)
 	switch {
 	case c.hits == 0 || c.looking: // a plain read, which commutes with other reads
 		op.N = 0
@@ -222,7 +226,7 @@ func (c *check) looksAheadOfReport() bool {
 
 // awaitsFirstReport reports whether such a look has found a limit that may have no key yet.
 func (c *check) awaitsFirstReport() bool {
-	return c.looksAheadOfReport() && c.err == nil && c.verdict.Left >= c.capacity()
+	return c.looksAheadOfReport() && c.err == nil && c.verdict.Left >= c.Rule.Capacity()
 }
 
 // isRefusedLook reports whether a look has refused the request. To the replicas it was only a read, and no report will follow.
@@ -261,13 +265,6 @@ func (c *check) readProbe(reply command.Reply) error {
 		return nil
 	}
 	return ask.Failure(reply)
-}
-
-func (c *check) capacity() int64 {
-	if c.Rule.Algorithm == rules.Bucket {
-		return int64(c.Rule.Burst)
-	}
-	return int64(c.Rule.Limit)
 }
 
 func (c *check) record(reply command.Reply) {

@@ -181,7 +181,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		response, err := answer(domain, checks)
 		h.finish(call, response, err)
 	}
-	c.start()
+	c.carryCounts(h.server.config.Now, c.start)
 }
 
 // shed answers a call of which no check will be run, by what its rules make of that.
@@ -307,7 +307,7 @@ func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check,
 // bytesOf is what a call holds once its request is forgotten.
 func bytesOf(checks []*check) (bytes int) {
 	for _, c := range checks {
-		bytes += checkBytes + keyCopies*len(c.Key)
+		bytes += (1 + len(c.Formers)) * (checkBytes + keyCopies*len(c.Key))
 	}
 	return bytes
 }

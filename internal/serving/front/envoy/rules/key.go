@@ -20,8 +20,8 @@ const maxKeyBytes = 512
 //
 // Values come from the public, so no two descriptors may share a key: whoever
 // could forge another's key could use up their quota. Separators inside names
-// and values are therefore escaped. The suffix keeps a rule whose algorithm or
-// period was edited away from state that meant something else.
+// and values are therefore escaped. The suffix keeps apart limits of
+// different kinds or periods on one descriptor; see edits.go.
 //
 // path holds the node that each entry picked, or is nil for an override.
 func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {

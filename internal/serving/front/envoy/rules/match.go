@@ -16,6 +16,8 @@ type Match struct {
 	Key []byte
 	// Sources take its place if the rule has any.
 	Sources []command.Source
+	// Formers may still have counts from before the rule was edited.
+	Formers []Former
 	// Label names the rule in metrics. Detail is the same with those of the
 	// request's values that the rule asks to show, so callers must bound how
 	// many different ones they keep. It is Label if those values are long, or not text.
@@ -38,6 +40,9 @@ func (d *Domain) Match(entries []Entry) (Match, bool) {
 	}
 	match := Match{Rule: at.rule, Key: makeKey(d.Name, entries, path, at.rule)}
 	match.Sources = at.rule.sourcesFor(match.Key, entries)
+	for _, edit := range at.rule.edits {
+		match.Formers = append(match.Formers, Former{edit, makeKey(d.Name, entries, path, edit.Before)})
+	}
 	match.Label, match.Detail = labels(entries, path)
 	return match, true
 }

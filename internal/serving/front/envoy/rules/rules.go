@@ -65,6 +65,8 @@ type Rule struct {
 	Shadow   bool             // counts, but never refuses
 	Quota    bool             // refuses only if every such rule on the request is exhausted
 	Metadata *structpb.Struct // handed to Envoy while the rule has room; may be nil
+
+	edits []Edit // the oldest first
 }
 
 // Multiply makes the period of a rule that is being built so many times as long.
