@@ -101,6 +101,7 @@ func TestLowerLayersKnowNothingOfHigherOnes(t *testing.T) {
 	g := read(t)
 	for pkg, forbidden := range map[string][]string{
 		"internal/state/command":        {"internal"},
+		"internal/state/account":        {"internal/state/quota", "internal/state/table", "internal/replication", "internal/serving"},
 		"internal/state/table":          {"internal/state/command", "internal/state/quota"},
 		"internal/state/quota":          {"internal/replication/paxos", "internal/replication/storage", "internal/state/script", "internal/process/auth", "internal/serving/front"},
 		"internal/replication/paxos":    {"internal/state/command", "internal/state/quota", "internal/state/table", "internal/replication/storage", "internal/replication/peer"},
