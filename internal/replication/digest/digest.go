@@ -172,21 +172,31 @@ func (j *Jury) AnyMerging(now time.Duration) bool {
 // writeGap is how far a peer's sum of writes was from ours, when they were last compared.
 // The two began at different moments, so it is seldom zero, but it must never change.
 type writeGap struct {
-	process, gap uint64
+	process, era, gap uint64
 }
 
-// WritesDiffer reports, once, that a peer has written something else than this replica since
+// Discrepancy says that a peer's sum of writes grew by another amount than ours, in the eras after From and up to To.
+type Discrepancy struct {
+	Peer     int
+	From, To uint64
+	// By is the peer's growth less ours. Peers that agree with each other have the same.
+	By uint64
+}
+
+// WritesDiffer reports, once, each peer that has written something else than this replica since
 // they were last compared. ours holds this replica's sums at the ends of its last few eras.
-func (j *Jury) WritesDiffer(ours []quota.WriteSum) (differ bool) {
+func (j *Jury) WritesDiffer(ours []quota.WriteSum) (found []Discrepancy) {
 	for id := range j.peers {
 		p := &j.peers[id]
 		at := slices.IndexFunc(ours, func(s quota.WriteSum) bool { return s.Era == p.Writes.Era })
 		if at < 0 || p.Writes.Era == 0 {
 			continue
 		}
-		now := writeGap{p.process, p.Writes.Sum - ours[at].Sum}
-		differ = differ || now.process == p.writeGap.process && now.gap != p.writeGap.gap
+		was, now := p.writeGap, writeGap{p.process, p.Writes.Era, p.Writes.Sum - ours[at].Sum}
+		if now.process == was.process && now.gap != was.gap {
+			found = append(found, Discrepancy{id, was.era, now.era, now.gap - was.gap})
+		}
 		p.writeGap = now
 	}
-	return differ
+	return found
 }

@@ -173,12 +173,13 @@ func (r *referee) compareWrites() {
 	if latest := r.executor.Summary().Writes; !slices.Contains(r.writes, latest) {
 		r.writes = append(r.writes[max(len(r.writes)-erasKept, 0):], latest)
 	}
-	if r.beacons.Digests.WritesDiffer(r.writes) {
+	for _, d := range r.beacons.Digests.WritesDiffer(r.writes) {
+		r.Log.Warn("a peer has written something else than this replica; a checkpoint will show whose state is wrong",
+			"peer", d.Peer, "after_era", d.From, "by_era", d.To, "difference", fmt.Sprintf("%016x", d.By), "base", r.paxos.Base())
 		r.trace.Print("saw a peer write something else")
 		r.suspicious = true
 	}
 	if r.suspicious && !r.saved.manager.Status().Active {
-		r.Log.Warn("a peer has written something else than this replica; a checkpoint will show whose state is wrong")
 		r.suspicious = false
 		r.await(r.barriers.wantCheckpoint())
 	}
