@@ -3,14 +3,9 @@ package faults
 import (
 	"io"
 	"net"
-	"os"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 func TestWhoMustAnswerAndWhoMustNot(t *testing.T) {
@@ -53,24 +48,6 @@ func TestMonitorObjects(t *testing.T) {
 		objections = 0
 		if step.see(); objections != step.objects {
 			t.Errorf("step %d: %d objections, want %d", i, objections, step.objects)
-		}
-	}
-}
-
-// The alarms are matched against logs, so a message that is worded anew would silence one.
-func TestAlarmsKnowTheStoresWords(t *testing.T) {
-	messages := []string{table.Damage("a key").Error(), checkpoint.ErrMemoryDiffers.Error()}
-	source, err := os.ReadFile("../../internal/replication/replica/digest.go")
-	logged := regexp.MustCompile(`Log\.(?:Error|Warn)\("(.*?)"`).FindAllSubmatch(source, -1)
-	if len(logged) == 0 {
-		t.Fatalf("the messages about states that differ have moved: %v", err)
-	}
-	for _, call := range logged {
-		messages = append(messages, string(call[1]))
-	}
-	for _, message := range messages {
-		if !alarms.MatchString("level=ERROR msg=" + message) {
-			t.Errorf("no alarm for %q", message)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"sync"
 	"time"
 
@@ -259,9 +258,6 @@ func (r *round) play(s Scenario) {
 	r.observeFor(r.upTo(r.Hold / 2))
 }
 
-// alarms are what no process may log. A replica whose state or memory has gone wrong mends itself, so only its log may show it.
-var alarms = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*(?i:differs? from)|.*memory has changed by itself|.*to be saved are damaged|.*has written something else).*`)
-
 func (r *round) judge() error {
 	audited := r.going()
 	r.scenario = "verdict"
@@ -276,9 +272,6 @@ func (r *round) judge() error {
 	r.cluster.Kill()
 	for _, p := range r.processes {
 		text, _ := os.ReadFile(p.LogPath)
-		if alarms.Match(text) {
-			r.broken("no process panics or diverges: %s logged %s", p.Name, alarms.Find(text))
-		}
 		if bytes.Contains(text, []byte(secretSuffix)) {
 			r.broken("no secret is logged: %s logged one", p.Name)
 		}
@@ -293,6 +286,9 @@ func (r *round) close() {
 	r.release(r.hung)
 	if r.cluster != nil {
 		r.cluster.Close()
+		if err := r.cluster.Alarms(); err != nil {
+			r.broken("no process panics or diverges: %v", err)
+		}
 	}
 	if r.network != nil {
 		r.network.Close()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
 	"github.com/tallyhouse/tallyhouse/workloads"
 )
@@ -30,11 +31,9 @@ func TestSizes(t *testing.T) {
 				}
 			}
 			dir := t.TempDir()
-			cluster, err := local.Start(t.Context(), local.Config{
+			cluster := localtest.Start(t, local.Config{
 				Binary: binary, Dir: dir, Replicas: size, Edges: 1, ServeFlags: leastBounds.flags(), Env: []string{"GOMAXPROCS=2"},
 			})
-			must(err)
-			defer cluster.Close()
 			l, err := hotLoad(dir, append(cluster.Addrs(), cluster.Edges[0].Addr))
 			must(err)
 			must(l.step(t.Context(), "load", workload.StepLoad))

@@ -51,6 +51,21 @@ func buildStore(t *testing.T) string {
 	return binary
 }
 
+func keptOnFailure(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "outside")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the logs and the folders are in %s", dir)
+		} else {
+			os.RemoveAll(dir)
+		}
+	})
+	return dir
+}
+
 func report(l *ledger.Ledger) string {
 	var text bytes.Buffer
 	l.Report(&text, 3)
@@ -60,7 +75,7 @@ func report(l *ledger.Ledger) string {
 func TestAShortRound(t *testing.T) {
 	r := shortRound(t, true, "^(kill-all|cut|bare-majorities|lost-replies|wipe|old-disk-after-reboots|lost-tail|restore-on-one|members-power-cut)$")
 	l := ledger.New(t.Output())
-	if err := r.play(t.TempDir(), l); err != nil {
+	if err := r.play(keptOnFailure(t), l); err != nil {
 		t.Fatal(err)
 	}
 	if len(l.Broken()) > 0 || l.Counted("episodes") != 9 {
@@ -79,7 +94,7 @@ func TestAShortRound(t *testing.T) {
 func TestARoundWithGroups(t *testing.T) {
 	r, l := shortRound(t, false, ""), ledger.New(t.Output())
 	r.withGroups = true
-	if err := r.play(t.TempDir(), l); err != nil {
+	if err := r.play(keptOnFailure(t), l); err != nil {
 		t.Fatal(err)
 	}
 	if len(l.Broken()) > 0 || l.Counted("episodes") != 3 || slices.ContainsFunc([]int{7, 25, 125, 140, 141, 151}, func(promise int) bool { return l.Checks(promise) == 0 }) {

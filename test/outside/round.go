@@ -61,11 +61,8 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 }
 
 func (r round) hasFailed(c *cluster.Cluster, l *ledger.Ledger) bool {
-	if !r.failFast {
-		return false
-	}
 	c.JudgeLogs()
-	return len(l.Broken()) > 0
+	return r.failFast && len(l.Broken()) > 0
 }
 
 // playEpisodes gives some of the round's episodes their part of its length.
@@ -94,7 +91,6 @@ func audit(c *cluster.Cluster, ld *load.Load, l *ledger.Ledger) {
 	ld.ReadBack()
 	c.Kill(cluster.Replicas...)
 	ld.RestoreBackups()
-	c.JudgeLogs()
 	c.CountStarts()
 	ld.Judge()
 }

@@ -1,6 +1,6 @@
 // Soak runs "tallyhouse bench" against a local cluster for a long time, breaks a
 // replica now and then, and measures every process from outside. It fails if an
-// answer is wrong, a bound is passed, or something that should be level grows.
+// answer is wrong, a process raises an alarm, a bound is passed, or something that should be level grows.
 //
 // Arguments after "--" go to bench. It needs Linux, for /proc.
 // journal/82-soak-runs.md has the recorded runs.
@@ -60,8 +60,9 @@ func main() {
 		err = run(ctx)
 	}
 	if err = errors.Join(err, report()); err != nil {
-		log.Fatal(err)
+		log.Fatalf("%v\nThe logs and the folders are in %s", err, *out)
 	}
+	discardFolders()
 }
 
 func run(ctx context.Context) error {
@@ -73,7 +74,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer discard(cluster)
+	defer cluster.Close()
 
 	// The first failure ends the run, and so does the end of the load.
 	ctx, finish := context.WithCancel(ctx)
@@ -81,6 +82,7 @@ func run(ctx context.Context) error {
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { return record(ctx, cluster) })
 	parts.Go(func() error { return injectFaults(ctx, cluster) })
+	parts.Go(func() error { return awaitAlarm(ctx, cluster) })
 	parts.Go(func() error { defer finish(); return bench(ctx, cluster) })
 	return errors.Join(parts.Wait(), allAlive(cluster))
 }
@@ -110,10 +112,23 @@ func allAlive(c *local.Cluster) error {
 	return nil
 }
 
-// discard ends the cluster and deletes its data. The logs stay.
-func discard(c *local.Cluster) {
-	c.Close()
-	for _, p := range c.Replicas {
-		os.RemoveAll(p.Dir)
+// awaitAlarm looks often, so that the replicas' logs of commands still have the cause, and once more when ctx ends.
+func awaitAlarm(ctx context.Context, c *local.Cluster) error {
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return c.Alarms()
+		case <-ticks:
+		}
+		if err := c.Alarms(); err != nil {
+			return err
+		}
+	}
+}
+
+// discardFolders deletes the replicas' data. The logs stay.
+func discardFolders() {
+	for id := range *replicas {
+		os.RemoveAll(inOut(fmt.Sprint("replica-", id)))
 	}
 }

@@ -47,7 +47,7 @@ func (t target) start(cores []int) (_ *site, err error) {
 	}
 	defer func() {
 		if err != nil {
-			s.close()
+			err = errors.Join(err, s.close())
 		}
 	}()
 	config := local.Config{Binary: *binary, Dir: s.dir, Replicas: 3, Edges: min(t.edgeCores, 1), Rules: filepath.Join(s.dir, "rules")}
@@ -70,11 +70,15 @@ func (t target) start(cores []int) (_ *site, err error) {
 	return s, s.Start(ctx)
 }
 
-func (s *site) close() {
+// close keeps the logs and the folders if a process has raised an alarm.
+func (s *site) close() error {
 	if s.Cluster != nil {
 		s.Close()
+		if err := s.Alarms(); err != nil {
+			return err
+		}
 	}
-	os.RemoveAll(s.dir)
+	return os.RemoveAll(s.dir)
 }
 
 // divide gives the edge its cores, the replicas a quarter of all but at most one each, and this process the rest.

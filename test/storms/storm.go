@@ -80,12 +80,12 @@ type outcome struct {
 }
 
 // play prints every start, and reports whether the storm ended.
-func (s storm) play(cores []int) (bool, error) {
+func (s storm) play(cores []int) (_ bool, err error) {
 	site, err := s.target.start(cores)
 	if err != nil {
 		return false, err
 	}
-	defer site.close()
+	defer func() { err = errors.Join(err, site.close()) }()
 	usual := *rate
 	if usual == 0 {
 		capacity, err := s.capacity(site)

@@ -86,9 +86,10 @@ func newCluster(config Config, dir string, l *ledger.Ledger, founders []int) *Cl
 	return c
 }
 
-// Close ends the processes, and leaves the folder.
+// Close ends the processes, judges the rest of their logs, and leaves the folder.
 func (c *Cluster) Close() {
 	c.Kill(slices.Concat(Everybody, Spares)...)
+	c.JudgeLogs()
 	c.network.Close()
 	os.RemoveAll(c.markers)
 }

@@ -19,9 +19,10 @@ import (
 // A process is a place in the cluster, which is filled by one start after another.
 type process struct {
 	launch.Slot
-	gag       talk.Gag
-	suspect   atomic.Bool  // an operator's mistake was made here, so it may exit
-	disturbed atomic.Int64 // when it last got a signal
+	gag         talk.Gag
+	suspect     atomic.Bool  // an operator's mistake was made here, so it may exit
+	disturbed   atomic.Int64 // when it last got a signal
+	judgedBytes int          // of its log
 	// These two are about the latest start.
 	doomed atomic.Bool // we have told it to end
 	frozen bool

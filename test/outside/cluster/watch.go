@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ func (c *Cluster) compareDigest(id int, digests *sync.Map) {
 
 var (
 	crashLine      = regexp.MustCompile(`(?m)^(panic|fatal error):.*`)
-	divergenceLine = regexp.MustCompile(`(?i)(differs? from|memory has changed by itself|has written something else).*`)
+	divergenceLine = regexp.MustCompile(`(?im)^.*(differs? from|memory has changed by itself|has written something else).*`)
 )
 
 // Log is all that a process has printed, in all its lives.
@@ -81,15 +82,41 @@ func (c *Cluster) Log(id int) []byte {
 	return log
 }
 
-// JudgeLogs looks for what no process may ever print.
+// JudgeLogs looks for what no process may ever print, in the lines that are new since its last call.
 func (c *Cluster) JudgeLogs() {
 	for id := range c.processes {
-		log := c.Log(id)
+		log := c.newLines(id)
 		crash, divergence := crashLine.Find(log), divergenceLine.Find(log)
 		c.ledger.Of(44, 84).Expect(crash == nil, "process %d says: %s", id, crash)
-		c.ledger.Of(8).Expect(divergence == nil, "process %d says: ... %s", id, divergence)
+		if !c.ledger.Of(8).Expect(divergence == nil, "process %d says: %s", id, divergence) {
+			c.keepFolders()
+		}
 		for user, secret := range c.secrets {
 			c.ledger.Of(86).Expect(!bytes.Contains(log, []byte(secret)), "process %d logs the secret of %s", id, user)
+		}
+	}
+}
+
+// newLines leaves an unfinished line to be read again.
+func (c *Cluster) newLines(id int) []byte {
+	p := &c.processes[id]
+	log := c.Log(id)[p.judgedBytes:]
+	p.judgedBytes += bytes.LastIndexByte(log, '\n') + 1
+	return log
+}
+
+// keepFolders copies the folders as they are at the first alarm, since later episodes wipe them.
+func (c *Cluster) keepFolders() {
+	if os.Mkdir(c.Path("at-the-alarm"), 0o700) != nil {
+		return
+	}
+	for _, id := range Machines {
+		files, _ := os.ReadDir(c.Data(id))
+		check(os.Mkdir(c.Path("at-the-alarm/data", id), 0o700))
+		for _, file := range files {
+			if contents, err := os.ReadFile(filepath.Join(c.Data(id), file.Name())); err == nil { // a running replica removes files
+				check(os.WriteFile(c.Path("at-the-alarm/data", id, "/", file.Name()), contents, 0o600))
+			}
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (p Promises) Expect(ok bool, format string, args ...any) bool {
 		}
 		failure := fmt.Sprintf("%.1fs, %s: %s", Now().Seconds(), l.episode, fmt.Sprintf(format, args...))
 		if len(l.failures[n]) == 0 {
-			fmt.Fprintf(l.out, "         broke P%d at %.400s\n", n, failure)
+			fmt.Fprintf(l.out, "         broke P%d at %.800s\n", n, failure)
 		}
 		l.failures[n] = append(l.failures[n], failure)
 	}

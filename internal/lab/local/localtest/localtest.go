@@ -5,7 +5,6 @@ package localtest
 import (
 	"context"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +26,7 @@ func Start(t testing.TB, config local.Config) *local.Cluster {
 }
 
 // New returns a cluster that is founded and not started. The test fails if any
-// of its processes panics or races, and a failed test shows their logs.
+// of its processes raises an alarm, and then keeps their logs and folders. Any failed test shows the logs' ends.
 func New(t testing.TB, config local.Config) *local.Cluster {
 	t.Helper()
 	if config.Binary == "" {
@@ -44,7 +43,7 @@ func New(t testing.TB, config local.Config) *local.Cluster {
 	}
 	t.Cleanup(func() {
 		c.Close()
-		reviewLogs(t, c)
+		reviewLogs(t, c, config.Dir)
 	})
 	return c
 }
@@ -56,18 +55,26 @@ func Context(t testing.TB) context.Context {
 	return ctx
 }
 
-func reviewLogs(t testing.TB, c *local.Cluster) {
-	for _, p := range c.Processes() {
-		log, _ := os.ReadFile(p.LogPath)
-		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "memory has changed by itself"} {
-			if _, after, found := strings.Cut("\n"+string(log), sign); found {
-				t.Errorf("%s: %s%.6000s", p.Name, sign, after)
-			}
-		}
+func reviewLogs(t testing.TB, c *local.Cluster, dir string) {
+	if err := c.Alarms(); err != nil {
+		t.Error(err)
+		keep(t, dir)
 	}
 	if t.Failed() {
 		for _, p := range c.Processes() {
 			t.Logf("%s's log ends:\n%s", p.Name, p.LogTail(25))
 		}
 	}
+}
+
+// keep copies a folder that would end with the test.
+func keep(t testing.TB, dir string) {
+	kept, err := os.MkdirTemp("", "alarm-")
+	if err == nil {
+		err = os.CopyFS(kept, os.DirFS(dir))
+	}
+	if err != nil {
+		t.Logf("cannot keep all of %s: %v", dir, err)
+	}
+	t.Logf("the logs and the folders are kept in %s", kept)
 }
