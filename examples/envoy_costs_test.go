@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,22 @@ func TestEnvoyChargesEveryRequestThatReachesTheService(t *testing.T) {
 	awaitValue(t, edge, "shop:tokens=gone", 1-1000)
 	awaitValue(t, edge, "shop:tokens=free", 1)
 	awaitValue(t, edge, "shop:tokens=refused", 0)
+}
+
+func TestEnvoyTellsWhenASpentAllowanceRenews(t *testing.T) {
+	needEnvoy(t)
+	t.Parallel()
+	rules := copyFile(t, "envoy/rules/shop.yaml", "charge: always", "charge: always\n      plan: small")
+	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Rules: filepath.Dir(rules)}).Edges[0]
+	e, _ := startEnvoy(t, edge)
+	today := restOfTheDay()
+	send("http://"+edge.HTTP+"/v1/plan", `{"name": "small", "allowance": 1, "every": "day"}`).expect(t, 200, "")
+	e.get("X-Team: red").expect(t, 200, "")
+	awaitValue(t, edge, "shop:tokens=red", 1-tokensEach)
+
+	r := e.get("X-Team: red", "X-Api-Key: ann").expect(t, 429, "")
+	r.expectHeader(t, "X-RateLimit-Remaining", "0")
+	r.expectSeconds(t, "X-RateLimit-Reset", today)
 }
 
 func TestEnvoyPassesOverAnEdgeThatHasLostTheReplicas(t *testing.T) {

@@ -61,6 +61,10 @@ func testEnvoy(t *testing.T, edge *local.Process) {
 	for _, status := range []int{200, 200, 429} {
 		e.get("X-Api-Key: staff-1", "X-Account: acme").expect(t, status, "")
 	}
+	// Bob's window has room, but that is no reason to come back.
+	if r := e.get("X-Api-Key: bob", "X-Account: acme").expect(t, 429, ""); r.header.Get("X-RateLimit-Remaining") != "" {
+		t.Errorf("an empty budget's refusal has the headers %v", r.header)
+	}
 	if reached.Load() != 7 {
 		t.Errorf("%d requests reached the service, want 7", reached.Load())
 	}
