@@ -87,7 +87,7 @@ static_resources:
                       rate_limit_service:
                         transport_api_version: V3
                         grpc_service:
-                          envoy_grpc: {cluster_name: tallyhouse_reports}
+                          envoy_grpc: {cluster_name: tallyhouse-reports}
                           retry_policy: *retries
                   - name: envoy.filters.http.router
                     typed_config:
@@ -117,11 +117,11 @@ static_resources:
                     socket_address: {address: 127.0.0.1, port_value: 9379}
 
     # The same edges with no health check, since one that has lost the replicas keeps reports for later.
-    - name: tallyhouse_reports
+    - name: tallyhouse-reports
       connect_timeout: 1s
       circuit_breakers: *breakers
       typed_extension_protocol_options: *http2
-      load_assignment: {cluster_name: tallyhouse_reports, endpoints: *edges}
+      load_assignment: {cluster_name: tallyhouse-reports, endpoints: *edges}
 
     - name: service
       load_assignment:
