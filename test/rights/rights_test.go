@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
 func commandsIn(list string) (all []string) {
@@ -73,38 +71,6 @@ func TestAScriptsDenialIsNotLaidToItsEdge(t *testing.T) {
 	err := natively(makeCall, frame.Program{Edge: "host:1", Instance: 1})(p, "reader", "DEL t:k")
 	if lines := p.newLines(); !isDenial(err) || len(lines) > 0 {
 		t.Errorf("the error is %v, and the lines are %v", err, lines)
-	}
-}
-
-// Such an edge does not look inside a transaction's reply.
-func TestDenialsBehindAnOldEdgeAreAuditedAndHideNoneOfItsOwn(t *testing.T) {
-	p, old := start(t, loadUsers(t)), frame.Program{Edge: "host:1"}
-	inTransaction := func(cmd string) command.Command {
-		return append(command.AppendGroup(nil, command.KindMulti, 1), makeCall(cmd)...)
-	}
-	for range 20 {
-		_ = natively(inTransaction, old)(p, "reader", "DEL t:k")
-	}
-	if lines := p.newLines(); len(lines) == 0 || lines[0].event != "denied" || lines[0].action != "for a client" {
-		t.Errorf("the lines are %v", lines)
-	}
-	err := natively(makeCall, frame.Program{})(p, "reader", "DEL t:k")
-	if lines := p.newLines(); !isDenial(err) || len(lines) != 1 {
-		t.Errorf("its user's own error is %v, and leaves the lines %v", err, lines)
-	}
-}
-
-func TestAStrangersScriptHasNoPlansBehindAnOldEdge(t *testing.T) {
-	p := start(t, loadUsers(t))
-	ofAStranger := func(cmd string) command.Command {
-		calls := script.Builder{Owner: command.OwnerOf("stranger")}
-		return calls.Eval([]byte(callArguments), words("t:k"), words(cmd), false)
-	}
-	for instance, isOld := range []bool{true, false} {
-		err := natively(ofAStranger, frame.Program{Edge: "host:1", Instance: uint64(instance)})(p, "root", "TH.SPEND t:k 1 PLAN pro")
-		if isDenial(err) != isOld {
-			t.Errorf("the edge is old: %v, and the error is %v", isOld, err)
-		}
 	}
 }
 

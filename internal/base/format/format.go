@@ -54,11 +54,11 @@ const Ten Number = 10
 // FirstKeyed is the earliest whose hashes have secret keys. A backup from before it is given some as it is restored.
 const FirstKeyed Number = 6
 
-// Range is the formats at which a release can run.
-type Range struct{ Oldest, Newest Number }
+// Range is the formats at which a release can run. In those below Served it recovers what was stored, and takes no command.
+type Range struct{ Oldest, Served, Newest Number }
 
 // Supported is this release's range. It must include the newest format of the release before.
-var Supported = Range{Oldest: First, Newest: Ten}
+var Supported = Range{Oldest: First, Served: Nine, Newest: Ten}
 
 // Has reports whether f is in the range.
 func (r Range) Has(f Number) bool { return r.Oldest <= f && f <= r.Newest }

@@ -40,8 +40,6 @@ const (
 	Drafted = "drafted a commit"
 	// Probed says that a proposer reads the names of a command for which it may lack room: read.
 	Probed = "probed a command's names"
-	// Stepped says that a proposer watches the keys that the next command sets: watch.
-	Stepped = "gave a SET its step"
 	// Spared: a command runs again without the tombstones of unknown holds, and with its pages packed, since there was no room.
 	Spared = "spared tombstones"
 	// Late says that a founder has found its cluster founded without it, and doubts its disk.

@@ -228,9 +228,9 @@ func forgetBesideAFollower(t *testing.T, goOn func(*world)) {
 }
 
 func TestAFollowerBesideVotersThatForgotManyTermsAgoInFormat8(t *testing.T) {
-	knownbug.Expect(t, "Until format 9 is activated, a follower can give up a history that the voters' old disks have forgotten.", "it ended with <nil>", func() error {
-		return forgetInFormat(t, format.Eight, func(w *world) { w.changeCoordinator(w.machines, 2*allTerms) })
-	})
+	if err := forgetInFormat(t, format.Eight, func(w *world) { w.changeCoordinator(w.machines, 2*allTerms) }); err != nil {
+		t.Error(err)
+	}
 }
 
 func forgetInFormat(t *testing.T, in format.Number, goOn func(*world)) error {

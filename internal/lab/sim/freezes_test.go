@@ -200,17 +200,10 @@ func TestATryThatLayInItsSocketThroughAFreezeIsNoNewCommand(t *testing.T) {
 	})
 }
 
-// In format 7 the question alone takes longer than a command may otherwise wait in the queue.
 func TestAKeyWithAnEndIsMadeOverRoundTripsOfMoreThanASecond(t *testing.T) {
-	makeKeysOverLongRoundTrips(t, format.First)
-	makeKeysOverLongRoundTrips(t, format.Eight)
-}
-
-func makeKeysOverLongRoundTrips(t *testing.T, f format.Number) {
 	for _, oneWay := range []time.Duration{300 * ms, 550 * ms, 1200 * ms} {
 		s := plainShape(3)
 		s.deadline = time.Second // as in production
-		s.foundedIn = f
 		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
 		result := w.run(1, func() {
 			w.healAll()

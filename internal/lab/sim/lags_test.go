@@ -28,9 +28,9 @@ func withLagTrialIn(t *testing.T, f format.Number, acts func(*lagTrial)) {
 	withShapedLagTrial(t, s, acts)
 }
 
-// inEachFormat is withLagTrial, whether a proposer asks for the time or leaves that to the votes.
+// inEachFormat is withLagTrial, in each format in which clients are served.
 func inEachFormat(t *testing.T, acts func(*lagTrial)) {
-	for f := format.Supported.Oldest; f <= format.Supported.Newest; f++ {
+	for f := format.Supported.Served; f <= format.Supported.Newest; f++ {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { withLagTrialIn(t, f, acts) })
 	}
 }
@@ -201,7 +201,6 @@ func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
 			t.runFor(5 * ms)
 			t.isolate(3)
 			t.isolate(4)
-			t.cutLate()
 			if barrierFirst {
 				stranded.process.do(func() { stranded.process.node.WantCheckpoint() })
 				t.runFor(5 * ms)

@@ -94,6 +94,9 @@ type machine struct {
 	release format.Number
 	// lacksNewest means that it runs the release before this one.
 	lacksNewest bool
+	// recoversOnly means that it takes no command in an old format, as the product does. Until that is set, a cluster that
+	// was founded in one stands in for the earlier releases, which fill the logs that this one must recover.
+	recoversOnly bool
 	// refusal is why its last process stopped, if that was for a format.
 	refusal *format.Error
 	// givenAway means that it is, or is about to be, of the child of a split.
@@ -103,6 +106,9 @@ type machine struct {
 func (m *machine) formats() format.Range {
 	if m.lacksNewest {
 		return format.Range{Oldest: format.Supported.Oldest, Newest: format.Supported.Newest - 1}
+	}
+	if m.w.foundingFormat() < format.Supported.Served && !m.recoversOnly {
+		return format.Range{Oldest: format.Supported.Oldest, Newest: format.Supported.Newest}
 	}
 	if m.release == 0 {
 		return format.Supported

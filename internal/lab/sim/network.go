@@ -3,8 +3,6 @@ package sim
 import (
 	"bytes"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // link is the way from one replica id to another.
@@ -23,7 +21,7 @@ func (w *world) send(from, to int, frame []byte) {
 	if w.tap != nil {
 		w.tap(from, to, frame)
 	}
-	if l.cut && !(w.now < w.questionsPassUntil && replica.IsQuestion(frame)) || w.chance(w.loss) {
+	if l.cut || w.chance(w.loss) {
 		return
 	}
 	frame = bytes.Clone(frame)
@@ -52,10 +50,6 @@ func (w *world) carry(l *link, deliver func()) {
 	l.arrivesAt = at
 	w.after(at-w.now, deliver)
 }
-
-// cutLate lets questions for the time through cut links for a moment. A command that has just been sent
-// then leaves its replica's queue and is stranded in its lane, as when a cut comes between the two.
-func (w *world) cutLate() { w.questionsPassUntil = w.now + 100*ms }
 
 // mend makes a link ordinary again.
 func (w *world) mend(from, to int) {

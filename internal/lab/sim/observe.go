@@ -73,12 +73,6 @@ func (p *process) observe(message string, values []any) {
 	case tracelog.Probed:
 		read := values[0].(command.Command)
 		p.w.oracle.submitted[identity(read)] = read.Mode() == command.ModeRead // a replica may make up nothing else
-	case tracelog.Stepped:
-		watch, onlyWatches := values[0].(command.Command), true
-		for op := range watch.Ops() {
-			onlyWatches = onlyWatches && op.Kind == command.KindWatch && op.N == 0
-		}
-		p.w.oracle.submitted[identity(watch)] = onlyWatches
 	case tracelog.Panicked:
 		if failure := values[0].(*quota.Panic); p.bug == nil && !p.loadPanics {
 			p.w.failf("replica %d: %w\n%s", p.id, failure, failure.Stack)

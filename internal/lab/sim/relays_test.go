@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 func TestANewDiskJoinsThoughALinkWasBrokenAllAlong(t *testing.T) {
@@ -94,14 +92,9 @@ func TestAColdStartInFormat8ThoughNobodyReachesAll(t *testing.T) {
 	shape.foundedIn = format.Eight
 	s := newStory(shape)
 	s.play(t, func() {
-		s.do("ask via 0 INCRBY k 1", "crash *", "cut 01 <> 3", "cut 2 <> 4", "start *", "wait 5s")
-		knownbug.Expect(t, "Until format 9 is activated, broken links can hold up a start.", "they answer nothing", func() error {
-			if !s.machines[2].ready() {
-				return errors.New("three sound replicas are connected, and they answer nothing")
-			}
-			return nil
-		})
-		s.do("mend 2 <> 4", "until ready 2", "ask via 2 GET k")
+		s.do("ask via 0 INCRBY k 1", "crash *", "cut 01 <> 3", "cut 2 <> 4")
+		s.installThisRelease()
+		s.do("start *", "wait 5s", "activate via 2", "until ready 2", "ask via 2 GET k")
 	})
 	requireLastLine(t, s, `GET k via 2: "1"`)
 }

@@ -176,9 +176,6 @@ func (l *learner) drafted(cmd, commit command.Command) {
 
 func (o *oracle) firstAppliedCommit(c *proposal) {
 	origins := o.origins[string(c.Command)]
-	if sets := setsInCommit(c.Command); sets != nil && o.submitted[identity(sets)] {
-		origins = []string{identity(sets)}
-	}
 	if len(origins) == 0 {
 		o.w.failf("%v was learned, and no runner had made it", c)
 	}

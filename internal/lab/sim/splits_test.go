@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -78,9 +77,9 @@ func TestManySmallDeltasKeepTheCatalogInItsRoom(t *testing.T) {
 	}
 }
 
-func TestVotersThatCanConcludeASplitRememberItsEndInFormat8(t *testing.T) {
+func TestAParentRemembersThatASplitHasYetToBeConcluded(t *testing.T) {
 	shape := plainShape(3)
-	shape.foundedIn, shape.moreCatalogBytes = format.Eight, 6<<10
+	shape.moreCatalogBytes = 6 << 10
 	s := &splits{changes: newChanges(shape, rand.New(rand.NewPCG(1, 0)), nil), calm: true}
 	result := s.run(1, func() {
 		s.rehearsals, s.children, s.groups, s.clients = rehearsals{}, map[uint64]*oracle{}, [][]*machine{s.machines}, new(clients)
@@ -90,7 +89,7 @@ func TestVotersThatCanConcludeASplitRememberItsEndInFormat8(t *testing.T) {
 			s.take(step, nil)
 		}
 		s.runFor(100 * ms)
-		if n := s.machines[0].process.node; n.Format() != format.Eight || !n.Ownership().Unconcluded() {
+		if n := s.machines[0].process.node; !n.Ownership().Unconcluded() {
 			t.Errorf("in format %d the slots are %+v", n.Format(), n.Ownership())
 		}
 	})

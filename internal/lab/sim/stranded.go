@@ -70,7 +70,6 @@ func (w *world) strandTries() {
 		w.after(strandAt, func() { o.sendOn(pick(w.rand, w.dial(victim), stuck.dial())) })
 	}
 	w.runFor(strandAt)
-	w.cutLate()
 	w.eachLink(func(from, to int) { w.links[from][to].cut = from == victim.id || to == victim.id })
 	if w.runFor(strandedFor - strandAt); w.chance(0.3) {
 		victim.kill()

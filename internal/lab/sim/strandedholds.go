@@ -72,7 +72,6 @@ func (w *world) strandReserves() {
 			c.send(e.reserve.args, e.reserve.command)
 		}
 	}
-	w.cutLate()
 	w.eachLink(func(from, to int) { w.links[from][to].cut = from == victim.id || to == victim.id })
 	for _, e := range errands {
 		do(e.reserve)

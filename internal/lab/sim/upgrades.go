@@ -33,10 +33,10 @@ type upgrade struct {
 	faultsLeft int
 }
 
-// earlierFormat is one of those before the newest. It draws from a stream of its own.
+// earlierFormat is one of those before the newest in which clients are served. It draws from a stream of its own.
 func earlierFormat(seed uint64) format.Number {
-	earlier := format.Supported.Newest - format.Supported.Oldest
-	return format.Supported.Oldest + format.Number(rand.New(rand.NewPCG(seed, 9)).UintN(uint(earlier)))
+	earlier := format.Supported.Newest - format.Supported.Served
+	return format.Supported.Served + format.Number(rand.New(rand.NewPCG(seed, 9)).UintN(uint(earlier)))
 }
 
 // runSeed is run for a campaign. The seed also decides in which format the cluster begins.
@@ -152,4 +152,11 @@ func (o *oracle) lastFormat(begun func(reign) bool) format.Number {
 		}
 	}
 	return f
+}
+
+// installThisRelease replaces the stand-ins for the releases that served an old format. It takes effect at each machine's next start.
+func (w *world) installThisRelease() {
+	for _, m := range w.machines {
+		m.recoversOnly = true
+	}
 }

@@ -96,9 +96,7 @@ type world struct {
 	trace       io.Writer
 	// tap, if set, sees every frame as it is sent.
 	tap func(from, to int, frame []byte)
-	// questionsPassUntil is from cutLate.
-	questionsPassUntil time.Duration
-	err                error
+	err error
 }
 
 func newWorld(s shape, rng *rand.Rand, trace io.Writer) *world {

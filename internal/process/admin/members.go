@@ -55,8 +55,6 @@ func (s *server) clientsMustFollow(r *http.Request) func(roster.Roster) error {
 		answers := client.Gather(r.Context(), addrs, 0)
 		objection, askedAt = r.Context().Err(), time.Now()
 		for _, c := range ours {
-			// One of release 0.2 that was given another name for this replica counts under both.
-			c.Connections = (c.Connections + 1) / 2
 			var unreached []string
 			for id, a := range answers {
 				if a.Report == nil {

@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 )
@@ -29,9 +28,6 @@ func TestAMoveIsRefusedForOneGoClientAmongMany(t *testing.T) {
 	if err := refusesMove(t, native.Caller{Connections: 100, Steady: 100}); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "A change of voters can cut off Go clients of version 0.2.", "the move was approved", func() error {
-		return refusesMove(t, native.Caller{Connections: 100})
-	})
 }
 
 func TestAMoveIsRefusedIfTheNextVotersCannotBeAskedAboutClients(t *testing.T) {

@@ -51,8 +51,6 @@ type Caller struct {
 	// User must be empty or a name from the users file, and never what a client typed:
 	// that may be a secret, and each name has an allowance.
 	User string
-	// ForClient means that it is an edge, which did this for some client of its own.
-	ForClient bool
 }
 
 // AddrOf converts one end of a TCP connection, without allocating.
@@ -106,13 +104,9 @@ func (l *Log) LoginFailed(c Caller, reason string) {
 	l.record(party{event: LoginFailed, network: networkOf(c.From.Addr())}, c, reason)
 }
 
-// Denied records that a user lacked the right to do something. An edge's clients cannot use up its user's own lines.
+// Denied records that a user lacked the right to do something.
 func (l *Log) Denied(c Caller, reason string) {
-	p := party{event: Denied, user: c.User}
-	if c.ForClient {
-		p.action = "for a client"
-	}
-	l.record(p, c, reason)
+	l.record(party{event: Denied, user: c.User}, c, reason)
 }
 
 // Admin records an action that changes or exposes much. The action must come from

@@ -60,39 +60,3 @@ func TestASpenderHasItsPlansOnlyInTheDatabasesThatAreListedForIt(t *testing.T) {
 		t.Errorf("database 16: %v", err)
 	}
 }
-
-func TestAFileWithoutPlanDatabasesMeansWhatItDidUntilTheUpgradeEnds(t *testing.T) {
-	spend := command.Spend{N: 1, Sources: []command.Source{{Key: append(command.DatabasePrefix(3), 'k'), Plan: []byte("pro")}}}.Append(nil)
-	for _, field := range []string{"", "plan_databases: [0],"} {
-		users := must(LoadUsers(usersFile(t, "{name: a, role: spend, plans: [pro], "+field+" secret_file: s}")))
-		for _, isPending := range []bool{true, false} {
-			users.FollowUpgrade(func() bool { return isPending })
-			if err := must(users.Authenticate("a", secret)).Allow(spend); (err == nil) != (isPending && field == "") {
-				t.Errorf("with %q, and the upgrade pending: %v, a spend in database 3 gets %v", field, isPending, err)
-			}
-		}
-	}
-}
-
-func TestACallThatAnOldEdgePassesOnHasItsClientsPlans(t *testing.T) {
-	edge := must(must(LoadUsers(usersFile(t,
-		"{name: edge, role: admin, secret_file: s}",
-		"{name: gateway, role: spend, prefixes: [], owns: ['own:'], plans: [free], secret_file: s}"))).Authenticate("edge", secret))
-	for client, want := range map[string]string{"gateway": "free", "edge": "*", "stranger": ""} {
-		if got := plansOfCall(edge, client); got != want {
-			t.Errorf("a call of %s has the plans %s", client, got)
-		}
-	}
-	if call := (command.Call{Owner: command.OwnerOf("stranger")}).Append(nil, nil); edge.ConfinePlans(call) != nil {
-		t.Error("an admin whom only a later edge knows has lost its plans")
-	}
-}
-
-func plansOfCall(edge *User, client string) string {
-	cmd := command.Call{Owner: command.OwnerOf(client)}.Append(nil, [][]byte{[]byte("own:k")})
-	if confined := edge.ConfineOldEdgesPlans(cmd); confined != nil {
-		cmd = confined
-	}
-	call, _ := cmd.Call()
-	return string(call.UsablePlans())
-}

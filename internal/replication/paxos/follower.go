@@ -1,6 +1,10 @@
 package paxos
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+)
 
 // A Node that is given nothing but excerpts of history never takes an incarnation, and so only learns. That
 // is a follower's. It has no Join by which to know its history, so it goes by the terms alone (witness.go).
@@ -17,6 +21,9 @@ func (n *Node) SharesHistory(s Witness) bool { return !n.differsInTerms(s) }
 func (n *Node) CanCompare(s Witness) bool {
 	if !n.forgetsBase(s) {
 		return true
+	}
+	if n.base.format < format.Nine { // in which none was noted
+		return false
 	}
 	later := 0
 	for _, t := range s.terms {

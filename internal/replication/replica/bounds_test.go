@@ -32,7 +32,7 @@ func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
 	n.beacons.Rooms.Assume(2, small.Machine.Room())
 	n.followRooms()
 	for u := &n.intake.unsettled; u.bytes <= small.LaneAddedBytes; u.bytes += quota.MaxAddedBytes(large.Decoded()) {
-		if _, held := u.holdBack(large.Decoded(), 0); held {
+		if _, held := u.holdBack(large.Decoded()); held {
 			return
 		}
 	}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // This file takes a replica from one format to the next. It keeps three rules:
@@ -94,6 +96,33 @@ func (a *applier) enterFormat(f format.Number) (supported bool) {
 	return true
 }
 
+// inOldFormat reports that the history is in a format in which this release takes no command. A founder's is in none yet.
+func (n *Node) inOldFormat() bool {
+	return n.standing != blank && n.paxos.Format() != 0 && n.paxos.Format() < n.Formats.Served
+}
+
+// awaitsActivation keeps clients out until the history has left the old formats.
+func (n voter) awaitsActivation() health.Reason {
+	if n.inOldFormat() {
+		return health.OldFormat
+	}
+	return health.None
+}
+
+// ErrEarlierRelease ends a replica in an old format. Its peer would take commands, by rules that this release no longer keeps.
+var ErrEarlierRelease = errors.New("this release cannot run beside an earlier one below format 9. Either put version 0.3 on this folder, " +
+	"upgrade the others to 0.3 and run 'tallyhouse activate 9', or stop every replica, start them all with this release, and activate")
+
+// stopBesideEarlierRelease follows a peer's beacon.
+func (n *Node) stopBesideEarlierRelease(peer int, b *beacon.Beacon) (stopped bool) {
+	if !n.inOldFormat() || n.Format() >= n.Formats.Served || b.NewestFormat >= format.Ten {
+		return false
+	}
+	n.trace.Print("met an earlier release in an old format")
+	n.stop(fmt.Errorf("the cluster is in format %d, and replica %d runs an earlier release: %w", n.Format(), peer, ErrEarlierRelease))
+	return true
+}
+
 // errNotActivatable marks the obstacles to an Activation that waiting will not remove.
 var errNotActivatable = errors.New("nothing has been changed")
 
@@ -130,7 +159,14 @@ func (a *Activation) Advance(n *Node) error {
 }
 
 // propose goes by the peers' last beacons. One that is rolled back at just this moment stops, by rule 3.
+// In an old format nobody is served meanwhile, so one that is away is not waited for.
 func (a *Activation) propose(n *Node) (obstacle error) {
+	if a.Format < n.Formats.Served {
+		return fmt.Errorf("no command is taken in format %d, so activate %d; %w", a.Format, n.Formats.Newest, errNotActivatable)
+	}
+	if n.Ownership().Stage() == slot.StageCeded {
+		return fmt.Errorf("%w; %w", slot.ErrUnfinished, errNotActivatable)
+	}
 	for f := range n.followers.All(n.now) {
 		if f.NewestFormat < a.Format {
 			return fmt.Errorf("the follower at %s does not have format %d, so upgrade it or stop it first; %w", f.Address, a.Format, errNotActivatable)
@@ -140,9 +176,13 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 		newest := n.Formats.Newest
 		if id != n.Protocol.ID {
 			news := n.beacons.News(id)
-			if newest = news.NewestFormat; !news.Voting || !n.paxos.Peer(id).Connected {
+			switch away := !news.Voting || !n.paxos.Peer(id).Connected; {
+			case away && n.inOldFormat():
+				continue
+			case away:
 				return fmt.Errorf("replica %d is not voting, and all must be: start it or replace it first", id)
 			}
+			newest = news.NewestFormat
 		}
 		if newest < a.Format {
 			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)

@@ -23,8 +23,8 @@ func sampleFrames() [][]byte {
 	n.Flush()
 	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, name, format.First, 0), 1)
 
-	news := appendHeader(nil, kindBeacon, name, format.First, 0)
-	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: digest.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news, format.First)
+	news := appendHeader(nil, kindBeacon, name, format.Eight, 0)
+	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: digest.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news, format.Eight)
 
 	request, piece := appendHeader(nil, kindStreamRequest, name, format.First, 0), appendHeader(nil, kindStreamPiece, name, format.First, 0)
 	(&catchup.Request{Slot: 1, StreamID: 42, Bytes: 99, Want: checkpoint.Want{First: 3, End: 4, Since: 10, Until: 20}}).Write(&request)

@@ -7,7 +7,7 @@ type Group struct {
 	Store    string   `json:"store"`
 	Slots    string   `json:"slots"`
 	Prefixes []string `json:"prefixes,omitempty"`
-	// Rank is slot.Ownership's. Release 0.2 tells of none.
+	// Rank is slot.Ownership's.
 	Rank uint64 `json:"rank,omitempty,string"`
 }
 

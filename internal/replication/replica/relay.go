@@ -9,7 +9,7 @@ import (
 )
 
 // A start may need more than a majority: every replica's vote after a reboot, or most of the others' word for a new disk.
-// So from format 9, a replica that has yet to join has a third stand in for a link that stays broken. To the two ends that is a
+// So a replica that has yet to join has a third stand in for a link that stays broken. To the two ends that is a
 // slow link, with no bulk data. It ends soon after the Join, since a member needs only a majority.
 // Members do the same if they lack that majority, and a replica with a lost disk waits for it.
 
@@ -81,7 +81,7 @@ func (n *Node) askForRelays() {
 	if n.now < r.dueAt || n.err != nil {
 		return
 	}
-	needless := r.dueAt == 0 || max(n.Format(), r.heardFormat) < format.Nine || !n.awaitsAJoin()
+	needless := r.dueAt == 0 || !n.peersKnowRelays() || !n.awaitsAJoin()
 	hasMajority := n.standing != blank && n.paxos.State().Member && n.paxos.HasMajority()
 	r.dueAt = n.now + n.Protocol.Timeouts.Dead
 	for to := range n.Protocol.Replicas {
@@ -93,6 +93,12 @@ func (n *Node) askForRelays() {
 			n.sendRound(to, n.sender.beginRelayed(to))
 		}
 	}
+}
+
+// peersKnowRelays is false among founders, who may be of any release. In an old format, no earlier release runs beside this one.
+func (n *Node) peersKnowRelays() bool {
+	heard := n.relays.heardFormat
+	return max(n.Format(), heard) >= format.Nine || n.inOldFormat() || heard != 0 && heard < n.Formats.Served
 }
 
 // awaitsAJoin reports that this replica has yet to join, or that a peer has whose disk is lost.

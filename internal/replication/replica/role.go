@@ -52,6 +52,10 @@ func (n voter) resign() {
 	}
 }
 
-func (n voter) refusal() health.Reason { return cmp.Or(n.readiness.obstacle(), n.awaitsRelease()) }
+func (n voter) refusal() health.Reason {
+	return cmp.Or(n.readiness.obstacle(), n.awaitsActivation(), n.awaitsRelease())
+}
 
-func (n voter) notReady() health.Reason { return cmp.Or(n.readiness.notReady(), n.awaitsRelease()) }
+func (n voter) notReady() health.Reason {
+	return cmp.Or(n.readiness.notReady(), n.awaitsActivation(), n.awaitsRelease())
+}

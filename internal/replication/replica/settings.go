@@ -121,8 +121,6 @@ type Handover struct {
 	fences []follow.Fence
 	// fenceAsks is how many more times each voter is to be asked for its own.
 	fenceAsks [paxos.MaxReplicas]int
-	// fenceTold is for the voters that cannot be asked.
-	fenceTold [paxos.MaxReplicas]telling
 }
 
 func (s *Settings) lone() bool { return s.Handover.Duties().Lone() }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -63,15 +62,17 @@ func (a *Amendment) Advance(n *Node) error {
 		return errStepProposed
 	case !n.barriers.orderly() || !n.room.forBatch():
 		return errors.New("this replica is not in touch with a working majority")
-	case n.paxos.Format() < follow.LeastFormat:
-		return fmt.Errorf("a split needs format %d: finish the upgrade with 'tallyhouse activate'; %w", follow.LeastFormat, ErrNoStep)
+	case n.paxos.Format() < format.Nine && a.ChildLost:
+		return fmt.Errorf("%w; %w", slot.ErrOldChild, ErrNoStep)
+	case n.paxos.Format() < format.Nine && n.Ownership().Stage() != slot.StageCeded && a.Verb != slot.VerbUndo && a.Verb != slot.VerbConclude:
+		return fmt.Errorf("no split begins below format 9: finish the upgrade with 'tallyhouse activate'; %w", ErrNoStep)
 	}
 	return a.propose(n)
 }
 
 func (a *Amendment) propose(n *Node) error {
 	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}}
-	step.KeepMembers, step.KeepFormer = a.KeepMembers && n.votersCanConclude(), n.paxos.Format() >= format.Nine
+	step.KeepMembers = a.KeepMembers
 	if a.Verb.NamesMembers() {
 		members, obstacle := a.gather(n)
 		if obstacle != nil {
@@ -89,16 +90,6 @@ func (a *Amendment) propose(n *Node) error {
 	a.proposer, a.position = n, n.paxos.ProposeAmendment(next.Encode(), int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
 	n.trace.Print("proposed to " + string(a.Verb))
 	return errStepProposed
-}
-
-// votersCanConclude reports that none is of release 0.2, which lacks that step.
-func (n *Node) votersCanConclude() bool {
-	for id := range n.Protocol.Replicas {
-		if id != n.Protocol.ID && max(n.paxos.Format(), n.beacons.News(id).NewestFormat) < format.Nine {
-			return false
-		}
-	}
-	return true
 }
 
 // gather returns the child's voters, once they are ready.

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
@@ -97,25 +96,10 @@ func (n *Node) askForFences(voter int, name lineage.Name) {
 	if n.standing == blank || !name.Complete() || name != n.Name() {
 		return
 	}
-	// Version 0.2 warns of such a frame. But a follower of 0.2 makes its voters seem as old, and nobody would then ask. So a new disk is told unasked.
-	mayWarn := max(n.Format(), n.beacons.News(voter).NewestFormat) < format.Nine
-	if disk := n.paxos.JoinedOn(voter); mayWarn && len(h.fences) > 0 && disk != h.fenceTold[voter].disk {
-		h.fenceTold[voter] = telling{disk, fenceTries}
-	}
-	tries := &h.fenceAsks[voter]
-	if mayWarn {
-		tries = &h.fenceTold[voter].tries
-	}
-	if *tries > 0 {
-		*tries--
+	if h.fenceAsks[voter] > 0 {
+		h.fenceAsks[voter]--
 		n.sender.sendFences(voter, h.fences)
 	}
-}
-
-// telling is how many more times a voter's disk is to be told of the fences.
-type telling struct {
-	disk  uint64
-	tries int
 }
 
 func (n *Node) hearFences(from int, fences []follow.Fence) {

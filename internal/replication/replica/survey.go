@@ -21,7 +21,7 @@ type SurveyAnswer struct {
 	Cluster uint64      `json:"cluster"`
 	ID      int         `json:"id"`
 	Survey  slot.Survey `json:"survey"`
-	// SawHolds means that it has looked for the holds that span slots, which release 0.2 does not.
+	// SawHolds means that it has looked for the holds that span slots. The split command of version 0.3 requires that.
 	SawHolds bool `json:"saw_holds"`
 }
 

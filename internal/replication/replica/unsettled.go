@@ -43,8 +43,8 @@ func (u *unsettledChanges) mayBeginBatch() bool { return u.bytes < u.laneBytes/4
 func (u *unsettledChanges) batchFull() bool     { return u.fillingBytes >= u.laneBytes/4 }
 
 // holdBack refuses a command that is larger than the lane's part, and has one wait that is larger than what is left of it.
-func (u *unsettledChanges) holdBack(c *command.Decoded, stepBytes int) (instead quota.Decision, held bool) {
-	left := u.mostBytes - u.bytes - u.fillingBytes - stepBytes
+func (u *unsettledChanges) holdBack(c *command.Decoded) (instead quota.Decision, held bool) {
+	left := u.mostBytes - u.bytes - u.fillingBytes
 	if left >= quota.MostAddedBytes || u.mostBytes == 0 {
 		return instead, false
 	}

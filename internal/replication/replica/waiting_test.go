@@ -25,7 +25,7 @@ type smallShares struct {
 func newSmallShares(t *testing.T) *smallShares { return newSmallSharesIn(t, format.Supported.Newest) }
 
 func inEachFormat(t *testing.T, test func(*testing.T, *smallShares)) {
-	for f := format.Supported.Oldest; f <= format.Supported.Newest; f++ {
+	for f := format.Supported.Served; f <= format.Supported.Newest; f++ {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { test(t, newSmallSharesIn(t, f)) })
 	}
 }
@@ -57,17 +57,17 @@ func (s *smallShares) send(replica int, name string, timeout time.Duration, comm
 	return source
 }
 
-// finish also waits for the bids to end.
+// finish also waits for the claims to end.
 func (s *smallShares) finish() string {
 	for s.unanswered > 0 {
 		s.step()
 	}
-	for until := s.now + 2*bidSpan; s.now < until; {
+	for until := s.now + longestWait; s.now < until; {
 		s.step()
 	}
 	for _, n := range s.nodes {
-		if bids := n.intake.admission.Bids(n.Stamp()); len(bids)+len(n.intake.waiting.leading)+n.lookups.bytes != 0 {
-			s.Errorf("replica %d still has the bids %v, and %d bytes", n.Protocol.ID, bids, n.lookups.bytes)
+		if waiting := len(n.intake.waiting.leading); waiting+n.lookups.bytes != 0 {
+			s.Errorf("at replica %d, %d sources and %d bytes still wait", n.Protocol.ID, waiting, n.lookups.bytes)
 		}
 	}
 	return strings.Join(s.replies, ", ")

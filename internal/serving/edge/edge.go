@@ -87,7 +87,6 @@ type Edge struct {
 	notReady    atomic.Value // a health.Reason
 	format      atomic.Uint32
 	chains      atomic.Bool
-	hasOldGroup atomic.Bool
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
 	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
 	// socket since before that, and be refused, so the edge does not yet say that it is ready.

@@ -30,8 +30,6 @@ type group struct {
 	// hangUp ends the life of the links of a group that the edge was not given.
 	life   context.Context
 	hangUp func()
-	// upgraded is the last cluster that was seen in format 9.
-	upgraded uint64
 }
 
 func checkAddresses(addresses []string) error {

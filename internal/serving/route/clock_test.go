@@ -1,12 +1,10 @@
 package route
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -48,22 +46,4 @@ func TestAGoClientsIDsAndHoldsGoByTheirOwnGroupsTime(t *testing.T) {
 			w.expect(w.sayAsGoClient("TH.RESERVE "+key+" h 1 1000"), "[1 1")
 		}
 	}
-}
-
-// An edge of release 0.2 tells of no group's own time, and a client of that release reads none.
-func TestAGoClientThatKnowsOnlyTheMedianTime(t *testing.T) {
-	w := newWorld(t, "")
-	w.groups[2].skew = 3 * time.Second
-	w.connect(0, 1, 2)
-	once := "TH.ONCE id 1000 INCR " + keys[2]
-	w.expect(w.sayAsGoClientKnowing(nil, once), "1")
-	w.run(1100 * time.Millisecond)
-	again := w.sayAsGoClientKnowing(nil, once)
-	w.run(20 * time.Millisecond)
-	knownbug.Expect(t, "With a Go client or an edge of version 0.2, ids go by other groups' time.", `has ended gets "1"`, func() error {
-		if got := w.replies[again]; got != "2" {
-			return fmt.Errorf("an id that has ended gets %q", got)
-		}
-		return nil
-	})
 }

@@ -284,12 +284,6 @@ func TestAPlanThatAFullGroupLacksCanBeDeleted(t *testing.T) {
 	w.await(w.submit(command.DeletePlan(pro).Append(nil)), "1")
 }
 
-func TestNoPlanIsChangedWhileOnlySomeGroupsKeepVersions(t *testing.T) {
-	w := newWorld(t, "")
-	w.groups[0].format, w.groups[1].format, w.groups[2].format = format.Eight, format.Nine, format.Eight
-	w.connect(0, 1, 2).await(w.submit(allow(5)), "TRYAGAIN only some groups")
-}
-
 func TestCopiesThatDifferAndHaveNoVersionsAreNotUsed(t *testing.T) {
 	w := newPlanned(t)
 	for i, g := range w.groups {

@@ -79,10 +79,6 @@ type attempts struct {
 
 func (cmd *pending) mayRun() bool { return !cmd.read && (cmd.open > 0 || cmd.doubtful) }
 
-func (cmd *pending) isChained() bool {
-	return cmd.chain != nil || command.Command(cmd.body).IsChained()
-}
-
 // ref points at a command, and notices when that has been answered.
 type ref struct {
 	command *pending

@@ -8,11 +8,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-func TestOnlyAReplicaInFormat9IsSentACallsPlans(t *testing.T) {
+func TestAReplicaIsSentACallsPlans(t *testing.T) {
 	keys := [][]byte{[]byte("k")}
 	bare := command.Call{Program: []byte("program")}.Append(nil, keys)
 	listing := command.Call{Program: []byte("program"), ListsPlans: true, Plans: command.NewPlanList("free")}.Append(nil, keys)
-	for f, want := range map[format.Number]command.Command{format.Eight: bare, format.Nine: listing} {
+	for f, want := range map[format.Number]command.Command{format.Nine: listing, format.Ten: listing} {
 		s := newScriptIn(t, f, Config{Replicas: 1})
 		s.submit(listing)
 		if _, sent, _ := s.waitForOne().command.Numbering(); len(sent) != len(want) || sent.Validate() != nil {
@@ -31,28 +31,5 @@ func TestAnEdgeWithGroupsIsSentACallsPlans(t *testing.T) {
 	_, sent, _ := s.waitForOne().command.Numbering()
 	if call, _ := sent.Call(); string(call.UsablePlans()) != "free" {
 		t.Errorf("the call has the plans %s", call.UsablePlans())
-	}
-}
-
-func TestNoLinkMakesAnUpgradedClusterPassForOld(t *testing.T) {
-	for f, want := range map[format.Number]bool{format.Eight: false, format.Nine: true} {
-		s := newScriptIn(t, f, Config{Replicas: 3})
-		if s.LinkUp(s.now, 0, Pong{Cluster: ourCluster}); s.MayHaveNine() != want {
-			t.Errorf("format %d is mistaken", f)
-		}
-	}
-	s := unlinked(t, 1)
-	if s.connectToEdges(6, 0); !s.MayHaveNine() {
-		t.Error("an edge with groups passes for an old cluster")
-	}
-}
-
-func TestAnOldEdgeThatTellsOfFormat9IsSentNoPlans(t *testing.T) {
-	s := unlinked(t, 1)
-	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(s.now), Ready: true, Cluster: ourCluster, Format: format.Nine, IsOldEdge: true})
-	s.submit(command.Call{ListsPlans: true, Plans: command.NewPlanList("free")}.Append(nil, [][]byte{[]byte("k")}))
-	_, sent, _ := s.waitForOne().command.Numbering()
-	if call, _ := sent.Call(); call.ListsPlans {
-		t.Error("it could not read the call")
 	}
 }

@@ -1,12 +1,9 @@
 package session
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -36,25 +33,4 @@ func TestARefusalInDoubtIsSettledInOneRoundTrip(t *testing.T) {
 			s.wantAnswer(tag, code)
 		}
 	}
-}
-
-func TestInFormat7NothingPilesUpBehindARefusalInDoubt(t *testing.T) {
-	s, tag, lost := refusedInDoubt(t, format.First, add("k"))
-	if again := s.takeOne(); again.command.IsChained() {
-		t.Fatalf("format 7 was sent %v", again.command)
-	}
-	s.submit(add("later"))
-	later := s.takeOne()
-	if later.numbering().Session == lost.numbering().Session {
-		t.Error("a later write was numbered behind it")
-	}
-	s.reply(later, ok)
-	s.wait(time.Second)
-	s.refuseAll(tag, command.CodeOOM)
-	knownbug.Expect(t, "Until format 8 is activated, a write that is due `OOM` can get `UNKNOWN` around a crash.", "got UNKNOWN", func() error {
-		if got := s.answers[tag]; got.Code() != command.CodeOOM {
-			return fmt.Errorf("it got %v", got)
-		}
-		return nil
-	})
 }

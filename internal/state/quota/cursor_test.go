@@ -37,22 +37,6 @@ func TestAListingGoesOnOnlyWhereItsStartHasBeenReached(t *testing.T) {
 	}
 }
 
-func TestAScanKeepsItsPlaceThroughAnActivation(t *testing.T) {
-	m := machineInEra(format.First, 5)
-	cursor, keys := m.Scan(0, 10)
-	if cursor>>placeBits != 0 {
-		t.Errorf("version 0.1 would take the cursor %x for the end", cursor)
-	}
-	m.SetFormat(format.Eight)
-	count := len(keys)
-	for ; cursor != 0; count += len(keys) {
-		cursor, keys = m.Scan(cursor, 10)
-	}
-	if count != 2000 {
-		t.Errorf("it showed %d keys", count)
-	}
-}
-
 func TestAShortenedCursorKeepsItsDateHoweverLongItsScanLasts(t *testing.T) {
 	const step = 1<<(shortEraBits-1) - 1
 	cursor, _ := machineInEra(format.Eight, step).Scan(0, 10)

@@ -175,10 +175,12 @@ func (m *Machine) ForgetEvents() {
 	}
 }
 
+var errNoFeed = errors.New("this store keeps no events")
+
 // ReadEvents does a short step of a reading.
 func (m *Machine) ReadEvents(r *events.Reading) error {
 	if !m.hasFeed() {
-		return events.ErrFormat7
+		return errNoFeed
 	}
 	err := m.feed.Read(r)
 	if errors.Is(err, events.ErrDamaged) {

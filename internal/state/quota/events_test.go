@@ -154,7 +154,7 @@ func TestFormat7SavesNoEvents(t *testing.T) {
 	for _, line := range []string{"debit k 1", "add j -1", "set i 1", "reserve i h 1 1"} {
 		apply(m, parse(line), epoch)
 	}
-	if m.Barrier(at(5)); feedEntryBytes(m) != 0 || m.ReadEvents(events.Query{}.Begin(0)) != events.ErrFormat7 {
+	if m.Barrier(at(5)); feedEntryBytes(m) != 0 || m.ReadEvents(events.Query{}.Begin(0)) != errNoFeed {
 		t.Errorf("it saves %v", entries(stateOf(m)))
 	}
 }

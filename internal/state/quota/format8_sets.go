@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// What a draft does about the SET of format 8, whose meaning it may not change.
+// What a draft does about the holds of format 8, which stay open in later formats.
 
 // borrowedBalances follows one command of a draft on counters that holds of format 8 have taken below zero.
 type borrowedBalances struct {

@@ -85,7 +85,12 @@ func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {
 	m := NewMachine(Config{Chunks: 2, OffHeap: true})
 	defer m.Close()
 	m.SetFormat(format.First)
-	slideList(t, m, 0, 900, 0)
+	whole := collection.Open(collection.Names, nil)
+	whole.Apply(collection.Edit{With: slices.Repeat([]collection.Entry{{Name: fmt.Appendf(nil, "%015d", 0)}}, 900)})
+	d := startOn(NewDraft(), m, epoch, []byte("log"))
+	d.Put([]byte("log"), EntryList, collection.Join(whole.Pages()), 0) // as format 7 stored every list
+	commit, _ := d.Commit(nil, parse("del log"), nil)
+	apply(m, commit, epoch)
 	m.SetFormat(format.Supported.Newest)
 	before := m.Footprint()
 	if slideList(t, m, 1, 0, 0) != needNothing {
@@ -103,14 +108,10 @@ func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {
 func TestEachNeedLeavesSomeOfASharesMarginForTheNext(t *testing.T) {
 	spend := command.Op{Key: []byte("customer")}
 	for _, share := range []int64{16 << 10, 64 << 10, 8 << 20} {
-		for _, c := range []struct {
-			format       format.Number
-			first, later need
-		}{
-			{format.Eight, needNew, needSmallGrowth}, {format.Nine, needNew, needSmallGrowth},
-			{format.Nine, needNew, needLargeGrowth}, {format.Nine, needLargeGrowth, needSmallGrowth}, {format.Nine, needSmallGrowth, needRenewal},
+		for _, c := range []struct{ first, later need }{
+			{needNew, needSmallGrowth}, {needNew, needLargeGrowth}, {needLargeGrowth, needSmallGrowth}, {needSmallGrowth, needRenewal},
 		} {
-			rule := claimingRule{format: c.format}
+			var rule claimingRule
 			if left := rule.limitFor(c.later, share) - rule.limitFor(c.first, share) - claim.StandingBytes(share); left < opGrowth(&spend).plus(booksFootprint(&spend)).MemoryBytes {
 				t.Errorf("%+v: of a share of %d, %d bytes are left", c, share, left)
 			}

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"testing"
@@ -101,24 +100,6 @@ func TestOpenHoldsAreRaisedAndClosedWhereNothingNewIsTaken(t *testing.T) {
 		if got, want := l.do(parse("debit a:budget 0")).String(), fmt.Sprintf("[1 %d]", 99999999-7*open); got != want {
 			t.Errorf("in a full %s, the budget is %s and not %s", room, got, want)
 		}
-	}
-}
-
-func TestFormat7TakesNoJointCommand(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
-	m.SetFormat(format.Eight - 1)
-	for _, line := range []string{
-		"hold r 9 window w 1 5 1000", "0#1/0 close r 9 debit b 1", "multi add b 1; close r 9 debit b 1",
-		"plan get p", "plan set p 1 0 9", "spend 0 b", "once r 9 all spend 1 b", "del b books", "slide s 1 5 1000",
-	} {
-		if d := decide(m.NewAdmission(0, 1), m, parse(line), new(Allotment), epoch); d.Propose != nil || !bytes.Equal(d.Refusal, command.NeedsUpgrade) {
-			t.Errorf("%s: %+v", line, d)
-		}
-	}
-	c := parse("close r 9 debit b 1")
-	commit, reply := drafted(draftOf(m, epoch, c), c)
-	if bytes.Contains(commit, c) || !bytes.Equal(reply, command.NeedsUpgrade) {
-		t.Errorf("in a script it gets %v, and makes %v", reply, commit)
 	}
 }
 

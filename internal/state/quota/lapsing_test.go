@@ -3,7 +3,6 @@ package quota
 import (
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -13,8 +12,8 @@ func TestAChargeThatHasLapsedChangesNothing(t *testing.T) {
 		op := command.Op{Kind: kind, Flags: command.FlagForce, Key: []byte("limit"), N: 5, Limit: 9, PeriodMs: 60_000}
 		alone := op.LapsingAt(int64(at(1000) / command.Millisecond)).Append(nil)
 		for _, c := range []command.Command{alone, groupOf(command.KindAll, debit, alone)} {
-			if err := c.Validate(); err != nil || !needsUpgrade(groupOf(command.KindMulti, c), format.Eight) || needsUpgrade(c, format.Nine) {
-				t.Fatalf("%v must be valid from format 9 on: %v", c, err)
+			if err := c.Validate(); err != nil {
+				t.Fatalf("%v must be valid: %v", c, err)
 			}
 			m := NewMachine(Config{Chunks: 1})
 			if reply := apply(m, c, at(1000)); string(reply) != string(command.Lapsed) || len(entries(stateOf(m))) > 0 {

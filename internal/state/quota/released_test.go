@@ -137,9 +137,6 @@ func recordHistory(t *testing.T, f format.Number, seed uint64) (r recording) {
 		if w.spends && i == 0 {
 			e.command = parse("plan set b 8 2 13")
 		}
-		if e.command != nil && needsUpgrade(e.command, f) {
-			continue
-		}
 		if e.command != nil && w.IntN(8) == 0 {
 			e.command, _ = drafted(draftOf(m, e.stamp, e.command), e.command)
 		}

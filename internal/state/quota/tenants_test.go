@@ -3,7 +3,6 @@ package quota
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 
@@ -65,16 +64,9 @@ func (l *lanes) grab(kind, prefix string, i *int) {
 
 func TestATenantGetsItsShareAndLittleMore(t *testing.T) {
 	t.Parallel()
-	requireShareAndLittleMore(t, newTenantsLanes)
-}
-
-func requireShareAndLittleMore(t *testing.T, newLanes func(*tenant.Set) *lanes) {
 	for kind, next := range grabs {
 		t.Run(kind, func(t *testing.T) {
-			l, i := newLanes(sharing(testShareBytes, "a:", "b:")), 0
-			if needsUpgrade(next(l.m, "a:", 1), l.m.format) {
-				t.Skip("this format does not have it")
-			}
+			l, i := newTenantsLanes(sharing(testShareBytes, "a:", "b:")), 0
 			l.do(parse("mset a:budget 1000000, b:budget 1000000"))
 			l.grab(kind, "a:", &i)
 			if used := l.usedBytes(0); used < testShareBytes-2000 || used > claim.Ceiling(testShareBytes) {
@@ -89,8 +81,8 @@ func requireShareAndLittleMore(t *testing.T, newLanes func(*tenant.Set) *lanes) 
 				}
 			}
 			for _, a := range l.admissions {
-				if slices.ContainsFunc(a.bids.inFlight, func(bytes int64) bool { return bytes != 0 }) || a.Accounts().Awaits(math.MaxUint64) {
-					t.Errorf("with nothing in flight, room is set aside: %v", a.bids.inFlight)
+				if a.Accounts().Awaits(math.MaxUint64) {
+					t.Error("with nothing in flight, room is set aside")
 				}
 			}
 		})

@@ -75,7 +75,7 @@ func TestAHoldOfAllowanceChangesNoReplyAboutTheBalance(t *testing.T) {
 }
 
 func TestAScriptCannotWriteBackWhatAHoldOfFormat8HasTaken(t *testing.T) {
-	for _, f := range []format.Number{format.Eight, format.Nine} {
+	for _, f := range []format.Number{format.Nine, format.Ten} {
 		m, local := quota.NewMachine(quota.Config{Chunks: 1}), new(Local)
 		run := func(args string) command.Reply {
 			return local.Run(m, new(Builder).Eval([]byte("return redis.call("+args+")"), [][]byte{[]byte("k"), []byte("h")}, nil, false), epoch)

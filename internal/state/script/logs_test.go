@@ -3,11 +3,8 @@ package script
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
@@ -127,33 +124,6 @@ func TestAUnionThatIsTooLargeNamesTheLimitOnWrites(t *testing.T) {
 	}
 	l.expect("ERR the writes and the reply of one command may take at most 65536 bytes and 1024 operations",
 		"return redis.call('zunionstore', KEYS[2], 1, KEYS[1])", "log copy")
-}
-
-func TestFormat7HasNoSetsAndNoPages(t *testing.T) {
-	l := newLogbook(t)
-	l.m.SetFormat(format.Eight - 1)
-	if got := l.eval("return redis.call('sadd', KEYS[1], 1)", "set"); !strings.HasPrefix(got, command.NeedsUpgrade.String()) {
-		t.Error(got)
-	}
-	if l.fill("rpush", "log", 1000); l.last.commit.NeedsFormat8() {
-		t.Error("version 0.1 could not read the commit")
-	}
-	const grow = "return redis.call('rpush', KEYS[1], string.rep('x', 1e4))"
-	l.expect("ERR a value may take at most 49152 bytes, until the upgrade to format 8 is finished", grow, "log")
-	l.m.SetFormat(format.Eight)
-	if l.expect("1001", grow, "log"); !l.last.commit.NeedsFormat8() {
-		t.Error("pages pass for format 7")
-	}
-}
-
-// Otherwise one script would count in two fields, by the release of the replica that ran it.
-func TestFormat7SpellsNumbersAsItsReleaseDid(t *testing.T) {
-	const script = `redis.call('zadd', KEYS[1], 0.1, 0.1) return redis.status_reply(table.concat(redis.call('zpopmin', KEYS[1]), ' '))`
-	l := newLogbook(t)
-	l.m.SetFormat(format.Eight - 1)
-	l.expect("0.10000000000000001 0.10000000000000001", script, "log")
-	l.m.SetFormat(format.Eight)
-	l.expect("0.1 0.1", script, "log")
 }
 
 // BenchmarkLog includes the machine's part. With many logs, none is in the runner's cache when its turn comes.

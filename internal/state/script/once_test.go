@@ -77,14 +77,10 @@ func TestAnIDRemembersAValueThatItsScriptLaterReplaced(t *testing.T) {
 	}
 }
 
-func TestAScriptsOnceShowsAStringOnlyFromFormat8On(t *testing.T) {
-	s := newOnceStore(t, format.First)
+func TestAScriptsOnceShowsAString(t *testing.T) {
+	s := newOnceStore(t, format.Supported.Newest)
 	once := scripted("SET k abc", "TH.ONCE id 60000 GET k")
-	if reply := s.run(once).String(); !strings.Contains(reply, "cannot wrap") {
-		t.Errorf("in format 7 it gives %s", reply)
-	}
-	s.m.SetFormat(format.Eight)
 	if reply := s.run(once).String(); reply != `"abc"` {
-		t.Errorf("in format 8 it gives %s", reply)
+		t.Errorf("it gives %s", reply)
 	}
 }

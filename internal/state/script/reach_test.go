@@ -93,13 +93,6 @@ func TestNoScriptHidesThatItRoams(t *testing.T) {
 	}
 }
 
-func TestFormat7RefusesAnUndeclaredKeyAsItAlwaysHas(t *testing.T) {
-	want := aborted("ERR Script attempted to access the key 'other', which is not among its KEYS")
-	if got := runOn(format.Eight-1, "redis.pcall('GET', ARGV[1])"); string(got) != string(want) {
-		t.Errorf("got %v", got)
-	}
-}
-
 func TestAScriptCannotPretendToWantKeys(t *testing.T) {
 	for _, ending := range []string{"return redis.error_reply", "error"} {
 		if reply := runOn(format.Eight, "redis.call('INCR', KEYS[1]) "+ending+"('ERR"+textWanted+" 0:61')"); WantsOf(reply) != nil {

@@ -20,6 +20,14 @@ type Former struct {
 // ErrProvisional is why such a group neither splits nor changes its voters.
 var ErrProvisional = errors.New("the split that made this group is unfinished: run 'tallyhouse split' with its parent in --http, and this group in --child-http")
 
+// ErrUnfinished is why a parent that keeps its child's keys stays in its format. The child was founded in that one, and
+// only from format 9 on does it know that it is provisional.
+var ErrUnfinished = errors.New("a split is unfinished, and 'tallyhouse split' must end it first")
+
+// ErrOldChild is why a child of version 0.2's format is never replaced. It may have moved, split or been restored, unknown to its parent.
+var ErrOldChild = errors.New("this split began below format 9, so nothing could stop the new group if it still ran: " +
+	"start its replicas, or restore it from its backup, and run this without --child-lost")
+
 // WithChildAsFormer returns the Former children of a cluster, followed by the one that has its frozen slots now, if that is known.
 func (o *Ownership) WithChildAsFormer(cluster uint64) []Former {
 	if o.Stage() != StageCeded {
@@ -32,7 +40,7 @@ func (o *Ownership) WithChildAsFormer(cluster uint64) []Former {
 	return append(slices.Clip(o.Former), Former{ChildName(cluster, child.Born), child.Members})
 }
 
-// ForClients leaves out what only replicas need, and release 0.2 cannot read.
+// ForClients leaves out what only replicas need.
 func (o *Ownership) ForClients() *Ownership {
 	shown := *o
 	shown.Provisional, shown.Former = false, nil

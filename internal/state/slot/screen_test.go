@@ -36,10 +36,9 @@ func TestAUserWithManyPrefixesIsShownNoOthers(t *testing.T) {
 	for i := range 1000 {
 		own = append(own, fmt.Sprintf("own%d:", i))
 	}
-	for _, shown := range []*Ownership{o.Screened(own), o.Screened(own).Unmarked()} {
-		got, err := ParseOwnership(shown.Encode())
-		if err != nil || slices.Contains(got.Prefixes, "secret:") || !got.KeepsTogether([]byte("own7:")) || !got.Knows("own999:") {
-			t.Errorf("the user is shown %.100q: %v", shown.Encode(), err)
-		}
+	shown := o.Screened(own)
+	got, err := ParseOwnership(shown.Encode())
+	if err != nil || slices.Contains(got.Prefixes, "secret:") || !got.KeepsTogether([]byte("own7:")) || !got.Knows("own999:") {
+		t.Errorf("the user is shown %.100q: %v", shown.Encode(), err)
 	}
 }

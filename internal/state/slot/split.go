@@ -149,8 +149,8 @@ type Step struct {
 	// Prefixes are for VerbCount.
 	Prefixes []string
 	Child    Child
-	// KeepMembers is for VerbRelease, and KeepFormer for VerbReplace.
-	KeepMembers, KeepFormer bool
+	// KeepMembers is for VerbRelease.
+	KeepMembers bool
 }
 
 // After returns the ownership that follows a step, or why that cannot be taken.
@@ -182,9 +182,7 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 			err = fmt.Errorf("the edges were told of %q, and the followers now listen at %q", child.Addresses, step.Child.Addresses)
 		}
 	case VerbReplace:
-		if step.KeepFormer {
-			next.Former = o.WithChildAsFormer(step.Cluster)
-		}
+		next.Former = o.WithChildAsFormer(step.Cluster)
 		child.Born, child.Addresses, child.Members = next.Version, step.Child.Addresses, step.Child.Members
 	case VerbRelease:
 		child.State, next.Former = Released, nil

@@ -59,7 +59,7 @@ func longCommand() command.Command {
 // hoard repeats a frame and reads nothing. It returns how much the server took.
 func hoard(t *testing.T, s *Server, said []byte) (sent int, served <-chan error) {
 	conn, served := serve(t, s, everyone)
-	conn.Write(frame.Append(nil, frame.Hello, nil, frame.Version))
+	conn.Write(ourHello())
 	conn.SetWriteDeadline(time.Now().Add(time.Millisecond))
 	for sent < 64<<20 {
 		n, err := conn.Write(said)

@@ -31,7 +31,7 @@ func (*recording) SetWriteDeadline(time.Time) error { return nil }
 // Whatever a client says, no invalid command reaches the backend (the mirror
 // would panic), and the server says only whole frames.
 func FuzzServer(f *testing.F) {
-	seed := frame.Append(nil, frame.Hello, nil, frame.Version)
+	seed := ourHello()
 	seed = frame.Append(seed, frame.Commands, submit.Pack(nil).Append(1, get("k")).Append(2, []byte{0xff}), 500)
 	seed = frame.Append(frame.Append(frame.Append(seed, frame.Ping, nil), frame.Scan, nil, 1, 0, 10), frame.Count, nil, 2)
 	f.Add(seed, uint8(3))

@@ -26,7 +26,7 @@ func TestUnreadKeyUpdatesStayInsideTheAllowance(t *testing.T) {
 	_, s := authtest.Handshake(t, near, certificate.Client)
 
 	longPing := append(binary.LittleEndian.AppendUint32(nil, frame.MaxPayloadBytes), byte(frame.Ping))
-	records := s.Data(s.Data(nil, frame.Append(nil, frame.Hello, nil, frame.Version)...), longPing...)
+	records := s.Data(s.Data(nil, ourHello()...), longPing...)
 	for range 3000 {
 		records = s.Data(s.UpdateKey(records), 0)
 	}

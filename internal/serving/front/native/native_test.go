@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func (mirror) List(context.Context, command.Listing) (uint64, [][]byte, error) {
 func (mirror) Keys(context.Context) (int64, error)                             { return 0, errors.New("cannot count") }
 
 func (mirror) Events(context.Context, events.Query) (events.Page, error) {
-	return events.Page{}, events.ErrFormat7
+	return events.Page{}, errors.New("no events")
 }
 
 func (mirror) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byte, error) {
@@ -207,7 +208,7 @@ func TestBrowsingReportsFailures(t *testing.T) {
 }
 
 func TestBrokenRulesGetAGoodbye(t *testing.T) {
-	hello := frame.Append(nil, frame.Hello, nil, frame.Version)[: frame.HeaderBytes+1 : frame.HeaderBytes+1]
+	hello := slices.Clip(ourHello())
 	for name, input := range map[string][]byte{
 		"no hello":     frame.Append(nil, frame.Ping, nil),
 		"old version":  frame.Append(nil, frame.Hello, nil, 0),
@@ -233,7 +234,7 @@ func TestBrokenRulesGetAGoodbye(t *testing.T) {
 
 func TestNewerClientIsOfferedOurVersion(t *testing.T) {
 	conn, _ := serve(t, server, everyone)
-	conn.Write(frame.Append(nil, frame.Hello, []byte("more to come"), frame.Version+1))
+	conn.Write(frame.Append(nil, frame.Hello, append(frame.Program{Instance: 1}.Encode(), "more to come"...), frame.Version+1))
 	if k, payload, err := frame.NewReader(conn).Next(); err != nil || k != frame.Hello || payload[0] != frame.Version {
 		t.Errorf("got frame %d, %x, %v", k, payload, err)
 	}
@@ -257,4 +258,8 @@ func TestAPacksDateReachesTheBackend(t *testing.T) {
 			t.Errorf("got %+v; want %+v", got, want)
 		}
 	}
+}
+
+func ourHello() []byte {
+	return frame.Append(nil, frame.Hello, frame.Program{Instance: 1}.Encode(), frame.Version)
 }

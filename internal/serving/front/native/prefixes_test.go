@@ -1,12 +1,11 @@
 package native
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -26,19 +25,11 @@ func prefixesForShop(t *testing.T, f format.Number) []string {
 	return (<-l.pongs).Ownership.Prefixes
 }
 
-func TestATenantIsToldNoOtherTenantsPrefixInFormat8(t *testing.T) {
-	told := prefixesForShop(t, format.Eight)
-	knownbug.Expect(t, "Until format 9 is activated, any user can learn the prefixes that are kept together.", "globex:", func() error {
-		if slices.Contains(told, "globex:") {
-			return fmt.Errorf("a reader of shop: was told %q", told)
+func TestATenantIsToldNoOtherTenantsPrefixInAnyFormat(t *testing.T) {
+	for f := format.First; f <= format.Supported.Newest; f++ {
+		told := prefixesForShop(t, f)
+		if !slices.Contains(told, "shop:") || slices.ContainsFunc(told, func(prefix string) bool { return strings.Contains(prefix, "globex") }) {
+			t.Errorf("in format %d a reader of shop: was told %q", f, told)
 		}
-		return nil
-	})
-}
-
-func TestATenantIsToldNoOtherTenantsPrefix(t *testing.T) {
-	told := prefixesForShop(t, format.Nine)
-	if !slices.Equal(told, []string{"shop:"}) { // its hello has no instance, like that of release 0.2
-		t.Errorf("a reader of shop: was told %q", told)
 	}
 }

@@ -1,15 +1,10 @@
 package native
 
 import (
-	"bytes"
-	"errors"
 	"sync/atomic"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
-	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -77,30 +72,5 @@ func TestAnEdgeHangsUpOnceAGroupHasBeenRestored(t *testing.T) {
 	case <-l.replies:
 		t.Error("a retry would follow it into the restored group")
 	case <-l.ended:
-	}
-}
-
-func TestAGroupForgetsNoIDForAClientThatKnowsOfNoOthers(t *testing.T) {
-	group := &Server{Presence: func() *submit.Presence { return &submit.Presence{Ownership: halfOfAStore(0)} }}
-	forget := command.Op{Kind: command.KindForget, Key: []byte("id")}.Append(nil)
-	for version, want := range map[uint64]error{frame.OldestVersion: errKnowsNoGroups, frame.Version: nil} {
-		if err := (&serverConn{Server: group, version: version, user: everyone}).vet(forget); !errors.Is(err, want) {
-			t.Errorf("version %d gets %v", version, err)
-		}
-	}
-}
-
-func TestAClientOfTheFirstReleaseIsShownNoJointHold(t *testing.T) {
-	store := submittest.New(submittest.Options{})
-	for _, line := range []string{"SET budget 9", "TH.HOLD call 60000 DEBIT budget 1"} {
-		words := bytes.Fields([]byte(line))
-		cmd, _ := new(syntax.Translator).Translate(syntax.Lookup(words[0]), words[1:], nil)
-		store.Do(cmd)
-	}
-	for version, want := range map[uint64]error{frame.OldestVersion: errKnowsNoJointHolds, frame.Version: nil} {
-		c := &serverConn{Server: &Server{Browser: store}, version: version, user: everyone}
-		if page := c.list(t.Context(), command.Listing{Of: command.Holds, Count: 100}); page.err != want {
-			t.Errorf("version %d gets %v", version, page.err)
-		}
 	}
 }

@@ -2,7 +2,6 @@ package native
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +19,7 @@ type Caller struct {
 	frame.Program
 	// Connections counts each edge or client once, though it may reach one machine as a member of two groups.
 	Connections int `json:"connections"`
-	// Steady counts those of them that can be told apart, and have been connected for long enough to have dialled any other member.
+	// Steady counts those of them that have been connected for long enough to have dialled any other member.
 	Steady int `json:"steady,omitempty"`
 }
 
@@ -37,7 +36,7 @@ type Roster struct {
 
 type instances map[uint64]*visit
 
-// visit lasts while an instance has connections. Its since is zero if the instance has named no number.
+// visit lasts while an instance has connections.
 type visit struct {
 	connections int
 	since       time.Time
@@ -45,7 +44,7 @@ type visit struct {
 
 func (all instances) steady() (count int) {
 	for _, v := range all {
-		if !v.since.IsZero() && time.Since(v.since) >= timeouts.SteadyCaller {
+		if time.Since(v.since) >= timeouts.SteadyCaller {
 			count++
 		}
 	}
@@ -61,18 +60,15 @@ func (r *Roster) add(user string, p frame.Program) (remove func()) {
 	if r.byUser[user] == nil {
 		r.byUser[user] = map[frame.Program]instances{}
 	}
-	programs, instance := r.byUser[user], cmp.Or(p.Instance, rand.Uint64())
-	first := new(visit)
-	if p.Instance != 0 {
-		first.since, p.Instance = time.Now(), 0
-	}
+	programs, instance := r.byUser[user], p.Instance
+	p.Instance = 0
 	if programs[p] == nil && len(programs) >= maxUserPrograms {
 		p = frame.Program{Version: frame.UnknownVersion}
 	}
 	if programs[p] == nil {
 		programs[p] = instances{}
 	}
-	v := cmp.Or(programs[p][instance], first)
+	v := cmp.Or(programs[p][instance], &visit{since: time.Now()})
 	programs[p][instance] = v
 	v.connections++
 	return func() {

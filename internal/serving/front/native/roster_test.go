@@ -18,12 +18,13 @@ func TestTheRosterListsWhoIsConnected(t *testing.T) {
 	s := &Server{Backend: mirror{}, Browser: mirror{}, Ready: server.Ready, Buffers: share.NewPool(1 << 20)}
 	edge, hostile := frame.Program{Version: "v1.1", Edge: "edge0:7379"}, frame.Program{Version: "\x1b[2J", Edge: strings.Repeat("é", 1000)}
 	var leave []func()
-	for _, p := range []frame.Program{edge, edge, hostile, {}} {
+	for i, p := range []frame.Program{edge, edge, hostile, {}} {
 		conn, served := serve(t, s, everyone)
 		// Not by Open, which would make the text harmless itself.
 		var hello wire.Writer
 		hello.Bytes([]byte(p.Version))
 		hello.Bytes([]byte(p.Edge))
+		hello.Int(i + 1)
 		go conn.Write(frame.Append(frame.Append(nil, frame.Hello, hello, frame.Version), frame.Ping, nil))
 		for frames, k := frame.NewReader(conn), frame.Hello; k != frame.Pong; {
 			var err error
@@ -58,15 +59,15 @@ func TestOneUserCannotFillTheRoster(t *testing.T) {
 	}
 }
 
-func TestOnlyClientsThatCanBeToldApartBecomeSteady(t *testing.T) {
+func TestAClientCountsOnceAndBecomesSteady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r Roster
-		for _, instance := range []uint64{0, 1, 1, 2} {
+		for _, instance := range []uint64{1, 1, 2} {
 			r.add("gateway", frame.Program{Instance: instance})
 		}
 		time.Sleep(timeouts.SteadyCaller)
 		r.add("gateway", frame.Program{Instance: 3})
-		if got := r.Callers()[0]; got.Connections != 4 || got.Steady != 2 {
+		if got := r.Callers()[0]; got.Connections != 3 || got.Steady != 2 {
 			t.Errorf("it lists %+v", got)
 		}
 	})

@@ -212,7 +212,7 @@ func (constant) List(context.Context, command.Listing) (uint64, [][]byte, error)
 func (constant) Keys(context.Context) (int64, error)                             { return 0, errors.New("catching up") }
 
 func (constant) Events(context.Context, events.Query) (events.Page, error) {
-	return events.Page{}, events.ErrFormat7
+	return events.Page{}, errors.New("catching up")
 }
 func (constant) KnowsTime() bool { return true }
 

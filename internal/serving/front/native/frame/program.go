@@ -8,13 +8,13 @@ import (
 )
 
 // Program is what a client says of itself in its hello, as two strings that each
-// follow their length, and a number. It is shown to operators, and decides nothing.
+// follow their length, and a number. It is shown to operators.
 type Program struct {
 	// Version names its release.
 	Version string `json:"version"`
 	// Edge is an edge's host and port. A Go client has none, since there may be thousands.
 	Edge string `json:"edge,omitempty"`
-	// Instance is the same in all the connections of one edge or client. It is zero up to release 0.2.
+	// Instance is the same in all the connections of one edge or client. Versions before 0.3 send none, and are refused.
 	Instance uint64 `json:"-"`
 }
 
