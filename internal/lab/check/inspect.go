@@ -10,7 +10,11 @@ func (a *action) describes(e entry, now span) bool {
 		return true
 	}
 	field := a.reply.field
-	if !field("kind").isText(kindNames[e.kind]) || !endsIn(field("ttl_ms"), e, now) {
+	kind := kindNames[e.kind]
+	if e.kind == missing && (len(field("periods").items) > 0 || field("held_of_plan").n > 0) {
+		kind = "books" // whose figures are not checked, like those of TH.BOOKS
+	}
+	if !field("kind").isText(kind) || !endsIn(field("ttl_ms"), e, now) {
 		return false
 	}
 	switch used, _ := e.value.int64(); {

@@ -179,6 +179,20 @@ func (sp *spend) repay(s state) {
 	}
 }
 
+// keepingDebt is for a key whose balance has just paid for a SPEND. If that is below zero, it loses
+// its expiry. If its open holds may yet make that good, it lasts for at least a day instead.
+func (e entry) keepingDebt(format8 bool, now span) entry {
+	const dayMs = 24 * 3600 * 1000
+	switch {
+	case format8 || !e.mortal || e.value.hi >= 0:
+	case e.value.plus(e.held()).hi < 0:
+		e.mortal, e.deadline = false, span{}
+	default:
+		e.deadline = e.deadline.later(now.plus(dayMs))
+	}
+	return e
+}
+
 // spendNow runs the first action of a SPEND that holds nothing, taking a lost verdict to be a grant.
 func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	sp := a.spend
@@ -196,7 +210,7 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	s := slices.Clone(before)
 	for i, src := range sp.sources {
 		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), format8, now); due > 0 {
-			s[src.key] = s[src.key].credit(-due)
+			s[src.key] = s[src.key].credit(-due).keepingDebt(format8, now)
 		}
 	}
 	return s, a.showsSpent(s, sp.grants(short), shares, format8, now)
@@ -297,7 +311,10 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		shares[i] = min(shares[i]+more[i], unpaid)
 		paid := min(ofBalances.amount-held, max(shares[i]-advanced[i], 0)) // by a balance that has gone
 		payable := min(s[src.key].value.plus(held).amount(), max(shares[i]-paid-advanced[i], 0))
-		s[src.key] = ofBalances.settleCounter(paid+src.useAllowance(s, shares[i]-paid, payable, at.format8, now), s[src.key], c.joint.holdName)
+		due := paid + src.useAllowance(s, shares[i]-paid, payable, at.format8, now)
+		if s[src.key] = ofBalances.settleCounter(due, s[src.key], c.joint.holdName); due > 0 {
+			s[src.key] = s[src.key].keepingDebt(at.format8, now)
+		}
 		unpaid -= shares[i]
 	}
 	a.spend.repay(s)

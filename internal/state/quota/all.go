@@ -48,6 +48,9 @@ func (e *evaluator) all(p command.Parts) {
 		if e.commitAll(all, granted); e.tallies() {
 			e.tallyAll(all, granted)
 		}
+		if all.hasSpend {
+			all.spending.keepDebts()
+		}
 	}
 	for i := range all.cells {
 		e.store(&all.cells[i])

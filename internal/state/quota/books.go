@@ -50,11 +50,15 @@ func (p *period) decode(r *command.Reader) {
 // books are the contents of that record.
 type books struct {
 	open period // the latest, which may have ended
-	// carried counts against the open period's allowance, though an earlier one used it. See turnTo.
+	// carried counts against the open period's allowance, though an earlier one used it. See leadIn.
 	carried int64
-	// longestMs is that of the calendar with the longest periods under which the open one has been used. See lengthen.
+	// longestMs is that of the calendar with the longest periods under which the open one has been used.
 	longestMs int64
-	slower    slowerPeriods
+	aside     asidePeriods
+	// ahead is how much sooner than once a period its allowances have come, in parts of a wholePeriod. It is less than half of one.
+	ahead int64
+	// unalerted is 100 less the percentage of the allowance that was gone when they were last written. See noteThreshold.
+	unalerted int64
 	// closed are the periods before it in which anything was used, encoded, the latest first.
 	closed []byte
 	// lent is what SPENDs whose last key this is have drawn of an allowance that others held, and still lack. See placeDebt and repay.
@@ -63,18 +67,20 @@ type books struct {
 	inFormat8 bool
 }
 
-// The shape of books is one byte: twice the number of their slower periods, and one if lent follows those.
-const mostShape = 0x7f
+// The shape of books is one byte: twice the number of their periods aside, and one if lent follows those.
+// If longShape is added, ahead and unalerted come first.
+const longShape, mostShape = 0x78, 0x7f
 
-// pastBytes is the room of the closed and the slower periods together. One of the latter takes three bytes or more.
+// pastBytes is the room of the closed periods and those aside. One of the latter takes three bytes or more.
 const (
-	pastBytes = keptPeriods*maxPeriodBytes + maxSlowerBytes - 1 - 9
-	_         = uint(mostShape/2 - pastBytes/3)
+	pastBytes = keptPeriods*maxPeriodBytes + maxAsideBytes - 1 - 9
+	_         = uint(longShape/2 - 1 - pastBytes/3)
+	_         = uint(mostShape - longShape - 2*mostAside - 1)
 )
 
 const (
 	maxPeriodBytes = 2*7 + 3*9
-	maxBooksBytes  = markedHeadBytes + 9 + 7 + maxSlowerBytes + (1+keptPeriods)*maxPeriodBytes
+	maxBooksBytes  = markedHeadBytes + 9 + 7 + maxAsideBytes + (1+keptPeriods)*maxPeriodBytes
 )
 
 // decode takes no bytes as empty books. It copies what it keeps.
@@ -82,14 +88,17 @@ func (b *books) decode(contents []byte) {
 	r := command.NewReader(contents)
 	b.carried, b.longestMs = int64(r.Uvarint()), int64(r.Uvarint())
 	shape := r.Uvarint()
-	b.slower, b.lent = b.slower[:0], 0
+	b.aside, b.lent, b.ahead, b.unalerted = b.aside[:0], 0, 0, 0
 	if shape <= mostShape {
-		b.slower.decode(&r, shape/2)
+		if shape >= longShape {
+			shape, b.ahead, b.unalerted = shape-longShape, int64(r.Uvarint()), int64(r.Uvarint())
+		}
+		b.aside.decode(&r, shape/2)
 		if shape%2 == 1 {
 			b.lent = int64(r.Uvarint())
 		}
 	} else {
-		b.slower.decodeInFormat8(&r, shape)
+		b.aside.decodeInFormat8(&r, shape)
 	}
 	b.open.decode(&r)
 	b.closed = append(b.closed[:0], r.Rest()...)
@@ -98,10 +107,14 @@ func (b *books) decode(contents []byte) {
 func (b *books) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.carried)), uint64(b.longestMs))
 	if b.inFormat8 {
-		dst = b.slower.appendInFormat8(dst)
+		dst = b.aside.appendInFormat8(dst)
 	} else {
-		dst = b.slower.append(append(dst, byte(2*len(b.slower))+byte(oneIf(b.lent > 0))))
-		if b.lent > 0 {
+		if shape := byte(2*len(b.aside)) + byte(oneIf(b.lent > 0)); b.ahead == 0 && b.unalerted == 0 {
+			dst = append(dst, shape)
+		} else {
+			dst = append(dst, longShape+shape, byte(b.ahead), byte(b.unalerted))
+		}
+		if dst = b.aside.append(dst); b.lent > 0 {
 			dst = binary.AppendUvarint(dst, uint64(b.lent))
 		}
 	}
@@ -121,40 +134,15 @@ func (b *books) periods(yield func(period) bool) {
 // drawn is how much of the open period's allowance is gone.
 func (b *books) drawn() int64 { return sumOrMost(b.carried, b.open.allowance) }
 
-// turnTo opens the calendar's period that has a time.
-//
-// A period never ends sooner than it was to. If the calendar has changed meanwhile, a short one leads up to the new
-// calendar's next. It brings no fresh allowance, or a spender could get one each day by naming one calendar after another.
-func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
-	var next period
-	next.start, next.end = calendar.Period(nowMs)
-	if b.slower.forget(nowMs); calendar.LongestMs() < b.longestMs {
-		b.slower = append(b.slower, slowerPeriod{b.open.end + b.longestMs, b.open.end, b.drawn()})
-	}
-	if b.inFormat8 && len(b.slower) > slowerPeriodsOfFormat8 {
-		b.slower.join(slowerPeriodsOfFormat8 - 1)
-	}
-	carried := b.slower.carriedInto(next.start, nowMs)
-	if next.start < b.open.end && b.open.end <= nowMs {
-		next.start, carried = b.open.end, max(carried, b.drawn())
-	}
+// closeOpen puts another period in the place of the open one.
+func (b *books) closeOpen(next period) {
 	closed, count := make([]byte, 0, maxBooksBytes), 0
 	for p := range b.periods {
 		if count++; count <= keptPeriods {
 			closed = p.append(closed)
 		}
 	}
-	b.open, b.carried, b.longestMs, b.closed = next, carried, calendar.LongestMs(), append(b.closed[:0], closed...)
-	b.lent = min(b.lent, carried)
-	b.slower.fit(pastBytes - len(closed))
-}
-
-// lengthen makes the open period last as long as that of a slower calendar. Otherwise a key whose
-// periods were opened under a daily plan would get a monthly plan's allowance every day.
-func (b *books) lengthen(calendar *command.Calendar, nowMs int64) {
-	start, end := calendar.Period(nowMs)
-	b.carried = max(b.carried, b.slower.carriedInto(start, nowMs))
-	b.open.end, b.longestMs = max(b.open.end, end), calendar.LongestMs()
+	b.open, b.closed = next, append(b.closed[:0], closed...)
 }
 
 // account is a key's books while a command works on them.
@@ -168,9 +156,13 @@ type account struct {
 	// allowance and alerts are the plan's, and drawnBefore is what the command found gone of that.
 	allowance, drawnBefore int64
 	alerts                 []byte
+	// alerted is the percentage up to which alerts were due when the books were last written.
+	// wasLowered means that more are due already, since the allowance is smaller now.
+	alerted    int64
+	wasLowered bool
 	// tried is what the checks that have been judged so far would take of the allowance.
 	tried int64
-	// turned means that the command found no open period. changed means that it has entered an amount, and only
+	// turned means that the command found no open period. changed means that it has entered an amount or raised an alert, and only
 	// then are the books written. So a look, which anybody may make under any plan, chooses no calendar.
 	turned, changed bool
 	// repaid means that the record's lent is too high.
@@ -179,7 +171,7 @@ type account struct {
 }
 
 // load reads the books that an op uses, and brings them to the cell's time.
-func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
+func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) (err error) {
 	a.record = ks.booksKeyOf(op)
 	record := decodeRemembered(ks.table.Get(a.record))
 	if record.deadline <= c.now {
@@ -188,17 +180,25 @@ func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
 	a.decode(record.contents(command.TypeBooks))
 	a.inFormat8, a.repaid = ks.format < format.Nine, false
 	a.found, a.hadPeriod, a.tried = record.deadline, a.open.end != 0, 0
-	// Only a restore that puts the time back can make it earlier than the open period.
-	now := c.nowMs()
-	a.turned = now >= a.open.end || now < a.open.start
-	if a.turned && !a.inFormat8 {
-		a.turnOrResume(&p.Calendar, now)
-	} else if a.turned {
-		a.turnTo(&p.Calendar, now)
-	} else if p.LongestMs() > a.longestMs {
-		a.lengthen(&p.Calendar, now)
+	longestMs := a.longestMs
+	if ks.rules.periodsRunToTheirEnds {
+		a.turned = a.followInFormat9(&p.Calendar, c.nowMs())
+	} else {
+		a.turned, err = a.follow(&p.Calendar, c.nowMs())
 	}
 	a.allowance, a.drawnBefore, a.alerts = p.Allowance, a.drawn(), append(a.alerts[:0], p.Alerts...)
+	a.alerted = 100 - a.unalerted
+	a.wasLowered = !ks.rules.alertsOnlyOnCrossing && !a.turned && a.longestMs == longestMs && a.percentGone() > a.alerted
+	return err
+}
+
+// percentGone is that of the allowance, rounded down, and at most 100. Without an allowance it stays as it was.
+func (a *account) percentGone() int64 {
+	if a.allowance == 0 {
+		return a.alerted
+	}
+	percent, _ := product(min(a.drawn(), a.allowance), 100).divide(a.allowance)
+	return percent
 }
 
 // enter adds to one of the open period's figures.
@@ -213,6 +213,9 @@ func (a *account) save(rec *recorder, c *cell) {
 	}
 	if !a.changed {
 		return
+	}
+	if !rec.rules.alertsOnlyOnCrossing {
+		a.unalerted = 100 - a.percentGone()
 	}
 	idleMs := keptPeriods * a.longestMs
 	if !rec.rules.booksLeaveKeyAlone {

@@ -7,12 +7,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// turnOrResume is turnTo, but goes on with a period that the books have already. A restore
+// turnOrResume is turn, but goes on with a period that the books have already. A restore
 // that puts the time back makes periods come round again, and each has one allowance and one row.
-func (b *books) turnOrResume(calendar *command.Calendar, nowMs int64) {
+func (b *books) turnOrResume(calendar *command.Calendar, nowMs int64, turn func(*command.Calendar, int64)) {
 	resumed, found := b.takeClosed(nowMs)
 	ahead := b.takeAhead(nowMs)
-	b.turnTo(calendar, nowMs)
+	turn(calendar, nowMs)
 	b.keepAhead(ahead)
 	if !found {
 		return
@@ -63,9 +63,22 @@ func (b *books) takeAhead(nowMs int64) (ahead []period) {
 // keepAhead puts them back beside the keptPeriods, in the room that those would take with the largest figures.
 func (b *books) keepAhead(ahead []period) {
 	for _, p := range ahead {
-		room := pastBytes - len(b.slower.append(nil))
+		room := pastBytes - len(b.aside.append(nil))
 		if closed := append(p.append(nil), b.closed...); len(closed) <= room {
 			b.closed = closed
 		}
 	}
+}
+
+// MayLackPeriodAfter returns the key of an entry that is books, if they may have forgotten a period which ends after
+// a time. Were the time put back to that, the period would come round and give its allowance again. Otherwise it is nil.
+func (e *Entry) MayLackPeriodAfter(at command.Time) (key []byte) {
+	var b books
+	b.decode(e.remembered().contents(command.TypeBooks))
+	periods := slices.Collect(b.periods)
+	if len(periods) <= keptPeriods || slices.ContainsFunc(periods, func(p period) bool { return command.Time(0).PlusMs(p.start) <= at }) {
+		return nil
+	}
+	key, _ = command.BooksOf(e.Key)
+	return key
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -37,8 +36,26 @@ func TestPeriodsThatLieAheadAreKeptUntilTheyComeRound(t *testing.T) {
 	}
 }
 
-func TestAPeriodThatTheBackupLacksHasOneAllowance(t *testing.T) {
-	knownbug.Expect(t, "Books can forget a period after a restore that goes back four periods.", "^day 4 granted its allowance: true", func() error {
-		return spendDaysTwice(t, 2+keptPeriods)
-	})
+// Whenever the time is put back to a day that would grant its allowance again, the books have said so.
+func TestBooksTellOfEachPeriodThatTheyMayLack(t *testing.T) {
+	const days = 7
+	for back := range command.Time(days) {
+		m := NewMachine(worldConfig)
+		apply(m, parse("plan set p 1 0 86400000"), epoch)
+		for on := range command.Time(days) {
+			apply(m, parse("spend 1 k=p"), at(1)+on*day)
+		}
+		m.Barrier(at(2) + (days-1)*day)
+		now, told := m.Clock()-back*day, false
+		for _, chunk := range stateOf(m).chunks {
+			_ = ReadEntries(chunk, func(e *Entry) error {
+				told = told || string(e.MayLackPeriodAfter(now)) == "k"
+				return nil
+			})
+		}
+		m = restore(t, worldConfig, shifted(t, stateOf(m), -back*day))
+		if granted := errUnlessReplyBegins(m, "spend 1 k=p", now+1, "[1 ") == nil; granted != told {
+			t.Errorf("%d days back, the allowance is granted again: %v, and the books tell of that: %v", back, granted, told)
+		}
+	}
 }

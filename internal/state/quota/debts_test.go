@@ -50,3 +50,31 @@ func TestALoanEndsWithTheHoldThatLackedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestADebtOutlivesTheExpiryOfItsKey(t *testing.T) {
+	const later = 3 * debtGraceMs
+	for name, c := range map[string]struct {
+		lines []string
+		want  string
+	}{
+		"a close":            {[]string{"hold x 50 spend 60 k", "close x 30000 spend 500 k"}, `"-400"`},
+		"an overdraft":       {[]string{"spend 130 a=p k"}, `"-30"`},
+		"a forced charge":    {[]string{"spend 130 k force"}, `"-30"`},
+		"beside a hold":      {[]string{"hold x 5000 spend 40 k", "spend 80 k force", "close x 30000 spend 40 k"}, `"-20"`},
+		"a hold makes good":  {[]string{"hold x 5000 spend 40 k", "spend 80 k force", "close x 30000 spend 0 k"}, "nil"},
+		"no debt":            {[]string{"spend 100 k"}, "nil"},
+		"a counter of Redis": {[]string{"incrby k -130", "spend 0 k", "spend 1 k"}, "nil"},
+	} {
+		m := NewMachine(worldConfig)
+		for _, line := range []string{"plan set p 0 50 1000", "set k 100", "expire k 100"} {
+			apply(m, parse(line), epoch)
+		}
+		for i, line := range c.lines {
+			apply(m, parse(line), at(1+200*int64(i/2))) // the third comes after the expiry
+		}
+		m.Barrier(at(later))
+		if got := ask(restore(t, worldConfig, stateOf(m)), "get k", at(later)).String(); got != c.want {
+			t.Errorf("%s: the balance is %s, and not %s", name, got, c.want)
+		}
+	}
+}

@@ -107,8 +107,11 @@ func (s *spending) noteThresholds(a *account, c *cell) {
 	s.noteThreshold(a, c, 100)
 }
 
+// noteThreshold tells of one that the command has passed, or that a smaller allowance has put behind the key.
 func (s *spending) noteThreshold(a *account, c *cell, percent byte) {
-	if mark := product(a.allowance, int64(percent)); product(a.drawnBefore, 100).less(mark) && !product(a.drawn(), 100).less(mark) {
+	mark := product(a.allowance, int64(percent))
+	isNew := product(a.drawnBefore, 100).less(mark) || a.changed && a.allowance > 0 && a.alerted < int64(percent)
+	if isNew && !product(a.drawn(), 100).less(mark) {
 		s.e.feed.Note(&events.Event{Kind: events.Threshold, Percent: percent, Time: c.now, Key: c.key.Name, Limit: a.allowance, Left: max(a.allowance-a.drawn(), 0)})
 	}
 }

@@ -88,14 +88,14 @@ func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
 	return dst
 }
 
-// holdsFact is one more than the number of a key's open holds. It is zero in format 7 and negative from format 9,
-// so it also fails every commit that was drafted in an earlier format, whose commands may mean something else by now.
+// holdsFact is one more than the number of a key's open holds. It is zero in format 7 and negative in format 9,
+// so it also fails every commit that was drafted in the format before, whose commands may mean something else by now.
 func (cm *committer) holdsFact(c *cell) int64 {
 	if cm.rules.ignoresOpenHolds {
 		return 0
 	}
 	fact := 1 + int64(cm.countOpenHolds(c))
-	if cm.format >= format.Nine {
+	if cm.format == format.Nine {
 		return -fact
 	}
 	return fact

@@ -1,6 +1,9 @@
 package quota
 
-import "github.com/tallyhouse/tallyhouse/internal/state/command"
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
 
 // inspectedHolds is how many of a counter's deadlines TH.INSPECT lists.
 //
@@ -24,7 +27,11 @@ func (e *evaluator) lookForInspection(op *command.Op, c *cell) (steady bool) {
 // inspect answers TH.INSPECT with a map, whose fields depend on the kind of value.
 func (e *evaluator) inspect(op *command.Op, c *cell) {
 	reply := startMap(&e.out)
-	reply.text("kind", e.shownKind(c).inspectedName())
+	kind, use := e.shownKind(c).inspectedName(), e.planUseOf(c)
+	if !c.exists() && use.isAny() {
+		kind = "books"
+	}
+	reply.text("kind", kind)
 	reply.number("ttl_ms", wide(c.ttl(command.KindPTTL)))
 	switch {
 	case c.kind == EntryCounter:
@@ -40,6 +47,39 @@ func (e *evaluator) inspect(op *command.Op, c *cell) {
 		b := bucketOf(op)
 		reply.number("remaining", wide(b.remaining(c)))
 	}
+	if use.isAny() {
+		reply.number("held_of_plan", use.held)
+	}
+	if use.isAny() || c.is(EntryCounter) && !e.rules.inspectsNoBooks { // an empty list tells no books from an earlier format
+		reply.name("periods")
+		e.out = command.AppendArray(e.out, len(use.periods))
+		for _, p := range use.periods {
+			e.out = p.appendRow(e.out, use.at)
+		}
+	}
+}
+
+// planUse is what a key has used and holds under plans, as of a time.
+type planUse struct {
+	at      command.Time
+	periods []period
+	held    Int128
+}
+
+func (u *planUse) isAny() bool { return len(u.periods) > 0 || u.held.positive() }
+
+// planUseOf goes by the key's own time, before which no command on it can run any more. So it need not
+// record the command's, for which a key that has only books has no room.
+func (e *evaluator) planUseOf(c *cell) (u planUse) {
+	if e.rules.inspectsNoBooks {
+		return u
+	}
+	var key table.Key
+	e.table.Hash(&key, spaceOnce, command.AppendBooksID(nil, c.key.Name))
+	u.at = max(e.clock, c.last)
+	u.periods = decodeRemembered(e.table.Get(&key)).periodsAt(u.at)
+	u.held = e.deadlines.sumAfter(e.advancesOn(c.key.Name), u.at)
+	return u
 }
 
 // inspectedName differs from TYPE's, where a counter must pass for a string.

@@ -380,6 +380,7 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	if j.hasSpend {
 		j.spending.keepBooksUntil(0) // even a close at no cost may repay
 		j.spending.save()
+		j.spending.keepDebts()
 		j.spending.reckon()
 	}
 	e.reportChecks(&j.checks)

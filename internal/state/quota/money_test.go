@@ -123,6 +123,9 @@ func (a *auditor) pay(call auditedCall, charge func() command.Spent) {
 	_, after, _ := a.books()
 	for i := range a.balance {
 		a.balance[i] += call.own[i] - max(after[i]-before[i]-call.forfeit[i], 0)
+		if after[i] > before[i] && a.balance[i] < 0 {
+			a.expiresMs[i] = 0 // or is put off for longer than any history lasts
+		}
 	}
 }
 

@@ -38,6 +38,14 @@ type rules struct {
 
 	// waitLeavesOutForcedCharge means that a forced check of a limit tells how long it would have had to wait, and not how long a repeat must.
 	waitLeavesOutForcedCharge bool
+	// debtsExpire means that a key which a SPEND leaves in debt keeps its expiry.
+	debtsExpire bool
+	// periodsRunToTheirEnds means that shorter periods wait for the open one to end, and that no lead-in has an allowance of its own.
+	periodsRunToTheirEnds bool
+	// alertsOnlyOnCrossing means that an alert is skipped if a smaller allowance puts it behind a key.
+	alertsOnlyOnCrossing bool
+	// inspectsNoBooks means that TH.INSPECT shows nothing of a key's books and advances.
+	inspectsNoBooks bool
 }
 
 func rulesOf(f format.Number) rules {
@@ -55,6 +63,10 @@ func rulesOf(f format.Number) rules {
 		leavesUnknownHoldsOpen: f < format.Nine,
 
 		waitLeavesOutForcedCharge: f < format.Ten,
+		debtsExpire:               f < format.Ten,
+		periodsRunToTheirEnds:     f < format.Ten,
+		alertsOnlyOnCrossing:      f < format.Ten,
+		inspectsNoBooks:           f < format.Ten,
 	}
 }
 

@@ -51,6 +51,8 @@ type source struct {
 	allowance, overdraft int64
 	// account has the books in which its share is entered: its own if it has a plan, or else those of the SPEND's first key with one.
 	account *account
+	// hasPaid means that its balance has paid some of the cost.
+	hasPaid bool
 	// hadFunds means that the command found something left of its allowance, balance or overdraft.
 	hadFunds bool
 	// verdict is the whole SPEND's.
@@ -102,7 +104,9 @@ func (s *spending) open(first int) error {
 			return err
 		}
 		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.cellOf[i]]; src.account.record == nil {
-			src.account.load(&s.e.keyspace, &ops[i], s.cell(i), &plan)
+			if err := src.account.load(&s.e.keyspace, &ops[i], s.cell(i), &plan); err != nil {
+				return err
+			}
 		}
 		firstAccount = cmp.Or(firstAccount, src.account)
 	}
@@ -307,7 +311,7 @@ func (s *spending) enter(i int, cost int64) (due int64) {
 	case a != nil:
 		a.enter(&a.open.others, cost)
 	}
-	src.owned = src.owned.minus(wide(cost - covered))
+	src.owned, src.hasPaid = src.owned.minus(wide(cost-covered)), cost > covered
 	return cost - covered
 }
 
@@ -370,6 +374,11 @@ func (s *spending) claim(i int) {
 
 // save writes the books that have changed.
 func (s *spending) save() {
+	for i := range s.all.ops {
+		if src := &s.sources[i]; s.all.ops[i].UsesBooks() && src.asked > 0 && src.account.wasLowered {
+			src.account.changed = true // even a refusal then raises the alerts, and none raises them again
+		}
+	}
 	s.noteUse()
 	for i := range s.all.cells {
 		if a := &s.accounts[i]; a.record != nil {

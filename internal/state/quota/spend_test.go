@@ -62,7 +62,7 @@ func (w *world) underPlans() command.Command {
 	switch w.IntN(16) {
 	case 0, 1, 11:
 		p := command.Plan{Allowance: pick[int64](w, 0, 3, 8, math.MaxInt64), Overdraft: pick[int64](w, 0, 0, 2, math.MaxInt64)}
-		p.Unit, p.LengthMs = command.Fixed, pick[int64](w, 1, 5, 5, 13)
+		p.Unit, p.LengthMs = command.Fixed, pick[int64](w, 1, 5, 5, 7, 13, 40)
 		return command.SetPlan(name, &p).Append(nil)
 	case 2:
 		dropBooks := command.Op{Kind: command.KindDel, Flags: command.FlagBooks, Key: []byte("a")}
