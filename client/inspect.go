@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/books"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Inspection describes a key. Fields that do not apply to its Kind are zero.
 type Inspection struct {
 	// Kind is "none", "counter", "bucket", "window", "sliding", "string", "hash", "list", "set" or "zset".
+	// A key that has no value, but has used or holds something under a plan, is "books".
 	Kind string
 	// TTL is how long the key has left, if it Expires. A bucket ends when it is full.
 	TTL     time.Duration
@@ -21,6 +23,10 @@ type Inspection struct {
 	// Holds are the ten that end first, and MoreHolds says that there are others.
 	Holds     []OpenHold
 	MoreHolds bool
+
+	// Periods are the key's books, the latest first. HeldOfPlan is what open holds have of its allowance and overdraft.
+	Periods    []Usage
+	HeldOfPlan int64
 
 	// Used is what a window has counted.
 	Used int64
@@ -41,15 +47,15 @@ type OpenHold struct {
 func (c *Client) Inspect(ctx context.Context, key string, rate Rate) (Inspection, error) {
 	op := Take(key, 0, rate).op()
 	op.Kind = command.KindInspect
-	return do(ctx, c.commands, op, decodeInspection)
+	return do(ctx, c.commands, op, func(reply command.Reply) (Inspection, error) { return decodeInspection(key, reply) })
 }
 
 // decodeInspection passes over fields that it does not know.
-func decodeInspection(reply command.Reply) (in Inspection, err error) {
+func decodeInspection(key string, reply command.Reply) (in Inspection, err error) {
 	var ttlMs, moreHolds int64
 	err = decodeNumbers(reply, map[string]*int64{
 		"ttl_ms": &ttlMs, "balance": &in.Balance, "held": &in.Held, "more_holds": &moreHolds,
-		"used": &in.Used, "remaining": &in.Remaining, "bytes": &in.Bytes,
+		"used": &in.Used, "remaining": &in.Remaining, "bytes": &in.Bytes, "held_of_plan": &in.HeldOfPlan,
 	})
 	in.TTL, in.Expires, in.MoreHolds = duration(max(ttlMs, 0)), ttlMs >= 0, moreHolds == 1
 	for name, value := range reply.Fields() {
@@ -57,6 +63,8 @@ func decodeInspection(reply command.Reply) (in Inspection, err error) {
 			in.Kind = string(head.Bytes)
 		} else if name == "holds" && err == nil {
 			in.Holds, err = decodeHolds(value)
+		} else if name == "periods" {
+			in.Periods = usagesOf(books.Rows([]byte(key), value))
 		}
 	}
 	if err == nil && in.Kind == "" {

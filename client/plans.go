@@ -129,6 +129,18 @@ func (c *Client) Books(ctx context.Context, prefix string, at time.Time) iter.Se
 	}
 }
 
+// BooksOf returns all the periods that are kept of one key, the latest first. Unlike Books, it is one quick read.
+func (c *Client) BooksOf(ctx context.Context, key string) ([]Usage, error) {
+	q := books.Query{Prefix: []byte(key), AtMs: books.EveryPeriod}
+	return do(ctx, c.commands, command.Op{Kind: command.KindInspect, Key: q.Prefix}, func(reply command.Reply) ([]Usage, error) {
+		rows, err := q.Inspected(reply)
+		if err != nil {
+			return nil, &Error{Kind: ErrInvalid, cause: err}
+		}
+		return usagesOf(rows), nil
+	})
+}
+
 // TopSpenders returns the n keys with the prefix that have used the most in their periods at a time, the most first.
 // The zero time is now. n is at most 1,000. It reads through the whole store, as Books does.
 func (c *Client) TopSpenders(ctx context.Context, prefix string, at time.Time, n int) (top []Usage, err error) {
@@ -140,10 +152,14 @@ func (c *Client) TopSpenders(ctx context.Context, prefix string, at time.Time, n
 		return nil, err
 	}
 	rows, err := q.Top(n)
+	return usagesOf(rows), err
+}
+
+func usagesOf(rows []books.Row) (usages []Usage) {
 	for _, row := range rows {
-		top = append(top, usageOf(row))
+		usages = append(usages, usageOf(row))
 	}
-	return top, err
+	return usages
 }
 
 func usageOf(row books.Row) Usage {

@@ -34,6 +34,11 @@ func TestSpendingUnderAPlan(t *testing.T) {
 	}
 	top, err := c.TopSpenders(ctx, "", time.Time{}, 1)
 	want(t, "109 acme 102 2 <nil>")(total, top[0].Key, top[0].Used, top[0].Others, err)
+	own, err := c.BooksOf(ctx, "acme")
+	want(t, "1 true <nil>")(len(own), own[0] == top[0], err)
+	want(t, "[] <nil>")(c.BooksOf(ctx, "acm"))
+	key, err := c.Inspect(ctx, "acme", client.Rate{})
+	want(t, "books true <nil>")(key.Kind, key.Periods[0] == top[0], err)
 	want(t, "true <nil>")(c.DeletePlan(ctx, "pro"))
 	wantError(t, client.ErrInvalid)(c.SpendUpTo(ctx, 1, month))
 }

@@ -121,12 +121,13 @@ func answer(store *client.Client, w http.ResponseWriter, r *http.Request) {
 
 // invoices has a line for each month that is kept. One that is closed will never change.
 func invoices(store *client.Client, w http.ResponseWriter, r *http.Request) {
+	months, err := store.BooksOf(r.Context(), "{"+r.URL.Query().Get("org")+"}:month")
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	var lines strings.Builder
-	for month, err := range store.Books(r.Context(), "{"+r.URL.Query().Get("org")+"}:month", time.Time{}) {
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
+	for _, month := range months {
 		state := "so far"
 		if month.Closed {
 			state = "final"

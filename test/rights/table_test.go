@@ -27,7 +27,7 @@ var users = []struct {
 var needs = map[level]string{
 	read: `GET t:k; MGET t:k t:j; EXISTS t:k; TYPE t:k; TTL t:k; PTTL t:k; EXPIRETIME t:k; PEXPIRETIME t:k; WATCH t:k
 		TH.INSPECT t:k; TH.DEBIT t:k 0; TH.SPEND t:k 0 PLAN t:gold
-		TH.BOOKS t: 0; TH.TOP t: 1; TH.PLAN GET t:free
+		TH.BOOKS t: 0; TH.BOOKS t:k 0 EXACT; TH.TOP t: 1; TH.PLAN GET t:free
 		STRLEN t:k; GETRANGE t:k 0 1; DIGEST t:k
 		HGET t:k f; HMGET t:k f; HGETALL t:k; HKEYS t:k; HVALS t:k; HLEN t:k; HEXISTS t:k f; HSTRLEN t:k f; HSCAN t:k 0
 		LLEN t:k; LINDEX t:k 0; LRANGE t:k 0 1; SCARD t:k; SISMEMBER t:k m; SMISMEMBER t:k m; SMEMBERS t:k; SSCAN t:k 0
@@ -38,7 +38,7 @@ var needs = map[level]string{
 		TH.RESERVE t:k t:h 1 60000; TH.SETTLE t:k t:h 1; TH.ALL DEBIT t:k 1; TH.HOLD t:h 60000 DEBIT t:k 1; TH.CLOSE t:h DEBIT t:k 1
 		TH.ONCE t:id 60000 TH.DEBIT t:k 1`,
 	admin: `TH.ADD t:k 1; INCR t:k; INCRBY t:k 1; DECRBY t:k -1; TH.SPEND t:k 1 PLAN t:gold; TH.FORGET t:id
-		TH.LIST IDS t: 0; TH.LIST HOLDS t: 0; TH.PURGE IDS t: 0; TH.PURGE HOLDS t: 0; TH.PURGE BOOKS t: 0
+		TH.LIST IDS t: 0; TH.LIST HOLDS t: 0; TH.PURGE IDS t: 0; TH.PURGE HOLDS t: 0; TH.PURGE BOOKS t: 0; TH.PURGE BOOKS t:k 0 EXACT
 		SET t:k 1; SET t:k text; SETEX t:k 60 1; PSETEX t:k 60000 1; SETNX t:k 1; MSET t:k 1 t:j 1; MSETNX t:k 1; MSETEX 1 t:k 1
 		GETDEL t:k; DEL t:k; UNLINK t:k; DELEX t:k; RENAME t:list t:j; RENAMENX t:list t:j
 		EXPIRE t:k 60; PEXPIRE t:k 60000; EXPIREAT t:k 1; PEXPIREAT t:k 1; PERSIST t:k
@@ -64,6 +64,7 @@ var overHTTP = map[string]string{
 	"GET t:k":                       "GET /v1/get?key=t:k",
 	"TH.INSPECT t:k":                "GET /v1/inspect?key=t:k",
 	"TH.BOOKS t: 0":                 "GET /v1/books?prefix=t:",
+	"TH.BOOKS t:k 0 EXACT":          "GET /v1/books?key=t:k",
 	"TH.TOP t: 1":                   "GET /v1/top?prefix=t:&n=1",
 	"TH.PLAN GET t:free":            "GET /v1/plan?name=t:free",
 	"TH.PLAN DEL t:gold":            "DELETE /v1/plan?name=t:gold",

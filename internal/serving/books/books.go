@@ -1,11 +1,12 @@
 // Package books reads what keys under plans have used, for every front end and the Go client: page by page
-// for an export, or all the way through for the top spenders.
+// for an export, all the way through for the top spenders, or for one key.
 package books
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -78,10 +79,40 @@ func (q Query) appendRows(rows []Row, item command.Reply) []Row {
 	_, rest, _ := item.CutArray()
 	key, _, _ := rest.Next()
 	database, name := command.SplitKey(key.Bytes)
-	for period := range item.Elements() {
-		n, _ := period.Ints(make([]int64, 0, 7))
-		if len(n) == 7 && database == q.Database && (q.AtMs == EveryPeriod || n[0] <= q.AtMs && q.AtMs < n[1]) {
-			rows = append(rows, Row{string(name), n[0], n[1], n[2] == 1, n[3], n[4], n[5], n[6]})
+	if database != q.Database {
+		return rows
+	}
+	return append(rows, q.atItsTime(Rows(name, item))...)
+}
+
+// atItsTime drops the rows of other periods.
+func (q Query) atItsTime(rows []Row) []Row {
+	return slices.DeleteFunc(rows, func(row Row) bool { return q.AtMs != EveryPeriod && (q.AtMs < row.StartMs || row.EndMs <= q.AtMs) })
+}
+
+// ErrFormat9 is for the books of one key, which only a listing shows until then.
+var ErrFormat9 = errors.New("the books of one key can be read once format 10 is activated; until then, read them by a prefix")
+
+// Inspection returns the command that reads the books of the one key that the Prefix spells. It takes no longer in a large store.
+func (q Query) Inspection() command.Command {
+	return command.Op{Kind: command.KindInspect, Key: append(command.DatabasePrefix(q.Database), q.Prefix...)}.Append(nil)
+}
+
+// Inspected returns the rows in the reply of that command.
+func (q Query) Inspected(reply command.Reply) ([]Row, error) {
+	fields := maps.Collect(reply.Fields())
+	kind, _, _ := fields["kind"].Next()
+	if fields["periods"] == nil && (string(kind.Bytes) == "none" || string(kind.Bytes) == "counter") {
+		return nil, ErrFormat9
+	}
+	return q.atItsTime(Rows(q.Prefix, fields["periods"])), nil
+}
+
+// Rows decodes the periods of a key, as a listing or TH.INSPECT has them.
+func Rows(key []byte, periods command.Reply) (rows []Row) {
+	for period := range periods.Elements() {
+		if n, _ := period.Ints(make([]int64, 0, 7)); len(n) == 7 {
+			rows = append(rows, Row{string(key), n[0], n[1], n[2] == 1, n[3], n[4], n[5], n[6]})
 		}
 	}
 	return rows

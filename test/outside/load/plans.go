@@ -74,6 +74,10 @@ func creditsInOrder(at attempt) {
 			want := []row{{0, 3150000000000, 0, cost, allowance, 0, promotion + prepaid}}
 			at.ledger.Of(154).Expect(slices.Equal(rows, want), "the books of %s are %v, and not %v", at.key, rows, want)
 		}
+		if replies, clean := at.on(at.b, "TH.BOOKS $ 0 EXACT"); clean && !strings.Contains(replies[0], "format 10") {
+			want := fmt.Sprint("[ 0 [ [ ", at.key, " 0 3150000000000 0 ", cost, allowance, 0, promotion+prepaid, " ] ] ]")
+			at.ledger.Of(154).Expect(replies[0] == want, "the books of %s alone are %s, and not %s", at.key, replies[0], want)
+		}
 		if replies, _ := at.on(at.a, "TH.PLAN SET $ ALLOWANCE 70"+century); replies[0] != "OK" {
 			return
 		}

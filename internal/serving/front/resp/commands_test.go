@@ -41,10 +41,10 @@ var scripts = map[string]string{
 		RENAME s t                       → OK
 		MGET s t                         → [nil "2"]`,
 	"inspection": `
-		TH.INSPECT k                     → ["kind" "none" "ttl_ms" -2]
+		TH.INSPECT k                     → ["kind" "none" "ttl_ms" -2 "periods" []]
 		TH.ADD k 10                      → OK
 		TH.RESERVE k h 4 500             → [1 6]
-		TH.INSPECT k                     → ["kind" "counter" "ttl_ms" -1 "balance" 6 "held" 4 "holds" [["amount" 4 "ttl_ms" 500 "count" 1]] "more_holds" 0]
+		TH.INSPECT k                     → ["kind" "counter" "ttl_ms" -1 "balance" 6 "held" 4 "holds" [["amount" 4 "ttl_ms" 500 "count" 1]] "more_holds" 0 "periods" []]
 		TH.TAKE b 1 5 1000               → [1 4 0 200]
 		TH.INSPECT b 5 1000              → ["kind" "bucket" "ttl_ms" 200 "remaining" 4]
 		SET s LONG PX 900                → OK

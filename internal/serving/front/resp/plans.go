@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
@@ -98,7 +99,7 @@ func readEvery(word []byte, c *command.Calendar) error {
 	return nil
 }
 
-// readQuery reads the options of TH.BOOKS or TH.TOP, and checks the user's rights.
+// readQuery reads the options of TH.BOOKS or TH.TOP.
 func readQuery(r *request, t *syntax.Reader, q books.Query, top int64) (books.Query, error) {
 	q.Database, q.List = r.database, func(l command.Listing) (uint64, [][]byte, error) { return listPage(r, l) }
 	for len(t.Args) > 0 {
@@ -116,10 +117,7 @@ func readQuery(r *request, t *syntax.Reader, q books.Query, top int64) (books.Qu
 	if err := q.Check(top); err != nil {
 		t.Fail(fmt.Errorf("ERR %w", err))
 	}
-	if t.Err != nil {
-		return q, t.Err
-	}
-	return q, r.user.AllowBooks(q.Prefix)
+	return q, t.Err
 }
 
 // answerBooks is TH.BOOKS.
@@ -128,8 +126,15 @@ func answerBooks(r *request, args [][]byte) error {
 	if err != nil {
 		return errors.New("ERR invalid cursor")
 	}
-	q, err := readQuery(r, &syntax.Reader{Args: args[2:]}, books.Query{Prefix: bytes.Clone(args[0]), AtMs: books.EveryPeriod, Count: 100}, 1)
+	options := slices.DeleteFunc(slices.Clone(args[2:]), isExact)
+	q, err := readQuery(r, &syntax.Reader{Args: options}, books.Query{Prefix: bytes.Clone(args[0]), AtMs: books.EveryPeriod, Count: 100}, 1)
 	if err != nil {
+		return err
+	}
+	if len(options) < len(args[2:]) {
+		return showBooksOfKey(r, q, cursor)
+	}
+	if err := r.user.AllowBooks(q.Prefix); err != nil {
 		return err
 	}
 	return r.atBrowser(cursor == 0, func() error {
@@ -140,6 +145,44 @@ func answerBooks(r *request, args [][]byte) error {
 	})
 }
 
+func isExact(word []byte) bool { return bytes.EqualFold(word, []byte("EXACT")) }
+
+var errExactCursor = errors.New("ERR with EXACT there is one page, so the cursor must be 0")
+
+// showBooksOfKey is TH.BOOKS with EXACT.
+func showBooksOfKey(r *request, q books.Query, cursor uint64) error {
+	if cursor != 0 {
+		return errExactCursor
+	}
+	return r.aside(nil, r.server.planning, func() error {
+		reply, err := runAlone(r, q.Inspection())
+		if err != nil {
+			return err
+		}
+		rows, err := q.Inspected(reply)
+		if err != nil {
+			return fmt.Errorf("ERR %w", err)
+		}
+		r.reply.array(2)
+		r.reply.text("0")
+		return showRows(r, rows, nil)
+	})
+}
+
+// runAlone is for a request that has stepped aside. The reply is no error.
+func runAlone(r *request, cmd command.Command) (command.Reply, error) {
+	user := r.user
+	err := user.Allow(cmd)
+	if err != nil {
+		return nil, err
+	}
+	var replies []command.Reply
+	if r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, cmd) }); err != nil {
+		return nil, err
+	}
+	return replies[0], ask.Failure(replies[0])
+}
+
 // rankingsAtOnce each hold a page and a list of rows.
 const rankingsAtOnce = 4
 
@@ -148,6 +191,9 @@ func answerTop(r *request, args [][]byte) error {
 	t := syntax.Reader{Args: args}
 	prefix, n := bytes.Clone(t.Bytes()), t.NamedInt("n")
 	q, err := readQuery(r, &t, books.Query{Prefix: prefix, AtMs: books.EveryPeriod, Count: books.PageKeys}, n)
+	if err == nil {
+		err = r.user.AllowBooks(q.Prefix)
+	}
 	if err != nil {
 		return err
 	}

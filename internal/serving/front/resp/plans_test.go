@@ -43,6 +43,30 @@ func TestPlansAndBooks(t *testing.T) {
 		TH.PLAN DEL pro                   → 1`)
 }
 
+func TestOneKeysBooksAreReadAndPurgedAlone(t *testing.T) {
+	now := func() time.Time { return time.UnixMilli(1_800_000_000_400) }
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: now})})
+	dial(t, addr).play(`
+		TH.PLAN SET pro ALLOWANCE 10 EVERY 1000 → OK
+		TH.SPEND c:7 4 PLAN pro            → [1 6 4 600 4]
+		TH.SPEND c:70 5 PLAN pro           → [1 5 5 600 5]
+		TH.HOLD x 9000 SPEND c:7 1 PLAN pro → [1 [1 5 1 600 1]]
+		TH.INSPECT c:7                     → ["kind" "books" "ttl_ms" -2 "held_of_plan" 1 "periods" [[1800000000000 1800000001000 0 4 4 0 0]]]
+		TH.BOOKS c:7 0 EXACT               → ["0" [["c:7" 1800000000000 1800000001000 0 4 4 0 0]]]
+		TH.BOOKS c:7 0 AT 5 exact          → ["0" []]
+		TH.BOOKS c: 0 EXACT                → ["0" []]
+		SELECT 1                           → OK
+		TH.BOOKS c:7 0 EXACT               → ["0" []]
+		TH.PURGE BOOKS c:7 0 EXACT         → ["0" 0]
+		SELECT 0                           → OK
+		TH.PURGE BOOKS c:7 0 EXACTLY       → -ERR only EXACT may follow the cursor…
+		TH.PURGE IDS c:7 0 EXACT           → -ERR only EXACT may follow the cursor…
+		TH.PURGE BOOKS c:7 9 EXACT         → -ERR with EXACT there is one page…
+		TH.BOOKS c:7 9 EXACT               → -ERR with EXACT there is one page…
+		TH.PURGE BOOKS c:7 0 EXACT         → ["0" 1]
+		TH.BOOKS c: 0                      → ["0" [["c:70" 1800000000000 1800000001000 0 5 5 0 0]]]`)
+}
+
 func TestOnlyAnAdminOfEveryKeyChangesAPlan(t *testing.T) {
 	g := startGuarded(t, Config{})
 	for _, name := range []string{"viewer", "gateway"} {

@@ -102,7 +102,10 @@ func withDatabaseLast(hold command.Reply) command.Reply {
 // answerPurge is TH.PURGE. It lists on one replica and removes with ordinary
 // commands, so it conflicts only with what uses those very ids and keys.
 func answerPurge(r *request, args [][]byte) error {
-	l, fenced, err := readListing(r, args)
+	l, fenced, err := readListing(r, args[:3])
+	if err == nil && len(args) > 3 {
+		return purgeBooksOfKey(r, l, args[3:])
+	}
 	if err == nil && l.Of == command.Plans {
 		err = r.user.AllowEverywhere("th.purge|plans")
 	}
@@ -112,6 +115,28 @@ func answerPurge(r *request, args [][]byte) error {
 	return r.atBrowser(fenced, func() error {
 		r.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
 		return purgePages(r, l)
+	})
+}
+
+// purgeBooksOfKey is TH.PURGE with EXACT.
+func purgeBooksOfKey(r *request, l command.Listing, options [][]byte) error {
+	if l.Of != command.Books || len(options) > 1 || !isExact(options[0]) {
+		return errors.New("ERR only EXACT may follow the cursor, and only for BOOKS")
+	} else if l.Cursor != 0 {
+		return errExactCursor
+	}
+	return r.aside(nil, r.server.planning, func() error {
+		r.auditAction("th.purge", fmt.Sprintf("books of '%s'", l.Prefix))
+		reply, err := runAlone(r, command.PurgeBooks(append(command.DatabasePrefix(r.database), l.Prefix...)))
+		if err != nil {
+			return err
+		}
+		_, parts, _ := reply.CutArray()
+		removed, _, _ := parts.CutInt()
+		r.reply.array(2)
+		r.reply.text("0")
+		r.reply.integer(removed)
+		return nil
 	})
 }
 

@@ -21,5 +21,5 @@ func TestAListingBeginsWithAFenceUnlessItAsksForStaleKeys(t *testing.T) {
 		TH.LIST IDS k 0 COUNT 100 STALE  → ["0" []]
 		SCAN 1 MATCH none COUNT 100      → ["0" []]
 		DBSIZE FRESH                     → -ERR wrong number of arguments…
-		TH.PURGE IDS k 0 STALE           → -ERR wrong number of arguments…`)
+		TH.PURGE IDS k 0 STALE           → -ERR only EXACT may follow the cursor…`)
 }

@@ -122,7 +122,7 @@ func TestNobodyExceedsTheirRoleOrPrefix(t *testing.T) {
 func TestAReaderInspectsOnlyItsOwnKeys(t *testing.T) {
 	startGuarded(t, Config{}).login("viewer").play(`
 		TH.INSPECT a:budget        → ["kind" "counter" …
-		TH.INSPECT a:rate 5 1000   → […"remaining" 5]
+		TH.INSPECT a:rate 5 1000   → […"remaining" 5 "periods" []]
 		TH.INSPECT b:budget        → -NOPERM…`)
 }
 

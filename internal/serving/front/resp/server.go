@@ -43,7 +43,7 @@ type Server struct {
 	// answering has the turns of answerAside. Those who browse wait for the backend
 	// in theirs, so they take Config.Browsing. CLIENT LIST and KILL take surveying.
 	// Those who load or look for a script wait for other processes, and take loading.
-	// TH.PLAN waits for the cluster, and takes planning. TH.TOP takes ranking.
+	// TH.PLAN and EXACT wait for the cluster, and take planning. TH.TOP takes ranking.
 	answering, surveying, loading, planning, ranking *share.Turns
 	// rankingOf has a turn for each user, by name, which comes before one of ranking.
 	rankingOf sync.Map

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/books"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -26,11 +27,11 @@ func (a api) inspect(r *http.Request, user *auth.User) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return renderInspection(reply), nil
+	return renderInspection(op.Key, reply), nil
 }
 
 // renderInspection keeps the reply's names. It also renders each of the holds.
-func renderInspection(reply command.Reply) object {
+func renderInspection(key []byte, reply command.Reply) object {
 	fields := object{}
 	for name, value := range reply.Fields() {
 		switch v, _, _ := value.Next(); {
@@ -41,9 +42,13 @@ func renderInspection(reply command.Reply) object {
 		case name == "holds":
 			holds := []object{}
 			for hold := range value.Elements() {
-				holds = append(holds, renderInspection(hold))
+				holds = append(holds, renderInspection(key, hold))
 			}
 			fields[name] = holds
+		case name == "periods":
+			if rows := books.Rows(key, value); rows != nil {
+				fields[name] = showRows(rows)
+			}
 		case v.Type == command.TypeBulk:
 			fields[name] = json.Number(v.Bytes) // it passes 64 bits
 		default:

@@ -305,6 +305,7 @@ paths:
       summary: List what keys under plans have used
       description: Go on with each page's cursor until that is "0". A page may be empty, and no row comes twice.
       parameters:
+        - {name: key, in: query, description: "One key in place of a prefix. That is a quick read, with one page.", schema: {type: string}}
         - {name: prefix, in: query, schema: {type: string}}
         - {name: at_ms, in: query, description: "A Unix time, which chooses each key's period. The default is all that are kept.", schema: {$ref: "#/components/schemas/Amount"}}
         - {name: cursor, in: query, schema: {type: string}}
@@ -743,22 +744,23 @@ components:
       required: [rows]
       properties:
         cursor: {type: string}
-        rows:
-          type: array
-          items:
-            type: object
-            additionalProperties: false
-            required: [key, start_ms, end_ms, closed, used, allowance, balance, others]
-            properties:
-              key: {type: string}
-              key_base64: {type: string, description: For a key that is not UTF-8.}
-              start_ms: {type: integer, format: int64}
-              end_ms: {type: integer, format: int64}
-              closed: {type: boolean, description: Whether the figures are final.}
-              used: {type: integer, format: int64, description: The sum of the next three.}
-              allowance: {$ref: "#/components/schemas/Amount"}
-              balance: {$ref: "#/components/schemas/Amount"}
-              others: {type: integer, format: int64, description: What the keys without a plan paid.}
+        rows: {$ref: "#/components/schemas/Rows"}
+    Rows:
+      type: array
+      items:
+        type: object
+        additionalProperties: false
+        required: [key, start_ms, end_ms, closed, used, allowance, balance, others]
+        properties:
+          key: {type: string}
+          key_base64: {type: string, description: For a key that is not UTF-8.}
+          start_ms: {type: integer, format: int64}
+          end_ms: {type: integer, format: int64}
+          closed: {type: boolean, description: Whether the figures are final.}
+          used: {type: integer, format: int64, description: The sum of the next three.}
+          allowance: {$ref: "#/components/schemas/Amount"}
+          balance: {$ref: "#/components/schemas/Amount"}
+          others: {type: integer, format: int64, description: What the keys without a plan paid.}
     DebitCheck:
       type: object
       additionalProperties: false
@@ -842,7 +844,7 @@ components:
       required: [kind, ttl_ms]
       additionalProperties: false
       properties:
-        kind: {type: string, enum: [none, counter, bucket, window, sliding, string, hash, list, zset]}
+        kind: {type: string, enum: [none, books, counter, bucket, window, sliding, string, hash, list, zset]}
         ttl_ms: {type: integer, format: int64, description: "The time left; -1 if the key never ends, and -2 if it is missing."}
         balance: {type: integer, description: A counter's. It may pass 64 bits.}
         held: {type: integer, description: What a counter's open holds have taken from its balance.}
@@ -858,6 +860,8 @@ components:
               ttl_ms: {type: integer, format: int64}
               count: {type: integer, format: int64}
         more_holds: {type: boolean}
+        periods: {$ref: "#/components/schemas/Rows"}
+        held_of_plan: {type: integer, description: What open holds have of the key's allowance and overdraft.}
         used: {type: integer, format: int64, description: What a window has counted.}
         remaining: {type: integer, format: int64, description: "The room in a bucket, a window or a missing key, if a limit was given."}
         bytes: {type: integer, format: int64, description: "The stored size of a string, hash, list or sorted set."}

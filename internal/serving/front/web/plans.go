@@ -98,6 +98,9 @@ func (a api) getPlan(r *http.Request, user *auth.User) (any, error) {
 }
 
 func (a api) books(r *http.Request, user *auth.User) (any, error) {
+	if r.URL.Query().Has("key") {
+		return a.booksOfKey(r, user)
+	}
 	cursor, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("cursor"), "0"), 10, 64)
 	if err != nil {
 		return nil, badRequest(`"cursor" must be 0, or what the last page gave`)
@@ -108,6 +111,27 @@ func (a api) books(r *http.Request, user *auth.User) (any, error) {
 	}
 	next, rows, err := q.Page(cursor)
 	return object{"cursor": strconv.FormatUint(next, 10), "rows": showRows(rows)}, cmp.Or(err, payForRows(r, rows))
+}
+
+func (a api) booksOfKey(r *http.Request, user *auth.User) (any, error) {
+	query := r.URL.Query()
+	if query.Has("prefix") || cmp.Or(query.Get("cursor"), "0") != "0" {
+		return nil, badRequest(`"key" gives one page for one key, so leave out "prefix" and "cursor"`)
+	}
+	atMs, err := natural(query, "at_ms", books.EveryPeriod)
+	if err != nil {
+		return nil, err
+	}
+	q := books.Query{Prefix: []byte(query.Get("key")), AtMs: atMs}
+	reply, err := a.run(r, user, q.Inspection())
+	if err != nil {
+		return nil, err
+	}
+	rows, err := q.Inspected(reply)
+	if err != nil {
+		return nil, badRequest("%v", err)
+	}
+	return object{"cursor": "0", "rows": showRows(rows)}, nil
 }
 
 func (a api) top(r *http.Request, user *auth.User) (any, error) {

@@ -18,6 +18,10 @@ func (f *fixture) spendUnderAPlan() {
 	const row = `"rows":[{"key":"acme","start_ms":1798729200000,"end_ms":1798815600000,"closed":false,"used":112,"allowance":100,"balance":0,"others":12}]`
 	f.expect(`GET /v1/books?prefix=a`, 200, `{"cursor":"0",`+row)
 	f.expect(`GET /v1/books?at_ms=1798815600000`, 200, `"rows":[]`)
+	f.expect(`GET /v1/books?key=acme`, 200, `{"cursor":"0",`+row)
+	f.expect(`GET /v1/books?key=a`, 200, `"rows":[]`)
+	f.expect(`GET /v1/books?key=acme&prefix=a`, 400, `leave out`)
+	f.expect(`GET /v1/inspect?key=acme`, 200, `"kind":"books","periods":`+row[len(`"rows":`):])
 	f.expect(`GET /v1/top`, 200, row)
 	f.expect(`DELETE /v1/plan?name=pro`, 200, `{"found":true}`)
 	f.expect(`POST /v1/spend {"n":1,`+sources+`}`, 400, `no plan is named 'pro'`)

@@ -77,7 +77,7 @@ func New(config Config) http.Handler {
 	mux.Handle("POST /v1/plan", a.endpoint(a.setPlan))
 	mux.Handle("GET /v1/plan", a.endpoint(a.getPlan, "name"))
 	mux.Handle("DELETE /v1/plan", a.endpoint(a.deletePlan, "name"))
-	mux.Handle("GET /v1/books", a.endpoint(a.books, "prefix", "at_ms", "cursor", "count"))
+	mux.Handle("GET /v1/books", a.endpoint(a.books, "key", "prefix", "at_ms", "cursor", "count"))
 	mux.Handle("GET /v1/top", a.endpoint(a.top, "prefix", "at_ms", "n"))
 	mux.Handle("GET /v1/events", a.endpoint(a.events, "cursor", "prefix", "only", "count"))
 	mux.Handle("GET /v1/get", a.endpoint(a.get, "key"))
