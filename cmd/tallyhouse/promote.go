@@ -31,7 +31,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Beside: beside, Rewind: rewind.given(cmd)}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Beside: beside, Rewind: rewind.given(cmd), RepeatPeriods: rewind.repeatPeriods}
 			summary, loss, err := target.Promote(args[0], partial)
 			if err != nil {
 				return err

@@ -40,7 +40,7 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Beside: beside, WholeStore: whole, Rewind: rewind.given(cmd)}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Beside: beside, WholeStore: whole, Rewind: rewind.given(cmd), RepeatPeriods: rewind.repeatPeriods}
 			if cmd.Flags().Changed("group") {
 				target.Group = &group
 			}
@@ -74,12 +74,18 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 }
 
 // rewindFlag is for every command that founds a cluster from a backup.
-type rewindFlag struct{ by time.Duration }
+type rewindFlag struct {
+	by            time.Duration
+	repeatPeriods bool
+}
 
 func (r *rewindFlag) declare(cmd *cobra.Command) {
 	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
 	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
 	cmd.Flags().DurationVar(&r.by, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")
+	// This lets a rewind go back further than some books reach. It is off because those keys can then get an allowance
+	// twice; turn it on once you have kept the list of them. There is no gain to measure; journal/bugs/5102 has the reasons.
+	cmd.Flags().BoolVar(&r.repeatPeriods, "repeat-periods", false, "your word that the keys which --rewind has listed may get an earlier period's allowance again")
 }
 
 // given is nil if the flag was not.

@@ -31,6 +31,8 @@ type Restore struct {
 	// is for a clock that lags. Whatever had a minute to live still has, but for a window that the time is
 	// put past. Client sessions are dropped. If it is nil, the lag that the backup records is made up.
 	Rewind *time.Duration
+	// RepeatPeriods is an operator's word that keys may get the allowance of a period again, which their books have forgotten.
+	RepeatPeriods bool
 	// KeepFormat leaves the new cluster in the backup's format, so that the release before can still run it.
 	// Otherwise it gets the newest, as a new cluster does.
 	KeepFormat bool
@@ -131,6 +133,11 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
 			summary.Taken.Format(time.RFC3339), by)
+	}
+	if by > 0 && !r.RepeatPeriods {
+		if err := s.requirePeriodsAfter(cut.Clock); err != nil {
+			return summary, err
+		}
 	}
 	chunks, err := s.chunks(cover.Identity.Secrets, shift, &cut)
 	if err != nil {

@@ -1,0 +1,40 @@
+package backup_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
+)
+
+func TestARewindStopsAtBooksThatDoNotReachSoFar(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	ctx, p := localtest.Context(t), c.Replicas[0]
+	must(t, c.Start(ctx))
+	store := connect(t, p)
+	must(t, store.Do(ctx, "TH.PLAN", "SET", "quick", "ALLOWANCE", 1, "EVERY", 100).Err())
+	for range 5 {
+		must(t, store.Do(ctx, "TH.SPEND", "every\nperiod", 1, "PLAN", "quick").Err())
+		time.Sleep(110 * time.Millisecond)
+	}
+	must(t, store.Do(ctx, "TH.SPEND", "once", 1, "PLAN", "quick").Err())
+	path, _ := save(t, p)
+	must(t, p.Wipe())
+
+	dir, hour := t.TempDir(), time.Hour
+	_, err := backup.Restore{Dir: dir, Replicas: 1, Rewind: &hour}.FromFile(path)
+	if err == nil || !strings.Contains(err.Error(), `"every\nperiod" in database 0`) || strings.Contains(err.Error(), `"once"`) {
+		t.Errorf("the restore says: %v", err)
+	}
+	if files, _ := os.ReadDir(dir); len(files) > 0 {
+		t.Errorf("it has left %v", files)
+	}
+	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=1h", "--repeat-periods")
+	must(t, c.Start(ctx))
+	must(t, connect(t, p).Do(ctx, "TH.SPEND", "once", 1, "PLAN", "quick").Err())
+}
