@@ -15,6 +15,10 @@ import (
 // mostStuckSessions is how many of an account's sessions may be left to wait for a command that cannot be withdrawn.
 const mostStuckSessions = 4
 
+func isVerdict(code command.Code) bool {
+	return code == command.CodeOOM || code == command.CodeNoAuth || code == command.CodeNoPerm
+}
+
 // takesChains reports whether the link's server runs chained commands and withdrawals.
 func (l *link) takesChains() bool { return l.said.Format >= format.Eight }
 
@@ -43,14 +47,18 @@ func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdic
 	c.reroute(now, cmd, from)
 }
 
-// withdrawn ends a command whose number will never run.
+// withdrawn takes the word that a command's number will never run. If an edge has withdrawn it for
+// this client, the reason is in that edge's reply, which may come before this one or after it.
 func (c *Client) withdrawn(cmd *pending) {
 	if command.Command(cmd.body).IsWithdrawal() { // a Go client's, whose command may have run in a child
 		c.moves.noteRun(cmd)
 	}
-	if cmd.withdrawing {
+	switch own := cmd.session != nil && cmd.chain == nil; {
+	case cmd.withdrawing, own && isVerdict(codeOf(cmd.refusal)):
 		c.passVerdict(cmd, cmd.refusal)
-	} else {
+	case own && cmd.open > 0:
+		cmd.noteRefusal(command.Withdrawn) // if that reply never comes, a retry gets this one again
+	default:
 		c.passVerdict(cmd, command.Withdrawn)
 	}
 }
