@@ -105,7 +105,7 @@ func (b *barriers) propose(kind paxos.BatchKind) uint64 {
 // the others do not.
 func (b *barriers) pass(kind paxos.BatchKind) {
 	b.passedAt, b.passedInLog = b.now, b.log.end
-	if b.saved.hollow() || !b.saved.manager.MayCut() || kind == paxos.Routine && (b.standing == replaying || !b.pressed()) {
+	if b.saved.hollow() || !b.saved.manager.MayCut() || kind == paxos.Routine && (b.standing == replaying || !b.pressed() && !b.saved.manager.AwaitsCut()) {
 		return
 	}
 	if kind == paxos.Routine {

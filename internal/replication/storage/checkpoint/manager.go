@@ -186,10 +186,13 @@ func (k *Manager) Due() Need {
 	return NeedNothing
 }
 
-// Pressed reports whether this replica should cut at the next barrier of any kind, and not wait
+// AwaitsCut reports whether this replica should cut at the next barrier of any kind, and not wait
 // for one at which all do.
+func (k *Manager) AwaitsCut() bool { return k.Pressed() || len(k.waiting) == 0 && k.scrub.wantsCut() }
+
+// Pressed reports that it should also ask for that barrier.
 func (k *Manager) Pressed() bool {
-	return len(k.waiting) == 0 && (k.machine.ChangedBytes() >= k.ChangesBytes/2 || k.scrub.wantsCut())
+	return len(k.waiting) == 0 && (k.machine.ChangedBytes() >= k.ChangesBytes/2 || k.scrub.isOverdue(k.now))
 }
 
 // Full reports that the changes have used up their memory.

@@ -42,6 +42,8 @@ type memoryCopy struct {
 	first        int
 	since, until uint64
 	complete     bool
+	// pauseEnd is when the next copy is due, once this one is complete.
+	pauseEnd time.Duration
 	// stepping means that the machine has a step, and with it the fields that follow.
 	stepping bool
 	chunks   [][]byte
@@ -53,6 +55,12 @@ type memoryCopy struct {
 }
 
 func (s *scrub) wantsCut() bool { return s.copying != nil && s.copying.complete }
+
+// isOverdue lets a copy wait through its pause for a barrier that comes anyway. Each one more is
+// a moment at which commands that commute need the coordinator.
+func (s *scrub) isOverdue(now time.Duration) bool {
+	return s.wantsCut() && (s.hurryFor > 0 || now >= s.copying.pauseEnd)
+}
 
 // step copies a few hundred records at most, and reports whether the copy is complete.
 func (c *memoryCopy) step(m *quota.Machine, enoughBytes int64, allChunks int) (complete bool) {
@@ -91,7 +99,10 @@ func (k *Manager) copySome(c *memoryCopy) {
 		for ; steps > 0 && !complete; steps-- {
 			complete = c.step(m, enough, all)
 		}
-	}, func() { c.stepping, c.complete = false, complete })
+	}, func() {
+		c.stepping, c.complete = false, complete
+		c.pauseEnd = k.now + k.ScrubPeriod/time.Duration(all)*time.Duration(len(c.chunks))
+	})
 }
 
 // RestScrub puts the scrub off, unless it is repairing. A donor does so for a peer
@@ -134,15 +145,15 @@ func (k *Manager) check(c *memoryCopy) {
 		if repairs > 0 {
 			k.Trace.Print("repaired its disk from memory")
 		}
-		k.passed(len(c.chunks))
+		k.passed(c)
 	})
 }
 
-func (k *Manager) passed(chunks int) {
-	s, all := &k.scrub, k.store.Chunks
+func (k *Manager) passed(c *memoryCopy) {
+	s, chunks, all := &k.scrub, len(c.chunks), k.store.Chunks
 	s.next, s.hurryFor = (s.next+chunks)%all, max(s.hurryFor-chunks, 0)
 	if s.hurryFor == 0 {
-		s.dueAt = k.now + k.ScrubPeriod/time.Duration(all)*time.Duration(chunks)
+		s.dueAt = c.pauseEnd
 	}
 	if s.checked += chunks; s.checked >= all {
 		s.checked, s.endedAt = 0, k.now
