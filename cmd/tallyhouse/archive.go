@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -21,7 +23,7 @@ import (
 type storageFlags struct{ archive.Service }
 
 func (s *storageFlags) declare(flags *pflag.FlagSet) {
-	flags.StringVar(&s.Endpoint, "s3-endpoint", "https://s3.amazonaws.com", "`URL` of the storage that s3:// means")
+	flags.StringVar(&s.Endpoint, "s3-endpoint", "", "`URL` of the storage that s3:// means (default: AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL, or Amazon's)")
 	flags.StringVar(&s.Region, "s3-region", "", "that storage's `region` (default: it is asked)")
 }
 
@@ -52,7 +54,7 @@ type archiveFlags struct {
 func (a *archiveFlags) declare(flags *pflag.FlagSet) {
 	a.storageFlags.declare(flags)
 	flags.DurationVar(&a.every, "every", 0, "with s3://, keep running, and save a backup this often")
-	flags.IntVar(&a.keep, "keep", 0, "with s3://, after each backup remove all but this many of the newest (default: keep all)")
+	flags.IntVar(&a.keep, "keep", 0, "with s3://, after each backup remove all but this many of this cluster's newest (default: keep all)")
 	flags.StringVar(&a.metrics, "metrics", "", "with --every, serve the newest backup's age at this `address`, with no login")
 	// This only looks, so it is off; turn it on to choose a backup. There is no gain to measure; journal/1971 has the design.
 	flags.BoolVar(&a.list, "list", false, "with s3://, only list the backups")
@@ -122,7 +124,7 @@ func listArchive(ctx context.Context, of *archive.Archive, asJSON bool) error {
 		fmt.Fprintln(os.Stderr, of, "holds no whole backup")
 	}
 	for _, stored := range whole {
-		line := fmt.Sprintf("%s %15s bytes", stored.Place, status.Commas(stored.Bytes))
+		line := fmt.Sprintf("%s %15s bytes %13s keys, of %s", stored.Place, status.Commas(stored.Bytes), status.Commas(stored.Keys), cmp.Or(strings.Join(stored.Clusters, " "), "an unknown cluster"))
 		if stored.Slots != "" {
 			line += ", only slots " + stored.Slots
 		}

@@ -35,6 +35,8 @@ func TestArchives(t *testing.T) {
 		"a mistake is named, and removes nothing":         s.namesMistakes,
 		"backups that begin together get their own names": s.givesEachItsOwnName,
 		"one group's backup is not the store's":           s.keepsOneGroupApart,
+		"a new cluster removes none of the old one's":     s.keepsAnotherClusters,
+		"AWS's variables name the storage":                s.readsTheEndpointsVariables,
 		"a name in the future makes no backup due":        s.outlastsAFastClock,
 		"an unreadable backup is in nobody's way":         s.passesAnUnreadableOneBy,
 		"a salvage is as old as its state":                s.datesASalvageByItsState,

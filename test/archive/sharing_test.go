@@ -128,3 +128,36 @@ func (s *storage) passesAnUnreadableOneBy(t *testing.T) {
 	s.run(t, "backup", archive, "--http", replica.HTTP, "--keep", "1", "--s3-endpoint", front.URL)
 	s.run(t, "export", archive, "--s3-endpoint", front.URL)
 }
+
+func (s *storage) keepsAnotherClusters(t *testing.T) {
+	const archive = "s3://backups/refounded"
+	var saved []string
+	for _, key := range []string{"of-the-lost", "of-the-new"} {
+		replica := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small}).Replicas[0]
+		set(t, replica, key, 7)
+		for range 2 {
+			saved = append(saved, strings.Fields(s.run(t, "backup", archive, "--http", replica.HTTP, "--keep", "1"))[0])
+		}
+	}
+	if got, want := s.list(t, archive), []string{saved[1], saved[3]}; !slices.Equal(got, want) {
+		t.Errorf("it kept %v, and not %v", got, want)
+	}
+}
+
+// The proxy is a closed port of this machine, so a program that ignored the variables would reach nobody.
+func (s *storage) readsTheEndpointsVariables(t *testing.T) {
+	const closed = "http://127.0.0.1:1"
+	ours := s.EndpointURL().String()
+	for _, env := range [][]string{
+		{"AWS_ENDPOINT_URL=" + ours},
+		{"AWS_ENDPOINT_URL=" + closed, "AWS_ENDPOINT_URL_S3=" + ours},
+		{"AWS_ENDPOINT_URL_S3=" + closed, "TALLYHOUSE_S3_ENDPOINT=" + ours},
+	} {
+		cmd := s.command(t, "backup", "s3://backups/none", "--list")
+		cmd.Env = slices.DeleteFunc(cmd.Env, func(entry string) bool { return strings.HasPrefix(entry, "TALLYHOUSE_S3_ENDPOINT=") })
+		cmd.Env = append(append(cmd.Env, env...), "HTTPS_PROXY="+closed)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("with %v: %v: %s", env, err, out)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -37,20 +38,20 @@ func IsPlace(argument string) bool { return strings.HasPrefix(strings.ToLower(ar
 
 // Service says where the storage is.
 type Service struct {
-	// Endpoint is a URL. Without a scheme, it is reached over HTTPS.
+	// Endpoint is a URL. Without a scheme, it is reached over HTTPS. If it is empty, AWS's variables name one.
 	Endpoint string
 	// Region is asked of the service if it is empty.
 	Region string
 }
 
 func (s Service) connect(keys *credentials.Credentials) (*minio.Client, error) {
-	address := s.Endpoint
+	address := cmp.Or(s.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	if !strings.Contains(address, "://") {
 		address = "https://" + address
 	}
 	u, err := url.Parse(address)
 	if err != nil || u.Host == "" || u.User != nil || strings.Trim(u.Path, "/") != "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, errors.New("--s3-endpoint is a URL with no user or path, such as https://storage.example.com:9000")
+		return nil, errors.New("--s3-endpoint, or AWS_ENDPOINT_URL, is a URL with no user or path, such as https://storage.example.com:9000")
 	}
 	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, errors.New("there is no key for the storage: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a file in AWS_SHARED_CREDENTIALS_FILE")
@@ -101,6 +102,9 @@ type Stored struct {
 	Place string    `json:"place"`
 	Time  time.Time `json:"time"`
 	Bytes int64     `json:"bytes"`
+	Keys  int64     `json:"keys"`
+	// Clusters names the cluster, or each group of a store.
+	Clusters []string `json:"clusters"`
 	// Slots is empty unless it has only one group of a store.
 	Slots string `json:"slots,omitempty"`
 	// Salvaged means that its state may be far older than its Time.
@@ -159,8 +163,15 @@ func isBackupFile(name string) bool { return path.Ext(name) == backupSuffix && p
 // abandonedAfter is longer than any upload takes, so that what another process is still writing is left alone.
 const abandonedAfter = 24 * time.Hour
 
-// Prune removes abandoned uploads, and all but so many of the newest backups of the same slots as the one
-// that has just been saved. So one group's backup never makes a store's go. Salvages neither count nor go. It returns what it has removed.
+// succeeds reports that a backup has the later state of every cluster in another. A split only adds a cluster.
+// One that is founded anew or restored has a new name, and may lack what the one before it had.
+func (s Stored) succeeds(other Stored) bool {
+	isMissing := func(name string) bool { return name == "" || !slices.Contains(s.Clusters, name) }
+	return other.contents != nil && other.Slots == s.Slots && !other.Salvaged && !slices.ContainsFunc(other.Clusters, isMissing)
+}
+
+// Prune removes abandoned uploads, and all but so many of the newest backups that the one just saved succeeds.
+// No other backup counts or goes. It returns what it has removed.
 func (a *Archive) Prune(ctx context.Context, saved Stored, keep int) (removed []string, err error) {
 	all, err := a.listAll(ctx)
 	if err == nil {
@@ -170,7 +181,7 @@ func (a *Archive) Prune(ctx context.Context, saved Stored, keep int) (removed []
 		return nil, err
 	}
 	for _, s := range slices.Backward(all) {
-		counts := s.contents != nil && s.Slots == saved.Slots && !s.Salvaged
+		counts := saved.succeeds(s)
 		if counts {
 			keep--
 		}

@@ -40,6 +40,22 @@ func (c contents) isForeignTo(other contents) bool {
 	return own != "" && len(other) > 0
 }
 
+// clusters names the cluster of each file. A name is empty if an early release left it out.
+func (c contents) clusters() (names []string) {
+	for _, part := range c {
+		names = append(names, part.Cluster)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (c contents) keys() (count int64) {
+	for _, part := range c {
+		count += part.Keys
+	}
+	return count
+}
+
 // slots is empty for a whole cluster or store.
 func (c contents) slots() string {
 	if alone := c[clusterFile]; !alone.IsWholeStore() {
@@ -91,10 +107,15 @@ func (a *Archive) readContents(ctx context.Context, s *Stored) error {
 	case err != nil: // it may be in cold storage, or under a key that has been retired
 		s.flaw = fmt.Errorf("%s: %w", contentsFile, err)
 	default:
-		s.contents, s.flaw = parseContents(text, s.files)
-		s.Slots, s.Salvaged = s.contents.slots(), s.contents[clusterFile].Salvaged
+		var inside contents
+		inside, s.flaw = parseContents(text, s.files)
+		s.setContents(inside)
 	}
 	return ctx.Err()
+}
+
+func (s *Stored) setContents(c contents) {
+	s.contents, s.Clusters, s.Keys, s.Slots, s.Salvaged = c, c.clusters(), c.keys(), c.slots(), c[clusterFile].Salvaged
 }
 
 func parseContents(text []byte, files []string) (c contents, err error) {

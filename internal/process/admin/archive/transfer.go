@@ -62,7 +62,7 @@ func (a *Archive) upload(ctx context.Context, s *Stored, parts []backup.Part) er
 		}
 		inside[file], s.Bytes = part, s.Bytes+sent.Size
 	}
-	s.Slots = inside.slots()
+	s.setContents(inside)
 	text, err := json.MarshalIndent(inside, "", "  ")
 	if err == nil {
 		_, err = a.client.PutObject(ctx, a.bucket, a.keyOf(s.Time, contentsFile), bytes.NewReader(text), int64(len(text)), checked)

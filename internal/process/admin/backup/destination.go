@@ -35,6 +35,8 @@ func IsStream(path string) bool {
 // A pipe or a device gets the bytes as they come, so it allows no second try once any have gone.
 type destination struct {
 	path string
+	// target is the file that path leads to.
+	target string
 	// wantsWholeStore refuses the backup of one group.
 	wantsWholeStore bool
 	// Just one of these is set.
@@ -83,7 +85,8 @@ func (d *destination) createFile() error {
 		// Its volume may not be mounted, and a file in the link's place would hide that.
 		return fmt.Errorf("it is a link to %s, which does not exist; name that file itself", next)
 	}
-	file, err := durable.Create(cmp.Or(target, d.path))
+	d.target = cmp.Or(target, d.path)
+	file, err := durable.Create(d.target)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the folder %s does not exist", filepath.Dir(d.path))
 	}
@@ -122,7 +125,7 @@ func (d *destination) store(backup io.Reader, progress Progress) (Summary, error
 		d.failure = requireWhole(saveAll, summary.Group)
 	}
 	if err == nil && d.failure == nil {
-		d.blame(d.finish())
+		d.blame(d.finish(summary))
 	}
 	switch {
 	case d.failure != nil:
@@ -135,8 +138,11 @@ func (d *destination) store(backup io.Reader, progress Progress) (Summary, error
 	return summary, nil
 }
 
-func (d *destination) finish() error {
+func (d *destination) finish(stored Summary) error {
 	if d.file != nil {
+		if err := keepIfOfAnother(d.target, stored.Cluster); err != nil {
+			return err
+		}
 		return d.file.Publish()
 	}
 	// Standard output may be a file, and a device a disk. Nothing else can be synced.

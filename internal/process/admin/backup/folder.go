@@ -77,6 +77,11 @@ func (f folder) publish(ctx context.Context, parts []Part) error {
 			return err
 		}
 	}
+	for _, part := range parts {
+		if err := keepIfOfAnother(part.Path, part.Cluster); err != nil {
+			return err
+		}
+	}
 	if err := durable.Rename(f.drafts, filepath.Join(f.path, incomingName)); err != nil {
 		return err
 	}
