@@ -15,9 +15,7 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -118,17 +116,6 @@ var opsByName = map[string]Op{
 }
 
 const maxAllKeys = 16
-
-// ParseSpec reads a workload file.
-func ParseSpec(data []byte) (Spec, error) {
-	var s Spec
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&s); err != nil {
-		return s, err
-	}
-	return s, s.validate()
-}
 
 func (s *Spec) validate() error {
 	if len(s.Phases) == 0 || len(s.Streams) == 0 || len(s.Streams) > 255 || s.Connections < 1 {

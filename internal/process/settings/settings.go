@@ -7,6 +7,7 @@
 package settings
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,10 +35,20 @@ func Fill(cmd *cobra.Command, environ []string) error {
 		return err
 	}
 	path, _ := cmd.Flags().GetString(FileFlag)
-	if path == "" {
-		return nil
+	var err error
+	cmd.Flags().Visit(func(flag *pflag.Flag) { err = cmp.Or(err, checkTilde("--"+flag.Name, flag.Value.String())) })
+	if path == "" || err != nil {
+		return err
 	}
 	return fromFile(cmd.Flags(), path, names)
+}
+
+// checkTilde refuses a path that only a shell would expand. It would make a folder named ~.
+func checkTilde(name, value string) error {
+	if value == "~" || strings.HasPrefix(value, "~/") {
+		return fmt.Errorf("%s begins with ~, which only a shell expands: write the whole path", name)
+	}
+	return nil
 }
 
 // fromEnvironment only warns of a variable that names no flag, since Kubernetes and gateways set some with our prefix.
@@ -93,7 +104,7 @@ func setField(flags *pflag.FlagSet, flag *pflag.Flag, field form.Field) error {
 	if err != nil {
 		return err
 	}
-	if err := flags.Set(flag.Name, text); err != nil {
+	if err := cmp.Or(checkTilde(flag.Name, text), flags.Set(flag.Name, text)); err != nil {
 		return field.Blame(err)
 	}
 	return nil

@@ -188,3 +188,14 @@ func (f Field) Texts() (texts []string, err error) {
 	}
 	return texts, err
 }
+
+// CheckCommas refuses a list such as [free pro], which YAML takes for one item.
+func (f Field) CheckCommas() error {
+	items, _ := f.Items("an item of " + f.Name) // whoever reads the list reports that
+	for _, item := range items {
+		if item.node.Style == 0 && strings.ContainsAny(item.node.Value, " \t,") {
+			return item.Errorf("has a space or a comma: write several as [a, b], or put one name in quotes")
+		}
+	}
+	return nil
+}
