@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -41,7 +40,7 @@ type entry struct {
 	stated digest
 	// cutShort says why the user's text may be only the first part of it.
 	cutShort error
-	// unfinished says that its secret file is still being written. It has none of that file's secrets.
+	// unfinished says that its secret file may be half written. It has none of that file's secrets.
 	unfinished error
 }
 
@@ -51,7 +50,7 @@ func (e entry) digest() digest {
 	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %v %v %t %d %x", r.role, r.prefixes, r.owns, r.plans, r.deadline, r.patient, r.maxConnections, e.secrets))
 }
 
-func readUsersFile(path string) ([]entry, *tenant.Set, error) {
+func readUsersFile(path string, secrets *secretFiles) ([]entry, *tenant.Set, error) {
 	file, err := form.Read(path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("users file: %w", err)
@@ -60,7 +59,7 @@ func readUsersFile(path string) ([]entry, *tenant.Set, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	users, err := readUsers(lists["users"], filepath.Dir(path))
+	users, err := readUsers(lists["users"], secrets)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -91,13 +90,13 @@ func checkWhole(user form.Field, fields map[string]form.Field) error {
 	return nil
 }
 
-func readUsers(list form.Field, dir string) (users []entry, err error) {
+func readUsers(list form.Field, secrets *secretFiles) (users []entry, err error) {
 	items, err := list.Items("a user")
 	if err == nil && len(items) == 0 {
 		return nil, list.Errorf("must list at least one user")
 	}
 	for i, item := range items {
-		e, err := readUser(item, dir)
+		e, err := readUser(item, secrets)
 		if err != nil {
 			return nil, err
 		}
@@ -109,7 +108,7 @@ func readUsers(list form.Field, dir string) (users []entry, err error) {
 	return users, err
 }
 
-func readUser(item form.Field, dir string) (e entry, err error) {
+func readUser(item form.Field, secrets *secretFiles) (e entry, err error) {
 	fields, err := item.Known(userFields...) // a misspelt "prefixes" would otherwise grant every key
 	if err != nil {
 		return e, err
@@ -128,7 +127,7 @@ func readUser(item form.Field, dir string) (e entry, err error) {
 	}
 	secretFile, _ := fields["secret_file"].Text()
 	e.stated, e.cutShort = sha256.Sum256(fmt.Appendf(nil, "%x %s", e.digest(), secretFile)), checkWhole(item, fields)
-	err = e.addSecretFile(fields["secret_file"], dir)
+	err = e.addSecretFile(fields["secret_file"], secrets)
 	return e, err
 }
 
@@ -152,6 +151,9 @@ func readRights(fields map[string]form.Field) (r *rights, err error) {
 		return nil, err
 	}
 	if r.owns, err = readPrefixes(fields["owns"]); err != nil {
+		return nil, err
+	}
+	if err := fields["plans"].CheckCommas(); err != nil {
 		return nil, err
 	}
 	if r.plans, err = readPlanLeave(fields["plans"], fields["plan_databases"]); err != nil {

@@ -51,13 +51,13 @@ func TestNoPartOfAUsersFileGrantsMoreThanTheWhole(t *testing.T) {
 	for _, whole := range []string{whole, strings.ReplaceAll(whole, "\n", "\r\n")} {
 		path := usersFile(t, "")
 		write(t, path, whole)
-		meant, _, err := readUsersFile(path)
+		meant, _, err := readUsersFile(path, newSecretFiles(filepath.Dir(path), nil))
 		if err != nil {
 			t.Fatal(err)
 		}
 		for end := range len(whole) {
 			write(t, path, whole[:end])
-			entries, _, err := readUsersFile(path)
+			entries, _, err := readUsersFile(path, newSecretFiles(filepath.Dir(path), nil))
 			if _, refusal := LoadUsers(path); err != nil || refusal != nil {
 				continue
 			}
@@ -156,7 +156,7 @@ func TestAUserMayBecomeTheLastButGainsNothingThere(t *testing.T) {
 		t.Error("half of a user has every key")
 	}
 	write(t, path, "users:\n- "+opsLineByLine)
-	write(t, filepath.Join(filepath.Dir(path), "s"), otherSecret)
+	write(t, filepath.Join(filepath.Dir(path), "s"), otherSecret+"\n")
 	if err := users.Reload(); err != nil || guest.Valid() || !strings.Contains(users.Warning(), "the next start will fail") {
 		t.Errorf("the error is %v, the warning %q, and the removed user is valid: %v", err, users.Warning(), guest.Valid())
 	}

@@ -1,0 +1,109 @@
+package auth
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+var startOfOther = otherSecret[:minSecretBytes]
+
+func loadAnn(t *testing.T) (users *Users, secretFile string) {
+	path := usersFile(t, "{name: ann, role: admin, secret_file: s}")
+	return must(LoadUsers(path)), filepath.Join(filepath.Dir(path), "s")
+}
+
+func logsIn(users *Users, secret string) bool {
+	users.Reload()
+	_, err := users.Authenticate("ann", secret)
+	return err == nil
+}
+
+func TestTheStartOfASecretIsNoneUntilItsLineEnds(t *testing.T) {
+	for name, meanwhile := range map[string]func(writer *os.File){
+		"its writer stalls": func(*os.File) {},
+		"its writer dies":   func(writer *os.File) { writer.Close() },
+		"it gets a mode and a time": func(writer *os.File) {
+			writer.Chmod(0o640)
+			os.Chtimes(writer.Name(), time.Time{}, time.Now().Add(-time.Hour))
+		},
+	} {
+		for _, linesBefore := range []string{"", secret + "\n"} {
+			users, secretFile := loadAnn(t)
+			writer := must(os.Create(secretFile))
+			defer writer.Close()
+			writer.WriteString(linesBefore + startOfOther)
+			meanwhile(writer)
+			for range 2 {
+				if logsIn(users, startOfOther) || !logsIn(users, secret) {
+					t.Errorf("if %s after %q, the start of a secret replaces the old one", name, linesBefore)
+				}
+			}
+			os.WriteFile(secretFile, []byte(otherSecret+"\n"), 0o600)
+			must(os.ReadFile(secretFile))
+			os.Chtimes(secretFile, time.Time{}, time.Now())
+			if !logsIn(users, otherSecret) || logsIn(users, secret) {
+				t.Errorf("if %s, the finished file is not in force", name)
+			}
+		}
+	}
+}
+
+func TestARenamedFileNeedsNoLineBreak(t *testing.T) {
+	users, secretFile := loadAnn(t)
+	os.WriteFile(secretFile+".new", []byte(otherSecret), 0o600)
+	os.Rename(secretFile+".new", secretFile)
+	for range 2 {
+		if !logsIn(users, otherSecret) || logsIn(users, secret) || users.Warning() != "" {
+			t.Errorf("the new file is not in force: %s", users.Warning())
+		}
+		os.Chtimes(secretFile, time.Time{}, time.Now())
+	}
+}
+
+func TestTheStartOfANewFileCountsOnlyUntilItGoesOn(t *testing.T) {
+	users, secretFile := loadAnn(t)
+	os.Rename(secretFile, secretFile+".old")
+	writer := must(os.Create(secretFile))
+	defer writer.Close()
+	writer.WriteString(startOfOther)
+	knownbug.Expect(t, "A new secret file that is half written can make a password of a secret's start.", `^it logs in$`, func() error {
+		if logsIn(users, startOfOther) {
+			return errors.New("it logs in")
+		}
+		return nil
+	})
+	writer.WriteString(otherSecret[minSecretBytes:])
+	if logsIn(users, startOfOther) || !logsIn(users, otherSecret) {
+		t.Error("the start of the secret has outlasted its end")
+	}
+}
+
+func TestAStalledWriterHoldsUpOnlyItsOwnUsers(t *testing.T) {
+	path := usersFile(t, "{name: ann, role: read, prefixes: [''], secret_file: s}", "{name: cy, role: admin, secret_file: s}")
+	users := must(LoadUsers(path))
+	ann, cy := must(users.Authenticate("ann", secret)), must(users.Authenticate("cy", secret))
+	writer := must(os.Create(filepath.Join(filepath.Dir(path), "s")))
+	defer writer.Close()
+	writer.WriteString(startOfOther)
+	os.WriteFile(path, []byte("users: [{name: ann, role: admin, secret_file: s}, {name: bob, role: admin, secret_file: s}]"), 0o600)
+	for range 2 {
+		if err := users.Reload(); err != nil || cy.Valid() || !ann.Valid() || ann.IsAdmin() || !strings.Contains(users.Warning(), "end its last line") {
+			t.Fatalf("a reload gets %v and warns %q; cy is valid: %t, ann: %t, as an admin: %t", err, users.Warning(), cy.Valid(), ann.Valid(), ann.IsAdmin())
+		}
+		for _, guess := range []string{secret, startOfOther} {
+			if _, err := users.Authenticate("bob", guess); err == nil {
+				t.Errorf("the new user logs in with %q", guess)
+			}
+		}
+	}
+	writer.WriteString(otherSecret[minSecretBytes:] + "\n")
+	if users.Reload(); ann.Valid() || !must(users.Authenticate("ann", otherSecret)).IsAdmin() || !must(users.Authenticate("bob", otherSecret)).IsAdmin() {
+		t.Error("the finished file is not in force")
+	}
+}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package auth
-
-func hasWriter(string, digest) bool { return false }
