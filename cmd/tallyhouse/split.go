@@ -51,6 +51,7 @@ Groups cannot be merged again. It needs an admin. If it is interrupted, run it a
 	flags.BoolVar(&r.Check, "check", false, "only say which slots would go, and which commands would be refused")
 	flags.BoolVar(&r.Force, "force", false, "split although commands would be refused")
 	flags.BoolVar(&r.AbandonHolds, "abandon-holds", false, "split although holds that may have keys in several slots have not been closed")
+	flags.BoolVar(&r.Unpinned, "unpinned", false, "make a first split although edges or Go clients lack the cluster's name; an earlier backup then needs --beside")
 	flags.BoolVar(&r.Undo, "undo", false, "take back a split that was interrupted before it gave slots away")
 	flags.BoolVar(&r.ChildLost, "child-lost", false, "the new group of an unfinished split is gone for good: give its slots to other followers, and lose what it has answered")
 	cmd.MarkFlagsMutuallyExclusive("tenant", "slots", "undo", "child-lost")

@@ -37,7 +37,7 @@ func follow(t *testing.T, c *local.Cluster, voters []*local.Process) []*local.Pr
 }
 
 func splitOf(group []*local.Process, flags ...string) []string {
-	return append([]string{"split", "--http", local.Join(group, local.HTTP), "--watch", "500ms"}, flags...)
+	return append([]string{"split", "--http", local.Join(group, local.HTTP), "--watch", "500ms", "--unpinned"}, flags...)
 }
 
 // fill makes a counter with a hold for each of so many customers.

@@ -89,7 +89,7 @@ func TestASplitThatIsKilledAfterItsReleaseIsOnlyFinished(t *testing.T) {
 		}
 	}))
 	defer between.Close()
-	exec.CommandContext(ctx, localtest.Binary(t), "split", "--watch", "200ms", "--http", between.Listener.Addr().String()).Run()
+	exec.CommandContext(ctx, localtest.Binary(t), "split", "--unpinned", "--watch", "200ms", "--http", between.Listener.Addr().String()).Run()
 
 	standby := follow(t, c, c.Replicas)
 	tool(t, false, "is unfinished", splitOf(c.Replicas, "--slots", "0-4095")...)

@@ -140,7 +140,7 @@ func assemble(config Config) (*Edge, error) {
 		config.Tuning.Cluster, store = name, ""
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	config.Program.Instance = rand.Uint64()
+	config.Program.Instance, config.Program.Pinned = rand.Uint64(), config.Cluster != ""
 	e := &Edge{config: config, start: time.Now()}
 	var ways []*route.Group
 	for _, addresses := range lists {

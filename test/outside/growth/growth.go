@@ -70,7 +70,7 @@ func Play(config cluster.Config, dir string, l *ledger.Ledger, seed uint64) {
 }
 
 func (r *round) grow() bool {
-	return r.operate(141, cluster.Founders, firstChild, "split", "--watch=200ms", "--slots=8192-16383", "--to", r.Peers(firstChild)) &&
+	return r.operate(141, cluster.Founders, firstChild, "split", "--unpinned", "--watch=200ms", "--slots=8192-16383", "--to", r.Peers(firstChild)) &&
 		r.operate(130, cluster.Founders, laterVoters, "members", "set", r.Peers(laterVoters)) &&
 		r.operate(141, laterVoters, secondChild, "split", "--watch=200ms", "--slots=4096-8191", "--to", r.Peers(secondChild))
 }

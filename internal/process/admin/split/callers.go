@@ -36,3 +36,22 @@ func (s *run) whoLacksTheChild(ctx context.Context) error {
 	}
 	return nil
 }
+
+// whoIsUnpinned finds an edge or a Go client that would take a restored cluster for this one. A backup from before
+// the first split looks like a whole store, so a caller that starts beside it would grant from the child's old keys.
+func (s *run) whoIsUnpinned(ctx context.Context) error {
+	if s.parent.ownership.IsGroup() || s.Unpinned {
+		return nil
+	}
+	a := s.parent.client.Gather(ctx, []string{s.parent.speaker}, 0)[0]
+	if a.Err != nil {
+		return s.parent.client.Explain(fmt.Errorf("%s: %w", a.HTTP, a.Err))
+	}
+	for _, c := range a.Report.Callers {
+		if !c.Pinned {
+			return fmt.Errorf("%s could serve the new group's keys from a restored backup of this cluster: before a first split, upgrade all to 0.4, "+
+				"and give edges --cluster, and Go clients WithCluster, with the cluster that 'tallyhouse status --json' shows", status.DescribeCaller(c))
+		}
+	}
+	return nil
+}

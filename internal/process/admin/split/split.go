@@ -24,7 +24,7 @@ type Request struct {
 	Together        []string
 	Watch, Wait     time.Duration
 
-	Check, Force, Undo, ChildLost, AbandonHolds bool
+	Check, Force, Undo, ChildLost, AbandonHolds, Unpinned bool
 }
 
 // run is one Request being carried out.
@@ -97,6 +97,11 @@ func (s *run) undo(ctx context.Context) error {
 func (s *run) cede(ctx context.Context) error {
 	choice, err := s.choose()
 	if err != nil {
+		return err
+	}
+	if err := s.whoIsUnpinned(ctx); err != nil && s.Check {
+		s.say("%v", err)
+	} else if err != nil {
 		return err
 	}
 	s.noteScattered(choice)

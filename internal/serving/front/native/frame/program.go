@@ -16,6 +16,8 @@ type Program struct {
 	Edge string `json:"edge,omitempty"`
 	// Instance is the same in all the connections of one edge or client. Versions before 0.3 send none, and are refused.
 	Instance uint64 `json:"-"`
+	// Pinned means that it was given the name of its cluster or store, and uses no other. It follows as a 1, or is left out.
+	Pinned bool `json:"pinned,omitempty"`
 }
 
 // MaxNameBytes is the length at which a Program's strings are cut.
@@ -30,13 +32,16 @@ func (p Program) Encode() []byte {
 	w.Bytes([]byte(printable([]byte(p.Version))))
 	w.Bytes([]byte(printable([]byte(p.Edge))))
 	w.Uint(p.Instance)
+	if p.Pinned {
+		w.Uint(1)
+	}
 	return w
 }
 
 // ReadProgram takes what it cannot read as unknown.
 func ReadProgram(payload []byte) Program {
 	r := wire.NewReader(payload)
-	return Program{Version: cmp.Or(printable(r.Bytes()), UnknownVersion), Edge: printable(r.Bytes()), Instance: r.Uint()}
+	return Program{Version: cmp.Or(printable(r.Bytes()), UnknownVersion), Edge: printable(r.Bytes()), Instance: r.Uint(), Pinned: r.Uint() == 1}
 }
 
 // printable makes a client's text short, and safe to show in a terminal.
