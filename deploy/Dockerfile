@@ -11,6 +11,9 @@ FROM scratch
 COPY --from=build /src/bin/tallyhouse /tallyhouse
 # A new volume takes its owner from this folder.
 COPY --from=build --chown=65532:65532 /empty /data
+# A backup to S3 passes through /tmp, and checks the storage's certificate.
+COPY --from=build --chown=65532:65532 /empty /tmp
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 USER 65532:65532
 # RESP, HTTP, and between replicas.
 EXPOSE 7379 8379 9379 7000

@@ -40,6 +40,14 @@ groups:
           summary: Losing one more replica would stop the service.
           runbook: docs/operating/runbook.md#replace-a-machine
 
+      # Service discovery drops the targets of dead edges, so it goes by the last hour too.
+      - alert: TallyhouseNoEdge
+        expr: count(last_over_time(up{job="tallyhouse-edge"}[1h])) unless count(up{job="tallyhouse-edge"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No edge is running, so gateways get no answer, and Envoy may admit everything.
+
       - alert: TallyhouseReplicaNotVoting
         expr: up{job="tallyhouse-replica"} unless on (job, instance) tallyhouse_ready == 1
         for: 5m

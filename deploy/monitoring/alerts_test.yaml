@@ -252,3 +252,13 @@ tests:
         eval_time: 55m
         exp_samples:
           - {labels: '{alertname="TallyhouseBackupOld"}', value: 2}
+
+  - name: every edge dies, and is then no target
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhouse-edge", instance="a"}', values: 1 0 0 0 0 0 stale}
+      - {series: 'up{job="tallyhouse-edge", instance="b"}', values: 1 1 1 0 0 0 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TallyhouseNoEdge"})', eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TallyhouseNoEdge", alertstate="firing"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="TallyhouseNoEdge", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}

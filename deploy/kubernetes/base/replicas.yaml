@@ -7,8 +7,10 @@ spec:
   replicas: 5
   serviceName: replicas
   # No replica is ready without a majority, so they cannot start one by one.
-  # Updates still go one at a time, and wait for each to vote again.
   podManagementPolicy: Parallel
+  # A rolling update would delete a pod while others are down, and ignores the
+  # disruption budget. Evict the pods instead: see docs/operating/deploy.md.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 10
   selector:
     matchLabels: {app.kubernetes.io/name: tallyhouse, app.kubernetes.io/component: replica}
