@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/archive"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/process/settings"
 )
 
 // storageFlags are for every command that takes a backup, which may be in S3-compatible storage.
@@ -24,6 +25,7 @@ type storageFlags struct{ archive.Service }
 
 func (s *storageFlags) declare(flags *pflag.FlagSet) {
 	flags.StringVar(&s.Endpoint, "s3-endpoint", "", "`URL` of the storage that s3:// means (default: AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL, or Amazon's)")
+	settings.FallBackOn(flags, "s3-endpoint", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
 	flags.StringVar(&s.Region, "s3-region", "", "that storage's `region` (default: it is asked)")
 }
 

@@ -37,10 +37,29 @@ func Fill(cmd *cobra.Command, environ []string) error {
 	path, _ := cmd.Flags().GetString(FileFlag)
 	var err error
 	cmd.Flags().Visit(func(flag *pflag.Flag) { err = cmp.Or(err, checkTilde("--"+flag.Name, flag.Value.String())) })
-	if path == "" || err != nil {
-		return err
+	if path != "" && err == nil {
+		err = fromFile(cmd.Flags(), path, names)
 	}
-	return fromFile(cmd.Flags(), path, names)
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) { err = cmp.Or(err, fallBack(cmd.Flags(), flag, environ)) })
+	return err
+}
+
+const fallbacks = "fallback variables"
+
+// FallBackOn names other programs' variables for a flag that nothing else sets. The first that has a value counts.
+func FallBackOn(flags *pflag.FlagSet, name string, variables ...string) {
+	flags.Lookup(name).Annotations = map[string][]string{fallbacks: variables}
+}
+
+func fallBack(flags *pflag.FlagSet, flag *pflag.Flag, environ []string) error {
+	for _, variable := range flag.Annotations[fallbacks] {
+		for _, entry := range environ {
+			if value, found := strings.CutPrefix(entry, variable+"="); found && value != "" && !flag.Changed {
+				return flags.Set(flag.Name, value)
+			}
+		}
+	}
+	return nil
 }
 
 // checkTilde refuses a path that only a shell would expand. It would make a folder named ~.

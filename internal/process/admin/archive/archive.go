@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -38,14 +37,14 @@ func IsPlace(argument string) bool { return strings.HasPrefix(strings.ToLower(ar
 
 // Service says where the storage is.
 type Service struct {
-	// Endpoint is a URL. Without a scheme, it is reached over HTTPS. If it is empty, AWS's variables name one.
+	// Endpoint is a URL. Without a scheme, it is reached over HTTPS. Empty means Amazon's.
 	Endpoint string
 	// Region is asked of the service if it is empty.
 	Region string
 }
 
 func (s Service) connect(keys *credentials.Credentials) (*minio.Client, error) {
-	address := cmp.Or(s.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	address := cmp.Or(s.Endpoint, "https://s3.amazonaws.com")
 	if !strings.Contains(address, "://") {
 		address = "https://" + address
 	}
