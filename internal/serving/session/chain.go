@@ -72,7 +72,7 @@ func (c *Client) findPlace(now time.Duration, ch *chain, next *admit.Command, tu
 		ch.moveTo(turn)
 	}
 	if a := c.accountOf(now, next.Holding, next.Source); ch.session == nil || !ch.session.hasRoom() || !slices.Contains(a.sessions, ch.session) {
-		ch.session = c.sessionWithRoom(now, a)
+		ch.session = c.sessionWithRoom(now, a, false)
 	}
 	k := &c.linking
 	k.findPredecessors(ch.uses, next.Body)

@@ -69,8 +69,6 @@ type attempts struct {
 	refusal  []byte // the latest reply that refused a copy
 	// awaitsRoom means that it goes back to the queue once every copy has been refused.
 	awaitsRoom bool
-	// holdsBackRoom means that it was refused for want of room for sessions, while later numbers' replies waited behind it to be acknowledged.
-	holdsBackRoom bool
 	// withdrawing means that refusal is a verdict, and that withdrawals are sent in place of copies.
 	withdrawing bool
 

@@ -1,12 +1,10 @@
 package session
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -92,12 +90,28 @@ func TestAPersistentCommandThatHoldsBackRepliesOutlastsAFullRoomForSessions(t *t
 	s.reply(s.takeOne(), ok)
 	s.reply(second, command.SessionsCrowded)
 	s.answerAll(command.SessionsCrowded)
-	knownbug.Expect(t, "A report in doubt is given up while its user has no room for sessions.", "^UNKNOWN", func() error {
-		if got := s.answers[1]; got != nil {
-			return errors.New(got.String())
+	s.wantNoAnswer(1)
+	s.answerAll(ok)
+	s.wantAnswer(1, ok.Code())
+}
+
+func TestNoReplyPilesUpBehindAPersistentCommandInDoubt(t *testing.T) {
+	s := newScriptIn(t, format.Nine, Config{Replicas: 2})
+	send := func(tag uint64, persistent bool) wired {
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(tag, add("k")), submit.Terms{Persistent: persistent})
+		s.wait(ms)
+		return s.takeOne()
+	}
+	lost, ordinary := send(1, true), send(2, false)
+	s.reply(ordinary, ok)
+	s.LinkDown(s.now, lost.replica)
+	s.flush()
+	s.take()
+	for name, later := range map[string]wired{"an ordinary command": ordinary, "a later persistent one": send(3, true)} {
+		if later.numbering().Session == lost.numbering().Session {
+			t.Errorf("%s shares its session", name)
 		}
-		return nil
-	})
+	}
 }
 
 func TestAPersistentCommandThatAFullStoreLeftInDoubtOutlastsAnOutage(t *testing.T) {

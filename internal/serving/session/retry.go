@@ -20,6 +20,9 @@ func (c *Client) overdueAfter(sends int) time.Duration {
 
 // reroute finds another way for a command whose copy on from has failed.
 func (c *Client) reroute(now time.Duration, cmd *pending, from *link) {
+	if cmd.persistent && cmd.doubtful && cmd.session != nil {
+		cmd.session.waitFor(cmd.number)
+	}
 	if cmd.open > 0 && cmd.last != from {
 		return
 	}
@@ -114,7 +117,7 @@ func (c *Client) persist(now time.Duration, cmd *pending) {
 	}
 	if refusal := command.Reply(cmd.refusal); !c.Ready() {
 		cmd.noteRefusal(nil) // there may be room when the outage ends
-	} else if refusal.IsCrowded() && cmd.holdsBackRoom || refusal.Code() == command.CodeOOM && !cmd.withdrawing {
+	} else if refusal.Code() == command.CodeOOM && !cmd.withdrawing {
 		return // its number holds back its session's acknowledgements, and so the very room that it may be waiting for
 	} else if refusal.IsCrowded() {
 		cmd.withdrawing = true // no write needs less room, so none is refused that could run without it

@@ -11,7 +11,7 @@ func (w *world) age(commands uint64) *session {
 		l.copies.first, l.copies.end, l.sent = commands, commands, commands
 		l.front, l.inFlightFrom, l.judged, l.hedged, l.suspectedBefore = commands, commands, commands, commands, commands
 	}
-	s := w.sessionWithRoom(w.now, &w.own)
+	s := w.sessionWithRoom(w.now, &w.own, false)
 	s.finished.first, s.finished.end = commands, commands
 	return s
 }

@@ -12,7 +12,7 @@ import (
 // copy may have run, or still run. So the client then sends withdrawals of the command's number in place of copies.
 // The first that is applied brings either the outcome, or the certainty that there will be none.
 
-// mostStuckSessions is how many of an account's sessions may be left to wait for a command that cannot be withdrawn.
+// mostStuckSessions is how many of an account's sessions may be left to wait for a command that is in doubt.
 const mostStuckSessions = 4
 
 func isVerdict(code command.Code) bool {
@@ -40,9 +40,9 @@ func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdic
 	case from.withdraws(cmd) && !command.Reply(verdict).IsGroupDown():
 		cmd.withdrawing, cmd.asked = true, 0
 		c.stats.Withdrawals++
-	case s != nil && cmd.doubtful && len(s.account.sessions) < mostStuckSessions:
+	case s != nil && cmd.doubtful:
 		// In format 7 it keeps its number until its deadline. Later replies must not pile up behind that.
-		s.stuckAt = max(s.stuckAt, cmd.number)
+		s.waitFor(cmd.number)
 	}
 	c.reroute(now, cmd, from)
 }
