@@ -56,7 +56,7 @@ func TestKeptReportsOutliveTheSecretThatSentThem(t *testing.T) {
 	f := start(t, metered, Config{Users: users})
 	f.backend.new = []string{annsAccount}
 	callAs(dial(t, f.listen(t), nil), envoysCredential, "shop", "account=ann hits=10")
-	os.WriteFile(secretFile, []byte("the-next-secret-of-envoy"), 0o600)
+	os.WriteFile(secretFile, []byte("the-next-secret-of-envoy\n"), 0o600)
 	if err := users.Reload(); err != nil {
 		t.Fatal(err)
 	}
