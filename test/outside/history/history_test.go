@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -137,6 +138,45 @@ func TestASearchThatGivesUpIsNoPass(t *testing.T) {
 		text.WriteString("0-1 TH.ADD a " + n + " => -UNKNOWN\n")
 	}
 	if finding := Judge(parse(text.String()+"2-3 GET a => 1"), 0); finding.Verdict != Undecided {
+		t.Errorf("%+v", finding)
+	}
+}
+
+// Either of two racing tries may have made each id, and so given it its end.
+func TestManyIDsInDoubtAreDecided(t *testing.T) {
+	var text strings.Builder
+	for i := range 30 {
+		fmt.Fprintf(&text, "%d-%d TH.ONCE id%d 9000 TH.ADD a 1 => OK\n", 3*i, 3*i+1, i)
+		fmt.Fprintf(&text, "%d-%d TH.ONCE id%d 9000 TH.ADD a 1 => OK\n", 3*i, 3*i+2, i)
+	}
+	for total, want := range map[string]Verdict{"30": Held, "31": Broken} {
+		if finding := Judge(parse(text.String()+"100-101 GET a => "+total), 0); finding.Verdict != want {
+			t.Errorf("a total of %s is judged so: %+v", total, finding)
+		}
+	}
+}
+
+// The search tries the quicker of two racing requests first. Only the slower one gives an end that explains the last reply.
+func TestEndsThatALaterRequestCanTellApartAreBothTried(t *testing.T) {
+	for _, history := range []string{
+		"0-1 TH.ONCE i 100 INCRBY a 1 => 1\n 0-50 TH.ONCE i 100 INCRBY a 1 => 1\n 120-121 TH.ONCE i 100 INCRBY a 1 => 1",
+		"0-1 SET a 9 => OK\n 2-3 TH.RESERVE a p 5 100 => [ 1 4 ]\n 2-50 TH.RESERVE a p 5 100 => [ 1 4 ]\n 120-121 GET a => 4",
+		"0-1 SET a 9 => OK\n 3-4 TH.RESERVE a p 5 100 => [ 1 4 ]\n 2-5 TH.RESERVE a p 5 10 => [ 1 4 ]\n 50-51 backup GET a => 9",
+	} {
+		if finding := Judge(parse(history), 0); finding.Verdict != Held {
+			t.Errorf("%q is judged so: %+v", history, finding)
+		}
+	}
+}
+
+// The first guess at the order of the two SETs is wrong. Only the last read shows that, after every choice of the lost additions.
+func TestManyUnknownWritesThatNeverRanAreDecided(t *testing.T) {
+	var text strings.Builder
+	for i := range 20 {
+		fmt.Fprintf(&text, "0-1 TH.ADD a %d => -UNKNOWN\n", 1<<i)
+	}
+	text.WriteString("2-3 SET b 1 => OK\n 2-4 SET b 2 => OK\n 5-6 SET c 1 => OK\n 7-8 MGET a b => [ nil 1 ]")
+	if finding := Judge(parse(text.String()), 0); finding.Verdict != Held {
 		t.Errorf("%+v", finding)
 	}
 }
