@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // What a joint hold has of a key's allowance or overdraft is an advance. It is not taken from the counter,
@@ -14,6 +15,12 @@ import (
 type advances struct {
 	roots    map[advanceKey]nodeID
 	mostKeys int
+	// counters says where the counter of a long key is, while a hold has both an advance on it and some of its balance.
+	counters map[KeyDigest]table.Position
+}
+
+func newAdvances() advances {
+	return advances{roots: map[advanceKey]nodeID{}, counters: map[KeyDigest]table.Position{}}
 }
 
 // advanceKey is a short key behind its length, or else a zero and a KeyDigest, since a record may have only that.
@@ -47,8 +54,11 @@ func (a *advances) set(key advanceKey, root nodeID) {
 		return
 	}
 	delete(a.roots, key)
+	if key[0] == 0 {
+		delete(a.counters, KeyDigest(key[1:]))
+	}
 	if len(a.roots) < fewKeys && a.mostKeys > 4*fewKeys { // a map never shrinks by itself
-		*a = advances{roots: maps.Collect(maps.All(a.roots))}
+		*a = advances{roots: maps.Collect(maps.All(a.roots)), counters: maps.Collect(maps.All(a.counters))}
 	}
 }
 

@@ -324,7 +324,8 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 	case spaceOnce:
 		e.Kind, e.Key = EntryOnce, n.Rest()
 		e.Deadline, e.Fingerprint, e.Reply = command.Time(v.Uint64()), v.Uint64(), v.Take(uint64(len(v.Rest())))
-		ok = command.ValidName(e.Key) && len(e.Reply) <= e.remembered().maxReplyBytes() && e.Reply.Valid()
+		owner, _ := command.BooksOf(e.Key) // a key of the greatest length may have empty books
+		ok = (command.ValidName(e.Key) || command.ValidName(owner)) && len(e.Reply) <= e.remembered().maxReplyBytes() && e.Reply.Valid()
 	case spaceSessions:
 		e.Kind, e.Deadline, e.Number = EntrySession, command.Time(v.Uint64()), v.Uint64()
 		if e.Floor = e.Number; !v.Done() {

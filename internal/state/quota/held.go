@@ -160,28 +160,6 @@ func (b budgetDraw) isOf(key []byte) bool {
 	return b.digest() == DigestOfKey(key)
 }
 
-// keyOfDraw may point into the table. It is nil if the key is not spelled out, and is gone.
-func (ks *keyspace) keyOfDraw(b budgetDraw) (key []byte) {
-	if key = b.spelledKey(); key != nil {
-		return key
-	}
-	var hash [8]byte
-	copy(hash[8-keyHashBytes:], b[budgetHeadBytes:])
-	at := ks.table.PositionOfHash(le.Uint64(hash[:]))
-	ks.table.VisitAt(at, spaceOnce, func(id, stored []byte) {
-		if name, isBooks := command.BooksOf(id); isBooks && decodeRemembered(stored).deadline > ks.clock && b.isOf(name) {
-			key = name
-		}
-	})
-	ks.table.VisitAt(at, spaceKeys, func(name, stored []byte) {
-		var v value
-		if v.decode(stored); v.deadline() > ks.clock && b.isOf(name) {
-			key = name
-		}
-	})
-	return key
-}
-
 // draws returns what an open hold's record has: its budgets, and behind them its limits. Any other record has none.
 func (first remembered) draws() (budgets int, b []byte) {
 	b = first.contents(command.TypeDraws)
@@ -252,8 +230,8 @@ func (ks *keyspace) replaceID(name *table.Key, next remembered) {
 		ks.countDraws(name, more)
 	}
 	ks.relistJointHold(name, old, next)
+	ks.enterAdvances(next) // first, since a key without advances is forgotten
 	ks.removeAdvances(old)
-	ks.enterAdvances(next)
 }
 
 func (ks *keyspace) countDraws(name *table.Key, more int64) {

@@ -335,9 +335,7 @@ func (j *jointHold) raiseBudget(i int, end command.Time) {
 		advanced = j.spending.sources[i].advanced
 	}
 	d.held, d.advanced = d.held+op.N-advanced, d.advanced+advanced
-	if !j.ofFormat8 && needsNameKept(op, len(j.ops)) && j.spending.sources[i].hasCredit { // from the start, since a raise may take no room
-		e.keepName(op.Key, end+lapsedLife, c.now)
-	}
+	j.keepKeyFindable(i, end)
 	if op.N == 0 && (d.held == 0 || end == j.end) {
 		return
 	}

@@ -51,7 +51,7 @@ func newKeyspace(config Config) keyspace {
 		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
 		expiries: expiries{byTick: map[int64]*[]table.Position{}}, outlook: newOutlook(config, records), planSum: new(atomic.Uint64),
-		advances: advances{roots: map[advanceKey]nodeID{}},
+		advances: newAdvances(),
 	}
 }
 

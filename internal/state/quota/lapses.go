@@ -144,7 +144,7 @@ func (ks *keyspace) noteLapsedBudgets(name []byte, record remembered, now comman
 		return 0
 	}
 	for b := range record.openBudgets {
-		if key := ks.keyOfDraw(b); key != nil && ks.serves(key) && (record.end() <= now || record.end() <= ks.timeOfKey(key)) {
+		if key := ks.keyOfLapse(b); key != nil && ks.serves(key) && (record.end() <= now || record.end() <= ks.timeOfKey(key)) {
 			ks.feed.NoteJointLapse(&events.Event{Kind: events.Lapsed, Time: record.end(), Key: key, Hold: name, Amount: b.held() + b.advanced()})
 			noted++
 		}

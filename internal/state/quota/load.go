@@ -61,17 +61,30 @@ func (m *Machine) Loaded() error {
 }
 
 func (m *Machine) finishLoad() {
+	unnamed := m.locateCounters(m.loader.jointHolds)
 	for names := command.NewReader(m.loader.jointHolds); !names.Done(); {
 		m.loadJointHold(names.Bytes())
 	}
 	m.loader.jointHolds = nil
 	m.enterGathered()
+	m.saveAgain(unnamed)
 	if m.feed != nil {
 		m.feed.Loaded(m.clock)
 	}
 	// The filter has left nothing to sweep.
 	m.sweeper.records.pace.paid, m.sweeper.sessions.paid = m.recordsFootprint(), m.sessions.Footprint
 	m.loader.spareBatches = nil
+}
+
+// saveAgain lists some keys among the changes. Version 0.3 loaded a counter without the holds
+// that its books did not lead to, and may then have saved too early an end for its last hold.
+func (m *Machine) saveAgain(keys [][]byte) {
+	for _, key := range keys {
+		var c cell
+		m.table.Hash(&m.partKey, spaceKeys, key)
+		m.load(&c, &m.partKey)
+		m.changedKey(c.key, &c.value)
+	}
 }
 
 func errMisplaced(e *Entry) error {

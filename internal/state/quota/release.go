@@ -93,6 +93,9 @@ func (e *evaluator) endHolds() {
 func rewrittenHoldsBytes(p command.Parts) (bytes int) {
 	mayDisown := p[0].Kind == command.KindMulti || p[0].Kind == command.KindCommit
 	for i := range p {
+		if p[i].Kind == command.KindHold {
+			bytes += keptNamesBytes(p.At(i))
+		}
 		if p[i].Kind == command.KindHold && mayDisown {
 			bytes += chunkBytes + int(onceGrowth(p.At(i-1)).SnapshotBytes)
 		} else if p[i].Releases() {

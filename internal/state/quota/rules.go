@@ -36,6 +36,11 @@ type rules struct {
 
 	// Before format 10:
 
+	// losesNamesOfLongKeys means that a raise without the plan does not keep the books that name a long key, so that its
+	// lapse may not be reported, and that a key which is too long for a plan has none.
+	losesNamesOfLongKeys bool
+	// takesLateReserveForOnce means that a TH.RESERVE of doubtful arrival is held up by the end of an id that its bytes happen to spell.
+	takesLateReserveForOnce bool
 	// waitLeavesOutForcedCharge means that a forced check of a limit tells how long it would have had to wait, and not how long a repeat must.
 	waitLeavesOutForcedCharge bool
 	// debtsExpire means that a key which a SPEND leaves in debt keeps its expiry.
@@ -62,6 +67,8 @@ func rulesOf(f format.Number) rules {
 		hasEventsOfFormat8:     f < format.Nine,
 		leavesUnknownHoldsOpen: f < format.Nine,
 
+		losesNamesOfLongKeys:      f < format.Ten,
+		takesLateReserveForOnce:   f < format.Ten,
 		waitLeavesOutForcedCharge: f < format.Ten,
 		debtsExpire:               f < format.Ten,
 		periodsRunToTheirEnds:     f < format.Ten,
