@@ -31,15 +31,19 @@ type Filter struct {
 	kept         keptSlots
 	keepRemovals bool
 	// owners is nil unless the filter sees every chunk, in order.
-	owners  *Owners
-	entry   Entry
-	scratch []byte
+	owners    *Owners
+	entry     Entry
+	scratch   []byte
+	malformed int
 }
+
+// Malformed counts the entries that Append could not decode.
+func (s *Filter) Malformed() int { return s.malformed }
 
 // Fork returns the same Filter for another goroutine. Owners and dependents must not be filtered at the same time.
 func (s *Filter) Fork() *Filter {
 	fork := *s
-	fork.entry, fork.scratch = Entry{}, nil
+	fork.entry, fork.scratch, fork.malformed = Entry{}, nil, 0
 	return &fork
 }
 
@@ -133,13 +137,17 @@ func (s *Filter) holdSetOf(e *Entry) uint64 {
 	return keyed.Local(s.scratch)
 }
 
-// Append appends what is left of an entry.
+// Append appends what is left of an entry. One that it cannot decode stays as it is, so that
+// nothing is lost, and whoever reads the result gets ErrEntry. Malformed says so sooner.
 func (s *Filter) Append(dst, name, value []byte) []byte {
 	switch {
 	case len(value) == 0, s.kept.lacks(table.Space(name[0]), name[1:]):
 	case table.Space(name[0]) == spaceKeys && s.unchanged(value):
 		return append(append(command.AppendBytes(dst, name), byte(len(value))), value...)
-	case s.entry.decode(name, value) && s.keeps(&s.entry):
+	case !s.entry.decode(name, value):
+		s.malformed++
+		return command.AppendBytes(command.AppendBytes(dst, name), value)
+	case s.keeps(&s.entry):
 		if table.Space(name[0]) == spaceHolds { // spares building its name again
 			return command.AppendBytes(command.AppendBytes(dst, name), value)
 		}

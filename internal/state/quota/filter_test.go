@@ -15,3 +15,13 @@ func TestAHoldOutlivesAFoldOfTwoCutsThatShareAMoment(t *testing.T) {
 		t.Error("the hold is dropped, since its key was seen before it opened")
 	}
 }
+
+func TestAFilterKeepsAndCountsAnEntryThatItCannotDecode(t *testing.T) {
+	name, value := []byte{byte(spaceOnce), 'x'}, []byte("short")
+	for _, filter := range []*Filter{FilterForChanges(Moment{}), FilterForChunks(Moment{}), FilterForState(Moment{})} {
+		kept := filter.Append(nil, name, value)
+		if _, got, _ := CutEntry(kept); string(got) != string(value) || filter.Malformed() != 1 {
+			t.Errorf("it leaves %q, and counts %d", kept, filter.Malformed())
+		}
+	}
+}
