@@ -178,6 +178,9 @@ func conflictOnAPlan(change, other Command) bool {
 		return false
 	}
 	for op := range other.Ops() {
+		if name, isPlan := PlanOf(op.Key); isPlan && op.Kind == KindExpectID && bytes.Equal(name, changed.Key) {
+			return true
+		}
 		for name := range op.Plans {
 			if bytes.Equal(name, changed.Key) {
 				return true

@@ -400,3 +400,14 @@ func TestAValueIsLoadedThoughAnEarlierCommandRunsAfterItsEnd(t *testing.T) {
 		t.Errorf("the draft has %v", reply)
 	}
 }
+
+func TestACommitThatOnlyExpectsAPlanConflictsWithItsChange(t *testing.T) {
+	m, spend := NewMachine(Config{Chunks: 1}), parse("spend 5 k=p")
+	apply(m, parse("plan set p 100 0 3600000"), epoch)
+	commit := draftOf(m, epoch, spend).Abort(nil, spend, ReadsOf(spend), command.AppendOK(nil))
+	for name, want := range map[string]bool{"p": true, "q": false} {
+		if change := parse("plan set " + name + " 1 0 3600000"); command.Conflicts(commit, change) != want || command.Conflicts(change, commit) != want {
+			t.Errorf("that %v conflicts with a change of %s should be %v", commit, name, want)
+		}
+	}
+}

@@ -81,7 +81,8 @@ func (e *evaluator) isHeldUp(part command.Command) bool {
 	if e.late.datedHere {
 		latest += e.late.by // its proposer may have been frozen, and have dated it by the old time
 	}
-	return !idKept(earliest, max(e.stamp, e.clock)) || earliest < latest && e.idEndedBetween(part, earliest, latest)
+	hasID := kind == command.KindOnce || e.rules.takesLateReserveForOnce
+	return !idKept(earliest, max(e.stamp, e.clock)) || hasID && earliest < latest && e.idEndedBetween(part, earliest, latest)
 }
 
 // idEndedBetween reports that the id of a TH.ONCE was alive at one time, and not at the other.

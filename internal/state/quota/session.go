@@ -133,16 +133,19 @@ func (p *page) overfull() int { return int(oneIf(p.count > pageNumbers)) }
 
 // find returns the reply of a command that has run, or nil. An outcome with a former fingerprint
 // answers for its number alone, since a commit no longer carries the command that it came from.
-func (p *page) find(number, fingerprint uint64) command.Reply {
+// So does a withdrawal. The command's own outcome comes first, since a load puts a page's outcomes in any order.
+func (p *page) find(number, fingerprint uint64) (reply command.Reply) {
 	if p.seen&bitOf(number) == 0 {
 		return nil
 	}
 	for o := range p.outcomes {
-		if o.number == number && (o.fingerprint == fingerprint || o.fingerprint&formerBit != 0) {
+		if o.number == number && o.fingerprint == fingerprint {
 			return o.verified().reply
+		} else if o.number == number && o.fingerprint&formerBit != 0 && reply == nil {
+			reply = o.verified().reply
 		}
 	}
-	return nil
+	return reply
 }
 
 // replyTo returns the reply of a command that has run, or nil. s may be nil.

@@ -56,7 +56,7 @@ func (m *Machine) Update(to Moment, source ChunkSource, check func(*Machine) err
 func (u *update) run() error {
 	u.Recycle(u.TakeChanges())
 	u.writes, u.contests, u.glances = writeSums{}, Contests{}, nil
-	// A joint hold may find a long key only by its books, which are an id too.
+	// First, since taking out an id may take the way to a long key with it.
 	if err := u.pass(u.config.Chunks, u.releaseJointHold); err != nil {
 		return err
 	}
@@ -298,7 +298,13 @@ func (u *update) putSession(e *Entry) {
 
 func (u *update) putOutcome(e *Entry) {
 	s := u.sessions.find(e.Session)
-	if s != nil && e.Number > s.floor && u.sessions.page(s, e.Number).find(e.Number, e.Fingerprint) == nil {
-		u.sessions.restore(s, outcome{e.Number, e.Fingerprint, e.Reply})
+	if s == nil || e.Number <= s.floor {
+		return
 	}
+	for o := range u.sessions.page(s, e.Number).outcomes { // find would take the number's withdrawal for this outcome
+		if o.number == e.Number && o.fingerprint == e.Fingerprint {
+			return
+		}
+	}
+	u.sessions.restore(s, outcome{e.Number, e.Fingerprint, e.Reply})
 }

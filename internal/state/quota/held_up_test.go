@@ -1,0 +1,51 @@
+package quota
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestAHeldUpOutcomeBesideItsWithdrawalSurvivesALoadAndAnUpdate(t *testing.T) {
+	for seed := range uint64(16) { // the two outcomes fall in either order
+		live, behind := NewMachine(Config{Chunks: 4}), NewMachine(Config{Chunks: 4})
+		session, late := command.NewSessionID(epoch, seed), onceOf("id", 1000, parse("incrby k 1"))
+		late.SetArrival(epoch)
+		late = command.AppendNumbered(nil, late, session, 1, 0)
+		want := apply(live, late, at(10_000))
+		apply(live, command.AppendWithdrawal(nil, session, 1, 0), at(10_000))
+		saved := snapshot(live)
+		if err := updateFrom(live, behind); err != nil {
+			t.Fatal(err)
+		}
+		if updated := stateOf(behind); !slices.Equal(digests(t, updated), digests(t, saved)) {
+			t.Fatalf("an update loses %v", entriesBeyond(saved, updated))
+		}
+		for _, m := range []*Machine{live, behind, twinOf(t, live)} {
+			if got := apply(m, late, at(10_000)); !slices.Equal(got, want) {
+				t.Fatalf("a copy gets %v, want %v", got, want)
+			}
+		}
+	}
+}
+
+// A reserve is not ordered with commands on any id, so none may decide its outcome.
+func TestALateReserveDependsOnNoID(t *testing.T) {
+	for f, granted := range map[format.Number]bool{format.Nine: false, format.Ten: true} {
+		m, key := NewMachine(Config{Chunks: 1}), "123456789\x02id" // where a TH.ONCE has its id
+		m.SetFormat(f)
+		apply(m, parse("set "+key+" 9"), epoch)
+		apply(m, parse("once id 2000 incrby other 1"), epoch)
+		var got command.Reply
+		m.ApplyBatches([]Batch{{
+			Commands: []command.Command{parse("reserve " + key + " h 1 60000")},
+			Timing:   Timing{Stamp: at(500), Delay: command.Second},
+			Reply:    func(_ int, r command.Reply) { got = slices.Clone(r) },
+		}})
+		if (got.String() == "[1 8]") != granted {
+			t.Errorf("in format %d it gets %v", f, got)
+		}
+	}
+}
