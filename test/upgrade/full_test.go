@@ -8,8 +8,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
@@ -17,20 +15,19 @@ import (
 // A filling makes its i-th record, and later changes or ends it in a way that a full store must take.
 type filling struct {
 	name       string
-	since      format.Number
 	make, then func(i string) []any
 }
 
 var fillings = []filling{
-	{"counters", format.First, func(i string) []any { return []any{"SET", i, 5} }, func(i string) []any { return []any{"DECR", i} }},
-	{"holds", format.First, func(i string) []any { return []any{"TH.RESERVE", "b", i, 1, hourMs} }, func(i string) []any { return []any{"TH.SETTLE", "b", i, 1} }},
-	{"ids", format.First, func(i string) []any { return []any{"TH.ONCE", i, hourMs, "TH.DEBIT", "b", 1} }, func(i string) []any { return []any{"TH.FORGET", i} }},
-	{"buckets", format.First, limit("TH.TAKE"), limit("TH.TAKE")},
-	{"windows", format.First, limit("TH.WINDOW"), limit("TH.WINDOW")},
-	{"lists", format.First, longList, func(i string) []any { return []any{"LPOP", i} }},
-	{"sliding windows", format.Eight, limit("TH.SLIDE"), limit("TH.SLIDE")},
-	{"books", format.Eight, spend, spend},
-	{"joint holds", format.Eight,
+	{"counters", func(i string) []any { return []any{"SET", i, 5} }, func(i string) []any { return []any{"DECR", i} }},
+	{"holds", func(i string) []any { return []any{"TH.RESERVE", "b", i, 1, hourMs} }, func(i string) []any { return []any{"TH.SETTLE", "b", i, 1} }},
+	{"ids", func(i string) []any { return []any{"TH.ONCE", i, hourMs, "TH.DEBIT", "b", 1} }, func(i string) []any { return []any{"TH.FORGET", i} }},
+	{"buckets", limit("TH.TAKE"), limit("TH.TAKE")},
+	{"windows", limit("TH.WINDOW"), limit("TH.WINDOW")},
+	{"lists", longList, func(i string) []any { return []any{"LPOP", i} }},
+	{"sliding windows", limit("TH.SLIDE"), limit("TH.SLIDE")},
+	{"books", spend, spend},
+	{"joint holds",
 		func(i string) []any {
 			return []any{"TH.HOLD", i, hourMs, "DEBIT", "b", 2, "TAKE", i, 2, 9, 100 * hourMs}
 		},
@@ -51,9 +48,6 @@ func longList(key string) []any {
 // upgradeOfFullStores uses the least memory, which fills before the disk does. A small disk leaves it little slack.
 func upgradeOfFullStores(t *testing.T, previous, this release) {
 	for _, f := range fillings {
-		if f.since > previous.newest {
-			continue
-		}
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			config := local.Config{Replicas: 3, ServeFlags: []string{"--max-memory=160MiB", "--max-disk=32MiB"}}
@@ -72,18 +66,18 @@ func upgradeOfFullStores(t *testing.T, previous, this release) {
 			mustRun(t, c.tool("backup", file)...)
 
 			install(this, c.Replicas[1:]...)
-			f.requireMargin(c, previous)
+			c.requireMargin()
 			install(previous, c.Replicas[0])
 			install(this, c.Replicas[0])
 			mustRun(t, c.activation(this.newest)...)
-			f.requireMargin(c, previous)
+			c.requireMargin()
 			install(this, c.Replicas[1])
 			c.requireOneState()
 			c.Kill()
 
 			config.Backup, used = file, 0
 			c = startCluster(t, this, config)
-			f.requireMargin(c, previous)
+			c.requireMargin()
 			f.goOn(c, &used)
 		})
 	}
@@ -93,9 +87,7 @@ func (f filling) fill(t *testing.T, client *redis.Client) {
 	ctx := localtest.Context(t)
 	must(t, client.Set(ctx, "b", 1<<40, 0).Err())
 	must(t, client.RPush(ctx, "small", 1).Err())
-	if f.since >= format.Eight {
-		must(t, client.Do(ctx, "TH.PLAN", "SET", "p", "ALLOWANCE", 100, "EVERY", "MONTH").Err())
-	}
+	must(t, client.Do(ctx, "TH.PLAN", "SET", "p", "ALLOWANCE", 100, "EVERY", "MONTH").Err())
 	for i := 0; ; {
 		batch := client.Pipeline()
 		for range 1 + 199*min(i/60, 1) { // those that are used again go alone, so that none is turned away
@@ -122,13 +114,7 @@ func (f filling) goOn(c cluster, used *int) {
 }
 
 // requireMargin makes a small value longer.
-func (f filling) requireMargin(c cluster, previous release) {
-	t := c.t
-	t.Helper()
-	err := connect(t, c.Replicas[1]).RPush(t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
-	if previous.newest == format.First && f.name == "holds" {
-		knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", func() error { return err })
-	} else {
-		must(t, err)
-	}
+func (c cluster) requireMargin() {
+	c.t.Helper()
+	must(c.t, connect(c.t, c.Replicas[1]).RPush(c.t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err())
 }

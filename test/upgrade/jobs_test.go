@@ -3,21 +3,21 @@ package upgrade
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 )
 
 // A job sets up its keys, and returns its step and its audit. Steps are numbered from 1.
-// All but meanings and names use only what means the same in both formats, so every reply is known beforehand.
+// They use only what means the same in both formats, so every reply is known beforehand.
 type job func(*worker) (step func(n int64), audit func())
 
 var jobs = map[string]job{
 	"counters": counters, "limits": limits, "holds": holds, "ids": ids, "expiry": expiry, "scripts": scripts, "shares": shares,
-	"meanings": meanings, "names": names,
+	"repeats": repeats, "names": names, "calls": calls,
 }
+
+// onlyOverRESP are the jobs whose commands the Go program has no calls for.
+var onlyOverRESP = map[string]bool{"scripts": true, "calls": true}
 
 const (
 	plenty = 100_000
@@ -99,46 +99,48 @@ func holds(w *worker) (func(int64), func()) {
 	}
 }
 
-// meanings repeats a reserve beside a debit. Format 7 debits at each repeat, and format 8 at none.
-// So the debits must stop during the activation, and a replica that disagreed would have another digest.
-func meanings(w *worker) (func(int64), func()) {
-	balance, stopped := int64(100*plenty), w.founding >= format.Eight
-	const repeated = "TH.ALL DEBIT %[1]s 1 RESERVE %[1]s:held hold 1 %d"
-	w.run("TH.ADD %s %d", w.name, balance+1)
+// repeats repeats a reserve beside a debit, which must charge nothing.
+func repeats(w *worker) (func(int64), func()) {
+	w.run("TH.ADD %s %d", w.name, plenty+1)
 	w.run("TH.ADD %s:held 1", w.name)
-	w.expect(is(1, 1, balance, 1, 0), repeated, w.name, hourMs)
-	step := func(int64) {
-		mustStop := stopped || w.activated.Load()
-		reply := w.run(repeated, w.name, hourMs)
-		switch {
-		case slices.Equal(reply, is(1, 1, balance-1, 1, 0)) && !mustStop:
-			balance--
-		case slices.Equal(reply, is(1, 1, balance, 1, 0)) && (stopped || w.activating.Load()):
-			stopped = true
-		default:
-			w.t.Errorf("%s: at a balance of %d the repeat gave %v; the debits should have stopped: %v", w.name, balance, reply, mustStop)
-		}
+	repeat := func() {
+		w.expect(is(1, 1, plenty, 1, 0), "TH.ALL DEBIT %[1]s 1 RESERVE %[1]s:held hold 1 %d", w.name, hourMs)
 	}
-	return step, func() { w.expect(is(balance), "GET %s", w.name) }
+	repeat()
+	return func(int64) { repeat() }, repeat
 }
 
-// names reserves under a name that it has just settled without a hold. Format 9 refuses that, and the earlier ones grant it.
+// names reserves under a name that it has just settled without a hold, which must be refused.
 func names(w *worker) (func(int64), func()) {
-	balance, stopped := int64(plenty), false
-	w.run("TH.ADD %s %d", w.name, balance)
+	w.run("TH.ADD %s %d", w.name, plenty)
 	step := func(n int64) {
-		mustStop := stopped || w.activated.Load()
-		w.expect(is(0, balance), "TH.SETTLE %s hold-%d 0", w.name, n)
-		switch reply, err := w.try("TH.RESERVE %s hold-%d 1 %d", w.name, n, hourMs); {
-		case err == nil && slices.Equal(reply, is(1, balance-1)) && !mustStop:
-			balance--
-		case err != nil && strings.Contains(err.Error(), "settled") && w.activating.Load():
-			stopped = true
-		default:
-			w.t.Errorf("%s: at a balance of %d the reserve gave %v, %v; the grants should have stopped: %v", w.name, balance, reply, err, mustStop)
+		w.expect(is(0, plenty), "TH.SETTLE %s hold-%d 0", w.name, n)
+		if reply, err := w.try("TH.RESERVE %s hold-%d 1 %d", w.name, n, hourMs); !strings.Contains(fmt.Sprint(err), "settled") {
+			w.t.Errorf("%s: a reserve under a settled name gave %v, %v", w.name, reply, err)
 		}
 	}
-	return step, func() { w.expect(is(balance), "GET %s", w.name) }
+	return step, func() { w.expect(is(plenty), "GET %s", w.name) }
+}
+
+// calls meters as the guide says, under a plan. One call is always open, so that holds cross every restart and the activation.
+func calls(w *worker) (func(int64), func()) {
+	const allowance, estimate, raised, actual = 100 * plenty, 10, 20, 3
+	const checks = "SPEND %[1]s %[3]d PLAN %[1]s WINDOW %[1]s:tokens %[3]d %[4]d %[5]d"
+	w.run("TH.PLAN SET %s ALLOWANCE %d EVERY %d", w.name, allowance, ageMs)
+	hold := func(n, amount int64) {
+		w.expect(is(1), "TH.HOLD %[1]s:%[2]d %[6]d "+checks, w.name, n, amount, allowance, ageMs, hourMs)
+	}
+	hold(0, estimate)
+	step := func(n int64) {
+		hold(n, estimate)
+		hold(n-1, raised)
+		w.expect(is(1, 1, allowance-n*actual-estimate), "TH.CLOSE %[1]s:%[2]d "+checks, w.name, n-1, actual, allowance, ageMs)
+	}
+	return step, func() {
+		left := allowance - w.steps.Load()*actual - estimate
+		w.expect(is(1, left), "TH.SPEND %[1]s 0 PLAN %[1]s", w.name)
+		w.expect(is(1, left), "TH.WINDOW %s:tokens 0 %d %d", w.name, allowance, ageMs)
+	}
 }
 
 // ids repeats earlier commands, so that each release answers for what the other has run.
@@ -218,12 +220,7 @@ func shares(w *worker) (func(int64), func()) {
 	}
 	w.running.Go(func() {
 		for ; w.going(); time.Sleep(pause) {
-			cuts, withdraws := w.cuts.Load(), w.withdraws()
-			err := grow()
-			// If one copy is lost with a replica's connection, the refusal of another proves nothing.
-			// That takes a crash, or a stop of version 0.1. A stop of this release is no excuse, nor is anything in format 8.
-			mayBeLost := !withdraws && (cuts%2 == 1 || w.cuts.Load() != cuts)
-			if err != nil && !isRefusal(err, "OOM") && !(mayBeLost && strings.Contains(err.Error(), "UNKNOWN")) {
+			if err := grow(); err != nil && !isRefusal(err, "OOM") {
 				w.t.Errorf("%s: a new key beyond the share gave %v", w.name, err)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 )
 
@@ -23,12 +22,8 @@ type load struct {
 	stopping atomic.Bool
 	running  sync.WaitGroup
 
-	// founding is the format in which the cluster began.
-	founding format.Number
 	// activating is set before the activation that succeeds, and activated after it.
 	activating, activated atomic.Bool
-	// cuts is odd while a replica closes its connections unannounced, and rises before and after that.
-	cuts atomic.Int64
 
 	requests atomic.Int64
 	// The workers share two counters. adds counts what went to the one, and
@@ -48,17 +43,11 @@ type worker struct {
 	audit func()
 }
 
-// withdraws reports whether the route can have the replicas settle a write that is in doubt. The second edge is of
-// the earlier release at the activation, and so is one of the Go programs. Version 0.1 cannot.
-func (w *worker) withdraws() bool {
-	return w.founding >= format.Eight || w.activated.Load() && (strings.HasSuffix(w.name, ":edge-0") || strings.HasSuffix(w.name, ":go-devel"))
-}
-
 // pause leaves a crowded machine time for the restarts.
 const pause = 5 * time.Millisecond
 
 func startLoad(c cluster, previous, this release) *load {
-	l := &load{t: c.t, founding: previous.newest, gateways: map[*local.Process]*gateway{}}
+	l := &load{t: c.t, gateways: map[*local.Process]*gateway{}}
 	routes := map[string]route{}
 	for _, p := range c.Edges {
 		l.gateways[p] = newGateway(c.t, p)
@@ -70,7 +59,7 @@ func startLoad(c cluster, previous, this release) *load {
 	c.t.Cleanup(l.stop)
 	for _, via := range slices.Sorted(maps.Keys(routes)) {
 		for name, job := range jobs {
-			if _, isGo := routes[via].(goProgram); !isGo || name != "scripts" { // the Go client has none
+			if _, isGo := routes[via].(goProgram); !isGo || !onlyOverRESP[name] {
 				l.start(&worker{load: l, route: routes[via], name: name + ":" + via}, job)
 			}
 		}
@@ -146,15 +135,6 @@ func (l *load) without(edge *local.Process, act func()) {
 	defer g.inService.Unlock()
 	act()
 	g.client = connect(l.t, edge)
-}
-
-// cut ends a replica in a way that its clients are not told of beforehand.
-func (l *load) cut(way func() error) {
-	l.t.Helper()
-	l.cuts.Add(1)
-	must(l.t, way())
-	time.Sleep(100 * time.Millisecond) // for the clients to see their connections close
-	l.cuts.Add(1)
 }
 
 // try sends a command, whose words are parted by spaces.

@@ -108,6 +108,7 @@ var admin = status.Client{Authorization: "Bearer " + user + ":" + secret}
 func newCluster(t *testing.T, founder release, config local.Config) cluster {
 	users := fmt.Sprintf("users:\n  - {name: %s, role: admin, secret_file: secret}\n", user)
 	users += "tenants:\n  - {name: roomy, prefixes: ['roomy:'], share: 16MiB}\n"
+	users += "  - {name: tight, prefixes: ['load:tight:'], share: 2KiB}\n" // as in testdata/make.sh
 	routes := []string{"edge-0", "edge-1", "go-devel"}
 	for _, earlier := range localtest.Releases {
 		routes = append(routes, "go-"+earlier.Version)

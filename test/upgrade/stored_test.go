@@ -23,7 +23,7 @@ import (
 
 func TestBackupsOfEarlierBuildsRestoreWhole(t *testing.T) {
 	this := thisRelease(t)
-	for _, f := range []format.Number{1, 3, 5, 7, 8} {
+	for _, f := range []format.Number{1, 3, 5, 7, 8, 9} {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, this, local.Config{Replicas: 3, Backup: unpackBackup(t, f)})
@@ -38,46 +38,16 @@ func TestBackupsOfEarlierBuildsRestoreWhole(t *testing.T) {
 	}
 }
 
-// The replicas were killed. Each folder has a merged checkpoint, deltas and a log, with every kind of entry in each.
-func TestFoldersOfEarlierReleasesOpenInPlace(t *testing.T) {
-	for _, earlier := range localtest.Releases {
-		t.Run(earlier.Version, func(t *testing.T) { openFolders(t, earlier.Newest) })
-	}
-}
-
-func openFolders(t *testing.T, f format.Number) {
-	this := thisRelease(t)
-	for _, activated := range []bool{false, true} {
-		t.Run(fmt.Sprint("activated ", activated), func(t *testing.T) {
-			t.Parallel()
-			c := startOnFolders(t, this, fmt.Sprintf("testdata/format%d.folders.tar.gz", f))
-			c.awaitFormat(f)
-			if activated {
-				c.awaitStatus("healthy", "the upgrade is not finished")
-				mustRun(t, c.activation(this.newest)...)
-				c.awaitFormat(this.newest)
-			}
-			c.requireExport(f)
-			c.requireReplies(f)
-			c.requireOneState()
-			for _, p := range c.Replicas {
-				if log, _ := os.ReadFile(p.LogPath); strings.Contains(string(log), "fetching a snapshot") {
-					t.Errorf("%s has not used its own folder", p.Name)
-				}
-			}
-		})
-	}
-}
-
 // Each log has a hold under a plan, a SET of 100, a hold of 5, and the close at which version 0.2 panics.
 func TestAClusterThatAnEarlierReleaseLeftStoppedStarts(t *testing.T) {
 	this := thisRelease(t)
-	c := startOnFolders(t, this, "testdata/format8.stopped.tar.gz")
-	c.awaitStatus("healthy", "known wrong answers")
+	c := onFolders(t, this, "testdata/format8.stopped.tar.gz", 3)
+	c.startAndRecover(format.Eight)
 	c.requireOneState()
 	file := filepath.Join(t.TempDir(), "backup")
 	mustRun(t, c.tool("backup", file)...)
 	mustRun(t, c.activation(this.newest)...)
+	c.awaitStatus("healthy")
 
 	folders, salvaged := t.TempDir(), filepath.Join(t.TempDir(), "salvaged")
 	mustRun(t, "tar", "-xzf", "testdata/format8.stopped.tar.gz", "--no-same-owner", "-C", folders)
@@ -102,14 +72,14 @@ func TestAClusterThatAnEarlierReleaseLeftStoppedStarts(t *testing.T) {
 	}
 }
 
-func startOnFolders(t *testing.T, r release, archive string) cluster {
-	c := newCluster(t, r, local.Config{Replicas: 3})
+// onFolders returns a cluster that has yet to be started, on machines that have rebooted.
+func onFolders(t *testing.T, r release, archive string, replicas int) cluster {
+	c := newCluster(t, r, local.Config{Replicas: replicas})
 	for _, p := range c.Replicas {
 		must(t, p.Reboot())
 		must(t, p.Wipe())
 	}
 	mustRun(t, "tar", "-xzf", archive, "--no-same-owner", "-C", filepath.Dir(c.Replicas[0].Dir))
-	must(t, c.Start(localtest.Context(t)))
 	return c
 }
 
@@ -134,10 +104,18 @@ func (c cluster) requireExport(f format.Number) (backup string) {
 	backup = filepath.Join(c.t.TempDir(), "backup")
 	mustRun(c.t, c.tool("backup", backup)...)
 	got := mustRun(c.t, localtest.PlainBinary(c.t), "export", backup)
-	if !slices.Equal(slices.Sorted(strings.Lines(got)), slices.Sorted(strings.Lines(string(want)))) {
+	if !slices.Equal(settledRows(got), settledRows(string(want))) {
 		c.t.Errorf("the export is\n%s\nand should be\n%s", got, want)
 	}
+	if slices.Contains(killedFormats, f) && missingAdds(c.t, f, got) > 0 {
+		c.t.Errorf("acknowledged adds are missing from\n%s", got)
+	}
 	return backup
+}
+
+// settledRows leaves out the keys of the load, whose unanswered adds a recovery may keep or drop.
+func settledRows(export string) []string {
+	return slices.DeleteFunc(slices.Sorted(strings.Lines(export)), regexp.MustCompile(`^load:\w+:\d,`).MatchString)
 }
 
 // requireReplies runs the checks of testdata/commands.txt. They change the data, so they can run only once.

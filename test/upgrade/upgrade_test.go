@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -25,13 +24,8 @@ func TestUpgrades(t *testing.T) {
 			previous, this := buildReleases(t, earlier)
 			t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, previous, this) })
 			t.Run("of full stores", func(t *testing.T) { upgradeOfFullStores(t, previous, this) })
-			if previous.newest >= format.Eight {
-				t.Run("of a promoted follower", func(t *testing.T) { promoteInAnUpgrade(t, previous, this) })
-				t.Run("of a fence", func(t *testing.T) { fenceInAnUpgrade(t, previous, this) })
-			}
-			if previous.newest == format.Eight {
-				t.Run("and a split", func(t *testing.T) { splitInAnUpgrade(t, previous, this) })
-			}
+			t.Run("of a promoted follower", func(t *testing.T) { promoteInAnUpgrade(t, previous, this) })
+			t.Run("of a fence", func(t *testing.T) { fenceInAnUpgrade(t, previous, this) })
 			t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
 		})
 	}
@@ -57,11 +51,6 @@ type upgrade struct {
 func upgradeUnderLoad(t *testing.T, previous, this release) {
 	c := startCluster(t, previous, local.Config{Replicas: 5, Edges: 2})
 	u := upgrade{c, startLoad(c, previous, this), previous, this}
-	const metered = "[1 [1 3]]"
-	beforeActivation := metered
-	if previous.newest < format.Eight {
-		beforeActivation = "need format 8"
-	}
 	c.awaitFormat(previous.newest)
 	mustFail(t, fmt.Sprintf("does not have format %d", this.newest), c.activation(this.newest)...)
 	c.requireOneState()
@@ -84,7 +73,7 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	u.install(previous, c.Replicas[:2]...)
 	c.requireOneState()
 	u.install(previous, c.Replicas[2:]...)
-	u.meter(c.Edges[0], beforeActivation)
+	u.meter(c.Edges[0])
 	u.install(previous, c.Edges...)
 	c.awaitFormat(previous.newest)
 	c.requireOneState()
@@ -92,28 +81,28 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	t.Log("upgrading again, all but one edge")
 	u.install(this, c.Edges[0])
 	u.install(this, c.Replicas...)
-	u.stop(c.Replicas[2])
+	must(u.t, c.Replicas[2].Stop())
 	mustFail(t, "replica 2 is not voting", c.activation(this.newest)...)
 	oldCopy := filepath.Join(t.TempDir(), "copy")
 	must(t, os.CopyFS(oldCopy, os.DirFS(c.Replicas[2].Dir)))
 	c.start(c.Replicas[2], this)
 
 	t.Log("activating")
-	u.meter(c.Edges[0], beforeActivation)
-	u.meter(c.Replicas[0], beforeActivation)
+	u.meter(c.Edges[0])
+	u.meter(c.Replicas[0])
 	u.load.activating.Store(true)
 	mustRun(t, c.activation(this.newest)...)
 	u.load.activated.Store(true)
 	mustRun(t, c.activation(this.newest)...)
 	c.awaitFormat(this.newest)
 	u.load.awaitAnswers()
-	u.meter(c.Edges[0], metered)
+	u.meter(c.Edges[0])
 	c.requireOneState()
 
 	t.Log("crashing replicas in turn")
 	time.Sleep(timeouts.LongestPing) // for the clients to hear of the format
 	for _, p := range c.Replicas[3:] {
-		u.load.cut(func() error { p.Kill(); return nil })
+		p.Kill()
 		u.start(p, this)
 	}
 
@@ -142,19 +131,17 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	c.requireOneState()
 }
 
-// meter sends a TH.HOLD in a pipeline, which an edge sends on as one transaction. Its neighbours must run whatever it gets.
-func (u upgrade) meter(p *local.Process, want string) {
+// meter sends a TH.HOLD in a pipeline, which an edge sends on as one transaction, and then changes a plan.
+func (u upgrade) meter(p *local.Process) {
 	u.t.Helper()
 	ctx, batch := u.t.Context(), connect(u.t, p).Pipeline()
 	batch.Set(ctx, "metered", 4, 0)
 	before, hold := batch.Incr(ctx, "metered"), batch.Do(ctx, "TH.HOLD", rand.Text(), 1000, "DEBIT", "metered", 2)
-	if batch.Exec(ctx); before.Val() != 5 || !strings.Contains(hold.String(), want) {
+	if batch.Exec(ctx); before.Val() != 5 || fmt.Sprint(hold.Val()) != "[1 [1 3]]" {
 		u.t.Fatalf("at %s: %v, and then %v", p.Name, before, hold)
 	}
 	for _, args := range [][]any{{"TH.PLAN", "SET", "pro"}, {"TH.PLAN", "GET", "pro"}, {"TH.SPEND", "metered", 0, "PLAN", "pro"}} {
-		if reply := connect(u.t, p).Do(ctx, args...); fmt.Sprint(reply.Err()) != fmt.Sprint(hold.Err()) {
-			u.t.Fatalf("at %s: %v, but %v", p.Name, hold, reply)
-		}
+		must(u.t, connect(u.t, p).Do(ctx, args...).Err())
 	}
 }
 
@@ -163,7 +150,7 @@ func (u upgrade) install(r release, processes ...*local.Process) {
 	u.t.Helper()
 	for _, p := range processes {
 		restart := func() {
-			u.stop(p)
+			must(u.t, p.Stop())
 			u.start(p, r)
 		}
 		if p.Dir == "" {
@@ -172,16 +159,6 @@ func (u upgrade) install(r release, processes ...*local.Process) {
 			restart()
 		}
 		u.load.awaitAnswers()
-	}
-}
-
-// stop stops a process in good order. A replica of version 0.1 does not wait for its clients to hear of that.
-func (u upgrade) stop(p *local.Process) {
-	u.t.Helper()
-	if p.Dir != "" && p.Binary == u.previous.binary && u.previous.newest < format.Eight {
-		u.load.cut(p.Stop)
-	} else {
-		must(u.t, p.Stop())
 	}
 }
 
@@ -194,7 +171,7 @@ func (u upgrade) replaceDisk(p *local.Process) {
 	}
 	before := transfers()
 	u.outgrowLogs()
-	u.load.cut(p.Wipe)
+	must(u.t, p.Wipe())
 	u.start(p, release{binary: p.Binary})
 	if transfers() == before {
 		u.t.Fatalf("%s has caught up without fetching a state", p.Name)
@@ -223,17 +200,17 @@ func (u upgrade) outgrowLogs() {
 // failToRollBack tries the previous release on a replica's folder, on an empty one, and on a copy
 // from before the activation. This release must then work on each.
 func (u upgrade) failToRollBack(p *local.Process, oldCopy string) {
-	u.stop(p)
+	must(u.t, p.Stop())
 	u.requireRefusal(p, u.previous, tooNew("the folder", u.this))
 	mustFail(u.t, tooNew("the folder", u.this), u.previous.binary, "backup", filepath.Join(u.t.TempDir(), "salvaged"), "--salvage", p.Dir)
 	u.start(p, u.this)
 
-	u.load.cut(p.Wipe)
+	must(u.t, p.Wipe())
 	u.requireRefusal(p, u.previous, tooNew("the cluster", u.this))
 	u.start(p, u.this)
 
 	// The copy is still of its own format, so the previous release opens it before it hears a peer.
-	u.load.cut(p.Wipe)
+	must(u.t, p.Wipe())
 	must(u.t, os.CopyFS(p.Dir, os.DirFS(oldCopy)))
 	u.requireExit(p, u.previous, tooNew("the cluster", u.this))
 	u.start(p, u.this)

@@ -26,7 +26,7 @@ var ErrUnfinished = errors.New("a split is unfinished, and 'tallyhouse split' mu
 
 // ErrOldChild is why a child of version 0.2's format is never replaced. It may have moved, split or been restored, unknown to its parent.
 var ErrOldChild = errors.New("this split began below format 9, so nothing could stop the new group if it still ran: " +
-	"start its replicas, or restore it from its backup, and run this without --child-lost")
+	"start its replicas, and run this without --child-lost. If they are gone for good, erase their folders, and replace them with version 0.3")
 
 // WithChildAsFormer returns the Former children of a cluster, followed by the one that has its frozen slots now, if that is known.
 func (o *Ownership) WithChildAsFormer(cluster uint64) []Former {

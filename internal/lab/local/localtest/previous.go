@@ -20,7 +20,7 @@ type Release struct {
 }
 
 // Releases are oldest first.
-var Releases = []Release{{"v0.1.0", format.First, "81f52bb8"}, {"0.2.0", format.Eight, "7a5f177f"}}
+var Releases = []Release{{"0.3.0", format.Nine, "dab38e5e"}}
 
 // Source is a folder with the source of another release.
 type Source struct {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -34,7 +33,7 @@ type Restore struct {
 	// RepeatPeriods is an operator's word that keys may get the allowance of a period again, which their books have forgotten.
 	RepeatPeriods bool
 	// KeepFormat leaves the new cluster in the backup's format, so that the release before can still run it.
-	// Otherwise it gets the newest, as a new cluster does.
+	// A backup from before format 9 gets that one. Otherwise it gets the newest, as a new cluster does.
 	KeepFormat bool
 	// Group chooses one from the backup of a store. Alone takes one group's file without the others.
 	Group *int
@@ -96,8 +95,12 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if s.former = cover.Format < format.FirstKeyed; s.former {
 		cover = cover.Rekeyed(s.hash(cut.Clock))
 	}
-	if cover.Format = max(cover.Format, format.Supported.Oldest); !r.KeepFormat && cover.Format < format.Supported.Newest {
-		cover.Format = format.Supported.Newest
+	taken, least := cover.Format, format.Supported.Newest
+	if r.KeepFormat {
+		least = format.Supported.Served
+	}
+	if cover.Format < least {
+		cover.Format = least
 		origin = fmt.Append(origin, " ", cover.Format) // a folder that kept the format is of another cluster
 	}
 	ownership, err := slot.ParseOwnership(cover.Identity.Ownership)
@@ -106,7 +109,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	}
 	former := ownership.WithChildAsFormer(cover.Identity.Cluster)
 	ownership = ownership.Restored()
-	if former != nil && cover.Format >= format.Nine {
+	if former != nil {
 		ownership.Former = former
 	}
 	if len(r.Beside) > 0 {
@@ -124,8 +127,8 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		s.blocks, s.lastWrite = append(s.blocks, plans.blocks...), max(s.lastWrite, plans.lastWrite)
 		origin, summary.Group = slices.Concat(origin, []byte(ownership.Encode()), plans.hash(0)), replica.DescribeGroup(ownership)
 	}
-	if ownership != nil && cover.Format < format.Eight {
-		return summary, errors.New("a group needs format 8, so leave out --keep-format")
+	if ownership != nil && taken < format.Nine {
+		ownership.Former = nil // such a child may have gone anywhere, so its first addresses must not pass for a way to stop it
 	}
 	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true

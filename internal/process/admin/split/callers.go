@@ -25,9 +25,6 @@ func (s *run) whoLacksTheChild(ctx context.Context) error {
 			return s.parent.client.Explain(fmt.Errorf("%s: %w", a.HTTP, a.Err))
 		}
 		for _, c := range answers[0].Report.Callers {
-			if c.Edge != "" { // one of release 0.2 is counted for each of its connections
-				c.Connections = 1
-			}
 			if !a.Report.Serves(c) {
 				return fmt.Errorf("%s does not reach the follower at %s: check its --listen and --users, the firewalls and the certificates",
 					status.DescribeCaller(c), members.Members[i-1].Clients)

@@ -58,7 +58,7 @@ Before a machine is replaced, also give
 		child.list(func(c roster.Contact) string { return c.HTTP }),
 		child.list(func(c roster.Contact) string { return c.Address }),
 		child.list(func(c roster.Contact) string { return c.Clients }), s.parent.ownership.Name)
-	if !s.parent.ownership.Unconcluded() { // as in format 8
+	if !s.parent.ownership.Unconcluded() { // as after a restore
 		return nil
 	}
 	return s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbConclude})

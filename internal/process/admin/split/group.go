@@ -141,8 +141,6 @@ func (g *group) step(ctx context.Context, step replica.SplitStep) error {
 // findings is what the voters have seen together.
 type findings struct {
 	*slot.Survey
-	// missesHolds means that some have not looked at the open holds.
-	missesHolds bool
 }
 
 // survey needs every voter that is at work. It begins again if one fails, unless that is to go unnoticed for too long.
@@ -177,7 +175,7 @@ func (g *group) surveyOnce(ctx context.Context, d, linger time.Duration) (*findi
 	for range addrs {
 		r := <-results
 		if problems = errors.Join(problems, r.err); r.err == nil && r.Cluster == g.state.Cluster && !heard[r.ID] {
-			heard[r.ID], total.missesHolds = true, total.missesHolds || !r.SawHolds
+			heard[r.ID] = true
 			total.Add(&r.Survey)
 		}
 		if total.Crossed.Count > 0 && g.ownership.Stage() == slot.StageTried {

@@ -11,11 +11,15 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // whyNotLost looks for any sign of life of the child. A process that is paused answers nothing, but its port still takes connections.
 func (s *run) whyNotLost(ctx context.Context) error {
 	child, members := s.child()
+	if members.Members == nil && len(s.parent.ownership.Former) == 0 { // as a restore leaves it only from such a format
+		return slot.ErrOldChild
+	}
 	if len(child.addrs) == 0 {
 		return errors.New("this group has been restored, and no longer knows where the new group ran: name that one's replicas in --child-http")
 	}
@@ -37,9 +41,6 @@ func (s *run) whyNotLost(ctx context.Context) error {
 		case a.Err != nil && takesConnections(ctx, a.HTTP):
 			return fmt.Errorf("the new group may only be paused, since %s takes connections: %s", a.HTTP, remedy)
 		}
-	}
-	if members.Members == nil && len(s.parent.ownership.Former) == 0 {
-		s.say("a group that was restored in format 8 cannot stop its lost child if that comes back: erase those replicas' folders")
 	}
 	return ctx.Err()
 }

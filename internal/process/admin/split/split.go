@@ -156,9 +156,6 @@ func (s *run) count(ctx context.Context, c choice) (slot.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if linger > 0 && seen.missesHolds {
-		return nil, errors.New("a voter of release 0.2 cannot tell whether a split would keep holds from being closed: upgrade the voters, or give --abandon-holds")
-	}
 	if c.gift == nil {
 		c.gift = seen.Half(c.Ranges)
 	}
@@ -172,7 +169,7 @@ func (s *run) judge(seen *slot.Survey, load uint64) error {
 	s.report(seen.Crossed, "would get CROSSSLOT, since their keys are in several slots",
 		"Give each command's keys one tag, as in {acme}:a and {acme}:b. Or, at the first split, name their prefix or Envoy domain in --together.")
 	s.report(seen.Direct, "could get WRONGGROUP, since their clients would not find the new group",
-		"Send Redis and HTTP clients through edges, and upgrade edges and Go clients of release 0.1.")
+		"Send Redis and HTTP clients through edges.")
 	s.report(seen.Unclosed, "are owed to holds that may have keys in several slots, and would then get CROSSSLOT",
 		"Close those holds. If nobody will, or if each has its keys in one slot, give --abandon-holds.")
 	switch broken := seen.Crossed.Count + seen.Direct.Count; {

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -130,7 +129,7 @@ func findOtherPlans(groups []Group) (one, other int, differ bool) {
 	for i, g := range groups {
 		var sums []uint64
 		for _, m := range g.Replicas {
-			if r := m.Report; r != nil && r.Ready && r.NewestFormat >= format.Nine {
+			if r := m.Report; r != nil && r.Ready {
 				sums = append(sums, r.Plans)
 			}
 		}

@@ -14,7 +14,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
@@ -74,8 +73,6 @@ func (c Client) SetMembers(ctx context.Context, addrs, peers []string, force boo
 			problems = append(problems, c.Explain(fmt.Errorf("%s: %w", a.HTTP, a.Err)))
 		case isFollowers(a):
 			problems = append(problems, fmt.Errorf("%s is a follower: give --http a voter's address", a.HTTP))
-		case a.Report.NewestFormat < format.Eight:
-			problems = append(problems, fmt.Errorf("%s cannot change members: upgrade it, and run 'tallyhouse activate'", a.HTTP))
 		case !a.Report.Ready:
 			problems = append(problems, fmt.Errorf("%s is not ready (%s)", a.HTTP, a.Report.NotReady.Explain()))
 		default:

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
@@ -25,7 +26,7 @@ type Report struct {
 	UptimeSeconds int64    `json:"uptime_seconds"`
 	ResidentBytes int64    `json:"resident_bytes"`
 	Samples       []Sample `json:"samples,omitempty"`
-	// Waits has the last JudgedSeconds, oldest first. Version 0.1 sends none.
+	// Waits has the last JudgedSeconds, oldest first.
 	Waits []Waits `json:"waits,omitempty"`
 	// Usage is this replica's part of the tenants' figures. A View has only their sum.
 	Usage usage.Report `json:"usage,omitzero"`
@@ -158,7 +159,7 @@ func stateOf(s replica.Status) string {
 		return CatchingUp
 	case s.NotReady.Stalled():
 		return Stalled
-	case !s.Ready:
+	case !s.Ready && s.NotReady != health.OldFormat:
 		return Isolated
 	case s.Coordinator:
 		return Coordinator
@@ -209,6 +210,11 @@ func setLags(members []Member) {
 // Voting reports whether the replica takes part in a working majority.
 func (m Member) Voting() bool { return m.State == Voter || m.State == Coordinator }
 
+// inOldFormat reports that it would serve, if its cluster's format were activated.
+func (m Member) inOldFormat() bool { return m.Report != nil && m.Report.NotReady == health.OldFormat }
+
+func (v View) inOldFormat() bool { return slices.ContainsFunc(v.Replicas, Member.inOldFormat) }
+
 func judge(members []Member) (health, summary string) {
 	voting, stalled, waiting, size := 0, 0, 0, len(members)
 	for _, m := range members {
@@ -230,6 +236,8 @@ func judge(members []Member) (health, summary string) {
 	switch {
 	case voting < majority:
 		return Unavailable, fmt.Sprintf("%s; nothing is answered without %d", count, majority)
+	case slices.ContainsFunc(members, Member.inOldFormat):
+		return Unavailable, fmt.Sprintf(`%s; nothing is answered until you run "tallyhouse activate %d"`, count, format.Supported.Newest)
 	case voting == size:
 		return Healthy, count
 	case voting == majority:

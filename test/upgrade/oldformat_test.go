@@ -1,0 +1,105 @@
+package upgrade
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
+
+func inOldFormats(t *testing.T, test func(*testing.T, format.Number)) {
+	for f := format.Supported.Oldest; f < format.Supported.Served; f++ {
+		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { test(t, f) })
+	}
+}
+
+// The wrong answers of formats 7 and 8 all need a command to be taken in them.
+func TestNoCommandIsTakenInAnOldFormat(t *testing.T) {
+	this := thisRelease(t)
+	inOldFormats(t, func(t *testing.T, f format.Number) {
+		c := onKilledFolders(t, this, f)
+		c.startAndRecover(f)
+		c.awaitStatus("unavailable", "5 of 5 replicas voting", fmt.Sprintf(`"tallyhouse activate %d"`, this.newest))
+		for _, p := range c.Replicas {
+			requireOldFormat(t, p)
+		}
+		mustFail(t, "no split begins below format 9", c.tool("split", "--check", "--watch=100ms")...)
+		if f == format.First {
+			mustFail(t, "no command is taken in format 8", c.activation(format.Eight)...)
+		}
+		c.requireExport(f)
+	})
+}
+
+func requireOldFormat(t *testing.T, p *local.Process) {
+	t.Helper()
+	for _, line := range []string{
+		"GET tail:counter", "SET tail:budget 1", "TH.ADD tail:counter 1", "TH.HOLD call 1000 DEBIT tail:budget 1", "HSET tail:hash a 2",
+		"EVAL return(redis.call('INCR',KEYS[1])) 1 tail:counter", "DBSIZE", "SCAN 0", "TH.LIST HOLDS tail: 0", "TH.EVENTS 0", "FLUSHALL",
+	} {
+		if reply, err := send(connect(t, p), strings.Fields(line)); !strings.Contains(fmt.Sprint(err), "old_format") {
+			t.Errorf("at %s, %s gave %v (%v)", p.Name, line, reply, err)
+		}
+	}
+	answer, err := http.Get("http://" + p.HTTP + "/readyz")
+	must(t, err)
+	defer answer.Body.Close()
+	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(text), "old_format") {
+		t.Errorf("%s is ready with %d: %s", p.Name, answer.StatusCode, text)
+	}
+}
+
+func TestAMajorityLeavesAnOldFormatAndTheOthersFollow(t *testing.T) {
+	this := thisRelease(t)
+	inOldFormats(t, func(t *testing.T, f format.Number) {
+		c := onKilledFolders(t, this, f)
+		c.startAndRecover(f) // after a reboot, no bare majority trusts its disks
+		for _, p := range c.Replicas[:2] {
+			p.Kill()
+		}
+		c.awaitStatus("3 of 5 replicas voting; nothing is answered until")
+		mustRun(t, c.activation(this.newest)...)
+		must(t, c.Replicas[4].WaitReady(localtest.Context(t)))
+		if got, err := send(connect(t, c.Replicas[4]), []string{"GET", "everywhere"}); got != "3" {
+			t.Errorf("the majority gave %v (%v)", got, err)
+		}
+		must(t, c.Start(localtest.Context(t)))
+		c.awaitFormat(this.newest)
+		c.requireAllOf(f)
+	})
+}
+
+// It follows the advice that it is given: the previous release goes back on the folder, and activates its own format.
+func TestAReplicaInAnOldFormatDoesNotRunBesideThePreviousRelease(t *testing.T) {
+	longtest.Mark(t)
+	previous, this := buildReleases(t, localtest.Releases[len(localtest.Releases)-1])
+	inOldFormats(t, func(t *testing.T, f format.Number) {
+		c := onKilledFolders(t, previous, f)
+		must(t, c.Start(localtest.Context(t)))
+		p := c.Replicas[2]
+		must(t, p.Stop())
+		c.requireExit(p, this, "run 'tallyhouse activate 9', or stop every replica")
+		c.start(p, previous)
+		mustRun(t, c.activation(previous.newest)...)
+		must(t, p.Stop())
+		c.start(p, this)
+		c.requireAllOf(f)
+	})
+}
+
+func TestNoRestoreKeepsAFormatInWhichNobodyIsServed(t *testing.T) {
+	this := thisRelease(t)
+	c := newCluster(t, this, local.Config{Replicas: 1})
+	p := c.Replicas[0]
+	must(t, p.Wipe())
+	mustRun(t, this.binary, "restore", unpackBackup(t, format.Eight), "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	c.start(p, this)
+	c.awaitFormat(format.Nine)
+	c.requireReplies(format.Eight)
+}
