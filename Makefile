@@ -57,9 +57,10 @@ tools:
 sim:
 	go run ./internal/lab/sim/simulate -seeds 10000 $(ARGS)
 
-# 2,500 more that begin in an earlier format.
+# 2,500 more that begin in format 9, and as many that recover a cluster of format 7 or 8.
 sim-old:
 	go run ./internal/lab/sim/simulate -old -seeds 2500 $(ARGS)
+	go run ./internal/lab/sim/simulate -recovery -seeds 2500 $(ARGS)
 
 # 5,000 in which every start is strict, as by default.
 sim-strict:
@@ -156,7 +157,6 @@ faults-storms:
 # All the other faults among two releases, during an activation, and after it.
 faults-upgrade:
 	$(FAULTS) -kind upgrade -books -tls -scripts -hold 300ms -rate 4000 -seed 83000 -rounds 3 $(ARGS)
-	$(FAULTS) -kind upgrade -back 2 -books -tls -scripts -hold 300ms -rate 4000 -seed 83000 -rounds 3 $(ARGS)
 
 # scripts/power-cuts on this machine, with file systems that lose what was not synced. It needs root, and takes that script's variables.
 faults-power:

@@ -35,7 +35,6 @@ var (
 	hold     = flag.Duration("hold", time.Second, "about how long a fault lasts")
 	only     = flag.String("only", "", "play only the scenarios that match this `regexp`")
 	kind     = flag.String("kind", "faults", "the scenarios to draw from: faults, hostile, mixed (both), roomy, large, clocks, shares, starts, storms, upgrade or upkeep")
-	back     = flag.Int("back", 1, "with -kind upgrade, begin so many releases back")
 	repeat   = flag.Int("repeat", 1, "times to play each scenario in a round")
 
 	// Each of the next four brings more of the store under the faults. They are off so that the plain rounds keep their rate;
@@ -138,7 +137,7 @@ func longConfig(t *testing.T) Config {
 	scenarios = slices.Repeat(scenarios, *repeat)
 	var previous string
 	if *kind == "upgrade" {
-		previous, scenarios = previousBinary(t, localtest.Releases[len(localtest.Releases)-*back]), []Scenario{Upgrade(scenarios)}
+		previous, scenarios = previousBinary(t, localtest.Releases[len(localtest.Releases)-1]), []Scenario{Upgrade(scenarios)}
 	}
 	return Config{
 		Binary: binary(t), PreviousBinary: previous, Scenarios: scenarios, Rate: *rate, Hold: *hold,

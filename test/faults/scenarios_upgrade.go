@@ -19,7 +19,7 @@ import (
 // of the newer format, and plays the other half.
 func Upgrade(faults []Scenario) Scenario {
 	return Scenario{"upgrade", func(r *round) {
-		defer r.repeatReserves()()
+		defer r.makeDebts()()
 		old, newest := r.format(), int(format.Supported.Newest)
 		var drawn []Scenario
 		for _, i := range r.random.Perm(len(faults)) {
@@ -56,26 +56,25 @@ func mixReleases(r *round) {
 	}
 }
 
-// repeatedReserve reserves one hold beside a debit. In format 7 each repeat debits again, and from format 8 on none does.
-var repeatedReserve = []string{"TH.ALL", "RESERVE", "upgrade:budget", "hold", "1", "86400000", "DEBIT", "upgrade:beside", "1"}
-
-// From format 9 on, a settle closes a name even if that has no hold.
-func settleOf(name string) []string { return []string{"TH.SETTLE", "upgrade:budget", name, "0"} }
-func reserveOf(name string) []string {
-	return []string{"TH.RESERVE", "upgrade:budget", name, "1", "1000"}
+// debtOn overdraws a key that expires. In format 9 it keeps its expiry, and from format 10 on it loses that.
+func debtOn(key string) [][]string {
+	return [][]string{{"SET", key, "0", "PX", "86400000"}, {"TH.SPEND", key, "1", "PLAN", "upgrade"}}
 }
 
-// repeatReserves keeps commands in flight whose meaning depends on the format. A replica
+// makeDebts keeps commands in flight whose meaning depends on the format. A replica
 // that took one in another format than the rest would have another digest.
-func (r *round) repeatReserves() (stop func()) {
-	r.read("MSET", "upgrade:budget", "1000000", "upgrade:beside", "1000000000")
+func (r *round) makeDebts() (stop func()) {
+	r.read("TH.PLAN", "SET", "upgrade", "OVERDRAFT", "1000000")
 	ctx, cancel := context.WithCancel(r.ctx)
 	var sending sync.WaitGroup
 	for _, p := range r.processes {
 		sending.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(witnessPace) {
-				name := rand.Text()
-				r.ask(p, append(slices.Repeat([][]string{repeatedReserve}, 10), settleOf(name), reserveOf(name)))
+			for i := 0; ctx.Err() == nil; time.Sleep(witnessPace) {
+				var debts [][]string
+				for range 6 { // a key is not used again until a checkpoint has had time to show it
+					debts, i = append(debts, debtOn(fmt.Sprint("upgrade:", p.Name, ":", i%300))...), i+1
+				}
+				r.ask(p, debts)
 			}
 		})
 	}
@@ -203,26 +202,11 @@ func (r *round) expectFormatAt(who set, format int) {
 
 // expectMeaningsOf asks the state machine itself which meaning it has.
 func (r *round) expectMeaningsOf(inForce int) {
-	want := inForce < int(format.Eight)
-	r.read(repeatedReserve...)
-	before := number(r.read("GET", "upgrade:beside")[0])
-	r.read(repeatedReserve...)
-	if after := number(r.read("GET", "upgrade:beside")[0]); r.going() && (after < before) != want {
-		r.broken("commands have the meaning of the format in force: a repeated reserve took the budget beside it from %d to %d", before, after)
+	key := "upgrade:" + rand.Text()
+	for _, words := range debtOn(key) {
+		r.read(words...)
 	}
-	name := rand.Text()
-	r.read(settleOf(name)...)
-	answered := r.await(func() bool {
-		replies := r.ask(r.processes[0], [][]string{reserveOf(name)})
-		if !strings.HasPrefix(replies[0], "*") && !strings.HasPrefix(replies[0], "-ERR") {
-			return false
-		}
-		if refused := strings.HasPrefix(replies[0], "-ERR"); refused != (inForce >= int(format.Nine)) {
-			r.broken("commands have the meaning of the format in force: in %d, a reserve after its settle gave %s", inForce, replies[0])
-		}
-		return true
-	})
-	if !answered && r.going() {
-		r.broken("a sound cluster answers: a reserve got no verdict")
+	if lifeMs := number(r.read("PTTL", key)[0]); r.going() && (lifeMs == -1) != (inForce >= int(format.Ten)) {
+		r.broken("commands have the meaning of the format in force: in %d, a key in debt has the PTTL %d", inForce, lifeMs)
 	}
 }

@@ -129,18 +129,18 @@ func restoreChild(t *testing.T, file string, flags ...string) (c *local.Cluster,
 	must(t, restored.Wipe())
 	tool(t, true, "", append(restoreOf(restored, file, "--alone"), flags...)...)
 	must(t, restored.Start())
-	awaitUnreleased(t, restored)
+	awaitReason(t, restored, health.Unreleased)
 	return c, restored
 }
 
-func awaitUnreleased(t *testing.T, p *local.Process) {
+func awaitReason(t *testing.T, p *local.Process, reason health.Reason) {
 	t.Helper()
 	for ctx := localtest.Context(t); ; time.Sleep(10 * time.Millisecond) {
 		s, err := p.Status(ctx)
-		if s.NotReady == health.Unreleased {
+		if s.NotReady == reason {
 			return
 		} else if s.Ready || ctx.Err() != nil {
-			t.Fatalf("%s does not wait for its release: %q, %v", p.Name, s.NotReady, err)
+			t.Fatalf("%s should be %s, and is %q (%v)", p.Name, reason, s.NotReady, err)
 		}
 	}
 }

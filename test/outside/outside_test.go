@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 	"github.com/tallyhouse/tallyhouse/test/outside/episodes"
@@ -88,6 +89,18 @@ func TestAShortRound(t *testing.T) {
 		if l.Checks(promise) == 0 {
 			t.Errorf("P%d was not checked:\n%s", promise, report(l))
 		}
+	}
+}
+
+func TestARoundThatUpgradesThePreviousRelease(t *testing.T) {
+	r, l := shortRound(t, false, "^(kill-all|cut|wipe)$"), ledger.New(t.Output())
+	r.cluster.OtherRelease = r.cluster.Binary
+	r.cluster.Binary = localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse", "-tags", "testhooks")
+	if err := r.play(keptOnFailure(t), l); err != nil {
+		t.Fatal(err)
+	}
+	if len(l.Broken()) > 0 || l.Counted("episodes") != 7 || l.Checks(72) == 0 {
+		t.Error(report(l))
 	}
 }
 

@@ -46,10 +46,10 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 		}
 	}
 	r.playEpisodes(faults, stage, l)
-	if ld.Format7() && c.Mixed() && stage.Play(episodes.Activation) {
+	if ld.InFormat9() && c.Mixed() && stage.Play(episodes.Activation) {
 		r.playEpisodes(faults, stage, l)
 	}
-	if !ld.Format7() && !r.hasFailed(c, l) {
+	if !r.hasFailed(c, l) {
 		r.playEpisodes(changes, stage, l)
 	}
 	if r.hasFailed(c, l) {

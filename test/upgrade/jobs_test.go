@@ -3,21 +3,22 @@ package upgrade
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
 
 // A job sets up its keys, and returns its step and its audit. Steps are numbered from 1.
-// They use only what means the same in both formats, so every reply is known beforehand.
+// All but debts use only what means the same in both formats, so every reply is known beforehand.
 type job func(*worker) (step func(n int64), audit func())
 
 var jobs = map[string]job{
 	"counters": counters, "limits": limits, "holds": holds, "ids": ids, "expiry": expiry, "scripts": scripts, "shares": shares,
-	"repeats": repeats, "names": names, "calls": calls,
+	"repeats": repeats, "names": names, "calls": calls, "debts": debts,
 }
 
 // onlyOverRESP are the jobs whose commands the Go program has no calls for.
-var onlyOverRESP = map[string]bool{"scripts": true, "calls": true}
+var onlyOverRESP = map[string]bool{"scripts": true, "calls": true, "debts": true}
 
 const (
 	plenty = 100_000
@@ -97,6 +98,22 @@ func holds(w *worker) (func(int64), func()) {
 		time.Sleep(300*time.Millisecond + clockSlack)
 		w.expect(is(plenty), "GET %s:lapsing", k)
 	}
+}
+
+// debts overdraws a key that expires. Format 9 leaves it its expiry, and format 10 takes that away.
+// So the meaning must change during the activation, and a replica that disagreed would have another digest.
+func debts(w *worker) (func(int64), func()) {
+	w.run("TH.PLAN SET %s OVERDRAFT 1", w.name)
+	changed := false
+	step := func(n int64) {
+		mustLast := changed || w.activated.Load()
+		w.run("PSETEX %s:%d %d 0", w.name, n, hourMs)
+		w.expect(is(1), "TH.SPEND %[1]s:%[2]d 1 PLAN %[1]s", w.name, n)
+		if changed = slices.Equal(w.run("PTTL %s:%d", w.name, n), is(-1)); changed && !w.activating.Load() || !changed && mustLast {
+			w.t.Errorf("%s: debt %d outlasts its expiry: %v; format 10 was in force: %v", w.name, n, changed, mustLast)
+		}
+	}
+	return step, func() { w.expect(is(-1), "PTTL %s:%d", w.name, w.steps.Load()) }
 }
 
 // repeats repeats a reserve beside a debit, which must charge nothing.

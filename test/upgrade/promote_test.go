@@ -14,7 +14,7 @@ import (
 func promoteInAnUpgrade(t *testing.T, previous, this release) {
 	_, f, file := salvageAFollower(t, previous, this)
 	mustRun(t, this.binary, "promote", file, "--id=0", "--peers", f.Peer, "--data", f.Dir, "--marker-dir", t.TempDir())
-	mustRun(t, previous.binary, "backup", file, "--salvage", f.Dir)
+	mustRun(t, previous.binary, "backup", filepath.Join(t.TempDir(), "again"), "--salvage", f.Dir)
 }
 
 func salvageAFollower(t *testing.T, previous, this release) (c cluster, f *local.Process, file string) {

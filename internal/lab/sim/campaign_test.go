@@ -94,7 +94,6 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// With these, each earlier format has a quarter as many seeds as TestSeeds has.
 func TestSeedsInEarlierFormats(t *testing.T) {
 	longtest.Mark(t)
 	seeds := 75
@@ -103,6 +102,24 @@ func TestSeedsInEarlierFormats(t *testing.T) {
 	}
 	for _, err := range Campaign(RunOld, *firstSeed, cmp.Or(*seedCount, seeds), 1).Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -old -trace -seed N", err)
+	}
+}
+
+func TestRecoveriesFromOldFormats(t *testing.T) {
+	seeds := 100
+	if testing.Short() {
+		seeds = 20
+	} else if os.Getenv("CI") == "true" {
+		seeds = 1000
+	}
+	result := Campaign(RunRecovery, *firstSeed, cmp.Or(*seedCount, seeds), 1)
+	for _, err := range result.Failures {
+		t.Errorf("%v\nreplay it: go run ./internal/lab/sim/simulate -recovery -trace -seed N", err)
+	}
+	for _, path := range []string{"refused a command in an old format", "activated a format", "learned by the fast path", "voted from disk"} {
+		if *seedCount == 0 && result.Reached[path] == 0 {
+			t.Errorf("no replica %s, so the seeds prove nothing about that", path)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -94,7 +95,8 @@ func TestAColdStartInFormat8ThoughNobodyReachesAll(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "crash *", "cut 01 <> 3", "cut 2 <> 4")
 		s.installThisRelease()
-		s.do("start *", "wait 5s", "activate via 2", "until ready 2", "ask via 2 GET k")
+		s.do("start *", "wait 5s")
+		s.do(fmt.Sprint("activate via ", s.coordinator().id), "until ready 2", "ask via 2 GET k")
 	})
 	requireLastLine(t, s, `GET k via 2: "1"`)
 }

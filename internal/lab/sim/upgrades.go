@@ -153,10 +153,3 @@ func (o *oracle) lastFormat(begun func(reign) bool) format.Number {
 	}
 	return f
 }
-
-// installThisRelease replaces the stand-ins for the releases that served an old format. It takes effect at each machine's next start.
-func (w *world) installThisRelease() {
-	for _, m := range w.machines {
-		m.recoversOnly = true
-	}
-}

@@ -15,7 +15,7 @@ func (s *story) activate(words []string) { s.proposeFormat(s.one(words[1]), form
 func (s *story) proposeFormat(via *machine, f format.Number) *replica.Activation {
 	a := &replica.Activation{Format: f}
 	if !s.waitFor(func() bool { return strings.Contains(fmt.Sprint(via.advance(a)), "has been proposed") }) {
-		s.failf("the activation is not proposed: %v", via.advance(a))
+		s.failf("the activation is not proposed: %v%s", via.advance(a), s.describe())
 	}
 	return a
 }

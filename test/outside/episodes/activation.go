@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 )
 
-// Activation finishes an upgrade from format 7, while one replica's commands are held up.
+// Activation finishes an upgrade from format 9, while one replica's commands are held up.
 var Activation = Episode{"activation", func(s *Stage) {
 	s.Upgrade()
 	var addresses []string
@@ -22,16 +22,15 @@ var Activation = Episode{"activation", func(s *Stage) {
 	for _, to := range s.r[1:] {
 		s.Delay(s.r[0], to, delay)
 	}
-	s.load.WhileActivating(func() bool {
-		var out string
-		activated := cluster.Eventually(s.Patience, func() bool {
-			var err error
-			out, err = s.Tool("activate", "8", "--http", strings.Join(addresses, ","))
-			return err == nil
-		})
-		s.Kill(s.minority()...)
-		s.Heal()
-		time.Sleep(5 * time.Second) // until then a tenant may still have what format 7 let in
-		return s.ledger.Of(72).Expect(activated, "every replica has the newer release, and activate says: %s", out)
+	var out string
+	activated := cluster.Eventually(s.Patience, func() bool {
+		var err error
+		out, err = s.Tool("activate", "10", "--http", strings.Join(addresses, ","))
+		return err == nil
 	})
+	s.Kill(s.minority()...)
+	s.Heal()
+	if s.ledger.Of(72).Expect(activated, "every replica has the newer release, and activate says: %s", out) {
+		s.load.Activated()
+	}
 }}

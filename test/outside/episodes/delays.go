@@ -89,7 +89,7 @@ func heldUpAtRandom(s *Stage) {
 func tombstones(s *Stage) {
 	key := s.load.Key("tombstone")
 	reserve := []string{"TH.RESERVE", key, "h", "40", "3600000"}
-	if s.load.Format7() || s.load.Insist(everybody, "SET", key, "100") != "OK" || s.load.Insist(everybody, reserve...) != "[ 1 60 ]" {
+	if s.load.Insist(everybody, "SET", key, "100") != "OK" || s.load.Insist(everybody, reserve...) != "[ 1 60 ]" {
 		return
 	}
 	closedUntil := ledger.Now() + 10*time.Second - min(s.load.Tolerance, time.Second)

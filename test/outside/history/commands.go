@@ -50,9 +50,6 @@ func (m moment) run(words ...string) string {
 	if e, ok := m.state[key]; ok && c.kind != "" && c.kind != e.kind && !(c.kind == "counter" && e.isCounter()) {
 		return wrongType
 	}
-	if m.format7 {
-		return m.runInFormat7(c, key, words)
-	}
 	if m.hasHolds(key) { // it may be deleted, but not become anything but a counter
 		trial := m.clone()
 		if c.do(trial, key, words[2:]); trial.has(key) && !trial.state[key].isCounter() {
@@ -253,7 +250,7 @@ func settle(m moment, key string, args []string) string {
 	if found {
 		m.add(key, m.number(hold)-Int(args[1]))
 	}
-	if found || !m.format8 && !m.has(hold) {
+	if found || !m.has(hold) {
 		m.state[hold] = entry{kind: "settled hold", end: span{m.after("10000").from, never}}
 	}
 	return m.decision(found, key)
@@ -296,7 +293,7 @@ func allOrNone(m moment, first string, args []string) string {
 	switch {
 	case slices.Contains(ifCharged, mistake):
 		return mistake
-	case repeated && !m.format7:
+	case repeated:
 		return Array("1", strings.Join(ifRepeated, " "))
 	case !granted:
 		return Array("0", strings.Join(ifRefused, " "))

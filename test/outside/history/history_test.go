@@ -111,23 +111,17 @@ func TestAPlantedReplyIsCaught(t *testing.T) {
 	}
 }
 
-func TestHoldsAreJudgedByTheirFormat(t *testing.T) {
+func TestNoHoldIsRepeatedOrDroppedUnnoticed(t *testing.T) {
 	const opened = "0-1 MSET a 9 b 9 => OK\n 2-3 TH.RESERVE a p 5 9000 => [ 1 4 ]\n"
-	for _, onlyIn7 := range []string{
+	for _, wrong := range []string{
 		"4-5 TH.RESERVE a p 6 9000 => [ 1 4 ]",
 		"4-5 TH.ALL RESERVE a p 5 9000 DEBIT b 1 => [ 1 [ 1 4 ] [ 1 8 ] ]",
 		"4-5 TH.SETTLE a p 0 => [ 1 9 ]\n 6-7 TH.RESERVE a p 5 9000 => [ 1 4 ]",
 		"4-5 APPEND a x => 2\n 6-7 SET a 4 => OK\n 8-9 TH.SETTLE a p 0 => [ 0 4 ]",
 		"4-5 RENAME b a => OK\n 6-7 TH.SETTLE a p 0 => [ 0 9 ]",
 	} {
-		for _, format7 := range []bool{true, false} {
-			requests := parse(opened + onlyIn7)
-			for _, r := range requests {
-				r.Format7 = format7
-			}
-			if finding := Judge(requests, 0); (finding.Verdict == Held) != format7 {
-				t.Errorf("with Format7 %v, %q is judged so: %+v", format7, onlyIn7, finding)
-			}
+		if finding := Judge(parse(opened+wrong), 0); finding.Verdict == Held {
+			t.Errorf("%q is judged so: %+v", wrong, finding)
 		}
 	}
 }

@@ -59,16 +59,13 @@ const (
 
 // A Request is one exchange with the store.
 type Request struct {
-	ID        int
-	Form      Form
-	Commands  [][]string
-	Keys      []string   // with ids; a watched key is first
-	WatchID   int        `json:",omitempty"` // joins a WATCH and its EXEC
-	After     []int      `json:",omitempty"` // the requests that were pipelined before it on its keys, and ran
-	Restored  []*Request `json:",omitempty"` // for a backup, what a cluster that was restored from it answered
-	Format7   bool       `json:",omitempty"` // the cluster was in that format, as beside version 0.1
-	OrFormat8 bool       `json:",omitempty"` // unless it ran after an activation
-	Format8   bool       `json:",omitempty"` // it stayed in that one, where a settle of nothing leaves no trace
+	ID       int
+	Form     Form
+	Commands [][]string
+	Keys     []string   // with ids; a watched key is first
+	WatchID  int        `json:",omitempty"` // joins a WATCH and its EXEC
+	After    []int      `json:",omitempty"` // the requests that were pipelined before it on its keys, and ran
+	Restored []*Request `json:",omitempty"` // for a backup, what a cluster that was restored from it answered
 
 	Process    int
 	Sent, Done time.Duration

@@ -134,11 +134,10 @@ func (s state) spoilWatches() {
 // A moment is a state to which one request is being applied.
 type moment struct {
 	state
-	at               span
-	format7, format8 bool
+	at span
 }
 
-func (m moment) clone() moment { return moment{maps.Clone(m.state), m.at, m.format7, m.format8} }
+func (m moment) clone() moment { return moment{maps.Clone(m.state), m.at} }
 
 // after is the end of what begins now, and lives for so many milliseconds.
 func (m moment) after(ms string) span {

@@ -91,7 +91,6 @@ func (ld *Load) Judge() {
 	InParallel(runtime.GOMAXPROCS(0), len(ld.groups.all), func(i int) {
 		g := ld.groups.all[i]
 		for _, r := range g.record {
-			r.OrFormat8 = r.Format7 && ld.activatedFrom != 0 && (r.Done > ld.activatedFrom || r.Outcome == history.Unknown)
 			ld.ledger.Count(fmt.Sprintf("requests to groups, %s: %s", r.Outcome, r.Form), 1)
 			if r.Form != history.Backup && r.WatchID == 0 { // a process may decline an EXEC by itself
 				ld.Probes.judgeSilence(ld.ledger, r.Process, r.Sent, r.Done, !talk.IsError(r.Reply), r)

@@ -126,8 +126,6 @@ func (ld *Load) restore(b *backup, members []int) {
 		ld.ledger.Of(b.promises...).Expect(history.IsInt(reply) && b.allows(i, int64(history.Int(reply))),
 			"%s is restored as %s, and not %d to %d", tallyKey(i), reply, b.least[i], b.most[i])
 	})
-	if !ld.cluster.Mixed() { // or the backup may be of format 7, which has no sets
-		ld.readLogs(members, func(conn *talk.Conn, i int) bool { return ld.readLogSince(conn, i, 0) })
-	}
+	ld.readLogs(members, func(conn *talk.Conn, i int) bool { return ld.readLogSince(conn, i, 0) })
 	ld.ledger.Count("backups restored", 1)
 }

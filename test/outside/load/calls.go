@@ -11,22 +11,9 @@ import (
 
 // A call is metered on the attempt's keys: a budget, a bucket and a window, which each begin with 100.
 // The limits last for a century, so that time changes none of them.
-type call struct {
-	attempt
-	// lapsedAfter is when a hold that has lapsed was sent. It is zero for any other.
-	lapsedAfter time.Time
-}
+type call struct{ attempt }
 
-const (
-	lapsedAmount = 40
-	// lapseMemory is how long format 8 remembers a lapsed hold.
-	lapseMemory = 30 * time.Second
-)
-
-// mayBeForgotten reports whether a close may be charged to the limits on top of what was held, as in format 8.
-func (c call) mayBeForgotten() bool {
-	return c.mayBeInFormat8() && !c.lapsedAfter.IsZero() && time.Since(c.lapsedAfter) > lapseMemory
-}
+const lapsedAmount = 40
 
 func (c call) command(head string, amount int) []string {
 	const limit = "100 3150000000000"
@@ -36,7 +23,7 @@ func (c call) command(head string, amount int) []string {
 func (c call) hold(amount int) []string  { return c.command("TH.HOLD $ 86400000", amount) }
 func (c call) close(amount int) []string { return c.command("TH.CLOSE $ KEEP 86400000", amount) }
 
-func (c call) begin() bool { return !c.Format7() && c.a.Do("SET", c.key, "100") == "OK" }
+func (c call) begin() bool { return c.a.Do("SET", c.key, "100") == "OK" }
 
 // forget frees the room of a record that is meant to outlast any fault.
 func (c call) forget() { c.a.Do("TH.FORGET", c.key) }
@@ -65,9 +52,6 @@ func (c call) expect(promise int, command []string, verdict, left int) (reply st
 	var other int64
 	_, err := fmt.Sscanf(reply, "[ %d [ %d %d ] [ %d %d %d %d ] [ %d %d %d %d ] ]",
 		&got[0], &other, &got[1], &other, &got[2], &other, &other, &other, &got[3], &other, &other)
-	if less := max(left-lapsedAmount, 0); command[0] == "TH.CLOSE" && c.mayBeForgotten() && err == nil && got == [4]int{verdict, left, less, less} {
-		return reply, false
-	}
 	return reply, c.ledger.Of(promise).Expect(err == nil && got == [4]int{verdict, left, left, left},
 		"%v got %s, and not the verdict %d with %d left", command, reply, verdict, left)
 }
@@ -105,7 +89,7 @@ func meteredCall(at attempt) {
 
 // lapsedCall closes a hold once its budget is seen to have come back. It has one try, since a second could open it again.
 func lapsedCall(at attempt) {
-	c := call{attempt: at, lapsedAfter: time.Now()}
+	c := call{attempt: at}
 	defer c.forget()
 	if !c.begin() || !talk.Answered(c.a.Do(c.command("TH.HOLD $ 50", lapsedAmount)...)) {
 		return

@@ -40,7 +40,7 @@ func (c *consumer) read() (atEnd bool) {
 func followEvents(at attempt) {
 	const want = "exhausted lapsed limited refused"
 	follower, latecomer := consumer{attempt: at, cursor: "now"}, consumer{attempt: at, cursor: "0"}
-	if at.Format7() || !follower.read() {
+	if !follower.read() {
 		return
 	}
 	if _, clean := at.on(at.a, "SET $ 5|TH.DEBIT $ 6|TH.RESERVE $ h 2 20|TH.SLIDE $x 2 1 1000|SET $y 1|TH.ADD $y -1"); !clean {

@@ -175,7 +175,7 @@ func (ld *Load) withID(g *group) []string {
 
 func (ld *Load) newRequest(g *group, form history.Form, commands ...[]string) *history.Request {
 	keys := slices.DeleteFunc(slices.Concat(commands...), func(word string) bool { return !strings.HasPrefix(word, g.prefix) })
-	return &history.Request{ID: int(ld.serial.Add(1)), Form: form, Commands: commands, Keys: keys, Format7: ld.Format7(), Format8: ld.format8}
+	return &history.Request{ID: int(ld.serial.Add(1)), Form: form, Commands: commands, Keys: keys}
 }
 
 // readEverything reads all that a group may hold, and repeats its first ids.

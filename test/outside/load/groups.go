@@ -243,7 +243,7 @@ func encode(r *history.Request) [][]string {
 		return slices.Concat([][]string{{"MULTI"}}, r.Commands, [][]string{{"EXEC"}})
 	}
 	declared := r.Keys
-	if r.Form == history.RoamingScript && !r.Format7 {
+	if r.Form == history.RoamingScript {
 		declared = r.Keys[:r.ID%2]
 	}
 	eval := append([]string{"EVAL", relay + scriptEndings[r.Form], strconv.Itoa(len(declared))}, declared...)

@@ -22,10 +22,8 @@ type firstPage struct {
 // ListAt begins listings at some processes, again and again, until it is told to stop.
 func (ld *Load) ListAt(ids []int) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
-	if !ld.Format7() { // version 0.1 lists without a majority
-		for _, id := range ids {
-			ld.clients.Go(func() { ld.repeat(ctx, id, 50*time.Millisecond, ld.beginListing) })
-		}
+	for _, id := range ids {
+		ld.clients.Go(func() { ld.repeat(ctx, id, 50*time.Millisecond, ld.beginListing) })
 	}
 	return stop
 }
@@ -49,9 +47,6 @@ var listings = []struct{ make, list, remove string }{
 
 // freshListing wants a listing to show what has just been made through another process, and not what has just been removed.
 func freshListing(at attempt) {
-	if at.Format7() {
-		return
-	}
 	l := Pick(listings...)
 	if _, clean := at.on(at.a, l.make); !clean {
 		return

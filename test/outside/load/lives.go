@@ -52,7 +52,7 @@ type look struct {
 // lets a life begin when its request was sent.
 func wholeLife(at attempt) {
 	birth := Pick(births...)
-	if _, clean := at.on(at.b, birth.setup); !clean || at.Format7() {
+	if _, clean := at.on(at.b, birth.setup); !clean {
 		return
 	}
 	var looks []look
@@ -98,9 +98,6 @@ func timeInOrder(at attempt) {
 	const script = `local now = redis.call('TIME')
 now = now[1] * 1000000 + now[2]
 return {now, tonumber(redis.call('GETSET', KEYS[1], string.format('%d', now)) or 0)}`
-	if at.Format7() {
-		return
-	}
 	InParallel(2, 2, func(i int) {
 		conn := []*talk.Conn{at.a, at.b}[i]
 		for range 5 {

@@ -49,12 +49,7 @@ type Load struct {
 	backups backups
 	serial  atomic.Int64
 	lull    atomic.Bool
-	format7 atomic.Bool // it may still be in force
-	// activatedFrom is when format 8 may first have replaced it, or zero.
-	activatedFrom time.Duration
-	// format8 means that the cluster began in that format, which no round leaves.
-	format8        bool
-	beganInFormat7 bool
+	format9 atomic.Bool // it may still be in force
 
 	stop    context.CancelFunc
 	clients sync.WaitGroup
@@ -66,9 +61,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 	if err := ld.createTallies(); err != nil {
 		return nil, err
 	}
-	ld.format7.Store(slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "7" }))
-	ld.format8 = slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "8" })
-	ld.beganInFormat7 = ld.Format7()
+	ld.format9.Store(slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "9" }))
 	var err error
 	if ld.fronts, err = openFronts(c); err != nil {
 		return nil, err
@@ -102,17 +95,11 @@ func (ld *Load) Stop() {
 	ld.fronts.close()
 }
 
-// Format7 is true of a cluster that keeps the meanings of version 0.1.
-func (ld *Load) Format7() bool { return ld.format7.Load() }
+// InFormat9 is true of a cluster that may keep the meanings of version 0.3. What is new since then cannot be expected of it.
+func (ld *Load) InFormat9() bool { return ld.format9.Load() }
 
-// mayBeInFormat8 is also true of a cluster that began in format 7.
-func (ld *Load) mayBeInFormat8() bool { return ld.format8 || ld.beganInFormat7 }
-
-// WhileActivating lets requests have the meaning of either format, until format 8 is in force.
-func (ld *Load) WhileActivating(activate func() (inForce bool)) {
-	ld.activatedFrom = ledger.Now()
-	ld.format7.Store(!activate())
-}
+// Activated says that every replica has left format 9.
+func (ld *Load) Activated() { ld.format9.Store(false) }
 
 // Lull has all clients but the probes rest, or go on again.
 func (ld *Load) Lull(on bool) { ld.lull.Store(on) }

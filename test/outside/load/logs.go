@@ -61,7 +61,7 @@ type logSteps struct{ least, most atomic.Int64 }
 
 // moveALog takes one step, or now and then reads a log back.
 func (ld *Load) moveALog(conn *talk.Conn) {
-	if ld.lull.Load() || ld.Format7() {
+	if ld.lull.Load() {
 		return
 	}
 	i := rand.N(len(logKinds))
@@ -123,7 +123,5 @@ func (k logKind) holds(steps int, entries []string) bool {
 
 // readLogs reads each of them at one of these processes.
 func (ld *Load) readLogs(at []int, read func(conn *talk.Conn, i int) (answered bool)) {
-	if !ld.Format7() {
-		ld.readAll(at, len(logKinds), read)
-	}
+	ld.readAll(at, len(logKinds), read)
 }

@@ -38,9 +38,7 @@ func (at attempt) books(conn *talk.Conn) (rows []row, whole bool) {
 
 // withPlan gives the key an end, since to purge its books must spare those of later attempts.
 func (at attempt) withPlan(options string, trial func(attempt)) {
-	if at.key += "."; at.Format7() {
-		return
-	}
+	at.key += "."
 	defer at.on(at.a, "TH.PLAN DEL $|TH.PURGE BOOKS $ 0|TH.FORGET $|DEL $ $x $y")
 	if replies, _ := at.on(at.a, "TH.PLAN SET $ "+options); replies[0] == "OK" {
 		trial(at)
@@ -74,7 +72,8 @@ func creditsInOrder(at attempt) {
 			want := []row{{0, 3150000000000, 0, cost, allowance, 0, promotion + prepaid}}
 			at.ledger.Of(154).Expect(slices.Equal(rows, want), "the books of %s are %v, and not %v", at.key, rows, want)
 		}
-		if replies, clean := at.on(at.b, "TH.BOOKS $ 0 EXACT"); clean && !strings.Contains(replies[0], "format 10") {
+		mayBeInFormat9 := at.InFormat9()
+		if replies, clean := at.on(at.b, "TH.BOOKS $ 0 EXACT"); clean && !mayBeInFormat9 {
 			want := fmt.Sprint("[ 0 [ [ ", at.key, " 0 3150000000000 0 ", cost, allowance, 0, promotion+prepaid, " ] ] ]")
 			at.ledger.Of(154).Expect(replies[0] == want, "the books of %s alone are %s, and not %s", at.key, replies[0], want)
 		}

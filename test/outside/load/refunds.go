@@ -9,9 +9,6 @@ import (
 // refundToABusyBucket empties a bucket of 1,000 with a hold of 100 and another caller, in either order. It regains the oldest tokens
 // first, and a close of nothing gives back just those of the hold that it still lacks. A look in the same transaction tells how many.
 func refundToABusyBucket(at attempt) {
-	if at.Format7() {
-		return
-	}
 	defer call{attempt: at}.forget()
 	const hold, other = "TH.HOLD $ 86400000 TAKE $ 100 1000 5000", "TH.TAKE $ 900 1000 5000"
 	ahead, takes := 0, hold+"|"+other

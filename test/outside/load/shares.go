@@ -49,9 +49,6 @@ func (ld *Load) floodShare(conn *talk.Conn) {
 	if replies, _ := conn.Pipeline(commands...); slices.Contains(replies, "-OOM") {
 		ld.ledger.Count("pipelines that met a full share", 1)
 	}
-	if ld.Format7() {
-		return
-	}
 	if count := conn.Do(append([]string{"EXISTS"}, floodedKeys(0, floodedNames)...)...); history.IsInt(count) {
 		bytes := history.Int(count) * floodedKeyBytes
 		ld.ledger.Of(63).Expect(bytes <= cluster.Share+cluster.Share/16, "a tenant with a share of %d bytes has %d", cluster.Share, bytes)

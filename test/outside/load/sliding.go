@@ -12,9 +12,7 @@ import (
 func slidingWindow(at attempt) {
 	const limit = 5
 	period, tolerance := 800*time.Millisecond, at.Tolerance
-	if at.Format7() {
-		return
-	} else if !at.Timed {
+	if !at.Timed {
 		period = 10 * 365 * 24 * time.Hour
 	}
 	type ask struct {

@@ -24,9 +24,6 @@ var topUps = []topUp{
 // topUpInACall changes a balance while a call holds 40 of its key's allowance of 50. The
 // hold must change no reply about the balance, and the close must take from that only what is beyond 50.
 func topUpInACall(at attempt) {
-	if at.mayBeInFormat8() { // which holds an allowance in the balance
-		return
-	}
 	at.withPlan("ALLOWANCE 50 EVERY 3150000000000", func(at attempt) {
 		meter := func(head string, n int) bool {
 			return strings.HasPrefix(call{attempt: at}.race(talk.Commands(fmt.Sprint(head, " SPEND $ ", n, " PLAN $"), at.key)[0]), "[ 1 ")

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Makes the files in this folder, with real builds from git's history. It needs redis-cli, curl and
 # the ports from $PORT (by default 17000) to 39 above. Run it only to add a format: the point
-# of the files is that an earlier build wrote them.
+# of the files is that an earlier build wrote them. If TestNoKilledFolderHasEveryAcknowledgedCommandByItself
+# then fails, no add was chosen while the coordinator was frozen, so make them again.
 #
 #   ./make.sh 9 dab38e5e          # a backup, and the folders of five replicas that were killed under load; so too 7 81f52bb8 and 8 7a5f177f
 #   ./make.sh 8 7a5f177f stopped  # only the folders of three replicas that panic at every start

@@ -37,9 +37,10 @@ func main() {
 	splits := flag.Bool("splits", false, "run the seeds in which the cluster is split")
 	plans := flag.Bool("plans", false, "run the seeds in which admins change plans and forget ids during splits")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
+	old := flag.Bool("old", false, "run plain seeds that all begin in an earlier format")
+	recovery := flag.Bool("recovery", false, "run the seeds in which a cluster of format 7 or 8 is recovered and activated")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
 	// after a change to what is hashed. The entry journal/491 has what it found.
-	old := flag.Bool("old", false, "run plain seeds that all begin in an earlier format")
 	collide := flag.Bool("collide", false, "leave hashes only four bits; seeds that fill a store cannot run so")
 	flag.Parse()
 	if *collide {
@@ -58,6 +59,8 @@ func main() {
 		run = sim.RunStrict
 	} else if *old {
 		run = sim.RunOld
+	} else if *recovery {
+		run = sim.RunRecovery
 	} else if *followers {
 		run = sim.RunFollowers
 	} else if *members {

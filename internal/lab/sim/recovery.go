@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// RunRecovery stops a loaded cluster of format 7 or 8 all at once, and starts this release on its folders. Faults strike
+// while it recovers and an operator activates. It must lose nothing, and take no command in the old format.
+//
+// Until that stop, this source stands in for the release of the time. It lacks the rules by which that
+// one admitted what goes by time or needs room, so the clients send only commands that need neither.
+func RunRecovery(seed uint64, trace io.Writer) Result {
+	rng := rand.New(rand.NewPCG(seed, 11))
+	w := newWorld(randomShape(rng), rng, trace)
+	w.foundedIn, w.upgrade.rand = pick(rng, format.First, format.Eight), rng
+	return w.run(seed, func() {
+		w.heal(w.machines)
+		w.requireAnswers(w.machines)
+		clients := newClients(w)
+		clients.command = w.timelessCommand
+		s := &storm{world: w, clients: clients}
+		s.rage(w.upTo(400 * ms))
+		w.stopForThisRelease()
+		stoppedAt := w.now
+		w.after(w.upTo(time.Second), w.keepActivating)
+		s.rage(pick(rng, 200*ms, 500*ms, 1200*ms))
+		clients.stopped = true
+		w.healMajority()
+		w.healAll()
+		w.requireNoneRanInOldFormat(stoppedAt)
+		w.finish()
+	})
+}
+
+func (w *world) timelessCommand() spoken {
+	key, n := pick(w.rand, plainKeys...), 1+w.rand.Int64N(9)
+	return pick(w.rand, get(key), incrBy(key, n), say(command.Op{Kind: command.KindAdd, Key: []byte(key), N: n}, "TH.ADD", key, n))
+}
+
+// stopForThisRelease leaves in the logs whatever was under way.
+func (w *world) stopForThisRelease() {
+	for _, z := range w.zombies {
+		z.kill()
+	}
+	w.installThisRelease()
+	for _, m := range w.machines {
+		if m.kill(); w.chance(0.2) {
+			m.crash()
+		}
+		w.after(w.upTo(100*ms), m.start)
+	}
+}
+
+// installThisRelease replaces the stand-ins for the releases that served an old format. It takes effect at each machine's next start.
+func (w *world) installThisRelease() {
+	for _, m := range w.machines {
+		m.recoversOnly = true
+	}
+}
+
+func (w *world) requireNoneRanInOldFormat(since time.Duration) {
+	for _, r := range w.requests {
+		switch {
+		case r.sentAt <= since:
+		case r.ran() && w.oracle.formatAt(r.answeredAt) < format.Supported.Served:
+			w.failf("%v was answered in format %d", r.args, w.oracle.formatAt(r.answeredAt))
+		case strings.Contains(r.reply.String(), string(health.OldFormat)):
+			w.reach("refused a command in an old format")
+		}
+	}
+}
