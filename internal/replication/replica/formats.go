@@ -138,7 +138,8 @@ type Activation struct {
 func (a *Activation) Advance(n *Node) error {
 	running := n.standing != blank && n.err == nil
 	if running {
-		if inForce := n.executor.Summary().Format; inForce == a.Format {
+		// A machine that has yet to be given a state is in the newest format, which says nothing of its cluster.
+		if inForce := min(n.executor.Summary().Format, n.paxos.Format()); inForce == a.Format {
 			return nil
 		} else if inForce > a.Format {
 			return fmt.Errorf("format %d is in force, and cannot be rolled back; %w", inForce, errNotActivatable)
