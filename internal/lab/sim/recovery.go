@@ -25,12 +25,12 @@ func RunRecovery(seed uint64, trace io.Writer) Result {
 		w.requireAnswers(w.machines)
 		clients := newClients(w)
 		clients.command = w.timelessCommand
-		s := &storm{world: w, clients: clients}
-		s.rage(w.upTo(400 * ms))
-		w.stopForThisRelease()
-		stoppedAt := w.now
-		w.after(w.upTo(time.Second), w.keepActivating)
-		s.rage(pick(rng, 200*ms, 500*ms, 1200*ms))
+		stoppedAt := w.now + w.upTo(400*ms)
+		w.after(stoppedAt-w.now, func() {
+			w.stopForThisRelease()
+			w.after(w.upTo(time.Second), w.keepActivating)
+		})
+		(&storm{world: w, clients: clients}).rage(pick(rng, 500*ms, 800*ms, 1500*ms))
 		clients.stopped = true
 		w.healMajority()
 		w.healAll()
