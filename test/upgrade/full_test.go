@@ -45,12 +45,16 @@ func longList(key string) []any {
 	return append([]any{"RPUSH", key}, slices.Repeat([]any{fmt.Sprintf("%0100d", 0)}, 130)...)
 }
 
-// upgradeOfFullStores uses the least memory, which fills before the disk does. A small disk leaves it little slack.
+// leastBounds has the least memory, which fills before the disk does. A small disk leaves it little slack.
+func leastBounds() local.Config {
+	return local.Config{Replicas: 3, ServeFlags: []string{"--max-memory=160MiB", "--max-disk=32MiB"}}
+}
+
 func upgradeOfFullStores(t *testing.T, previous, this release) {
 	for _, f := range fillings {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			config := local.Config{Replicas: 3, ServeFlags: []string{"--max-memory=160MiB", "--max-disk=32MiB"}}
+			config := leastBounds()
 			c, file := startCluster(t, previous, config), filepath.Join(t.TempDir(), "backup")
 			used := 0
 			install := func(r release, processes ...*local.Process) {
@@ -66,18 +70,18 @@ func upgradeOfFullStores(t *testing.T, previous, this release) {
 			mustRun(t, c.tool("backup", file)...)
 
 			install(this, c.Replicas[1:]...)
-			c.requireMargin()
+			must(t, c.growAValue())
 			install(previous, c.Replicas[0])
 			install(this, c.Replicas[0])
 			mustRun(t, c.activation(this.newest)...)
-			c.requireMargin()
+			must(t, c.growAValue())
 			install(this, c.Replicas[1])
 			c.requireOneState()
 			c.Kill()
 
 			config.Backup, used = file, 0
 			c = startCluster(t, this, config)
-			c.requireMargin()
+			must(t, c.growAValue())
 			f.goOn(c, &used)
 		})
 	}
@@ -87,7 +91,9 @@ func (f filling) fill(t *testing.T, client *redis.Client) {
 	ctx := localtest.Context(t)
 	must(t, client.Set(ctx, "b", 1<<40, 0).Err())
 	must(t, client.RPush(ctx, "small", 1).Err())
-	must(t, client.Do(ctx, "TH.PLAN", "SET", "p", "ALLOWANCE", 100, "EVERY", "MONTH").Err())
+	if f.name == "books" {
+		must(t, client.Do(ctx, "TH.PLAN", "SET", "p", "ALLOWANCE", 100, "EVERY", "MONTH").Err())
+	}
 	for i := 0; ; {
 		batch := client.Pipeline()
 		for range 1 + 199*min(i/60, 1) { // those that are used again go alone, so that none is turned away
@@ -113,8 +119,7 @@ func (f filling) goOn(c cluster, used *int) {
 	}
 }
 
-// requireMargin makes a small value longer.
-func (c cluster) requireMargin() {
-	c.t.Helper()
-	must(c.t, connect(c.t, c.Replicas[1]).RPush(c.t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err())
+// growAValue needs the margin that a full store keeps.
+func (c cluster) growAValue() error {
+	return connect(c.t, c.Replicas[1]).RPush(c.t.Context(), "small", fmt.Sprintf("%0100d", 0)).Err()
 }

@@ -12,15 +12,18 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
-// Release is an earlier one, from which a cluster must be upgradable with no stop.
+// Release is an earlier one.
 type Release struct {
 	Version string
 	Newest  format.Number
 	commit  string
 }
 
-// Releases are oldest first.
+// Releases are those from which a cluster must be upgradable with no stop, oldest first.
 var Releases = []Release{{"0.3.0", format.Nine, "dab38e5e"}}
+
+// Retired are the releases before those. Their data must open, once all their replicas have been stopped.
+var Retired = []Release{{"v0.1.0", format.First, "81f52bb8"}, {"0.2.0", format.Eight, "7a5f177f"}}
 
 // Source is a folder with the source of another release.
 type Source struct {

@@ -1,0 +1,66 @@
+package upgrade
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
+
+func TestRetiredReleases(t *testing.T) {
+	longtest.Mark(t)
+	this := thisRelease(t)
+	for _, earlier := range localtest.Retired {
+		t.Run(earlier.Version, func(t *testing.T) {
+			old := release{binary: earlier.Source(t).Build(t, "./cmd/tallyhouse"), newest: earlier.Newest}
+			t.Run("has its edges refused", func(t *testing.T) { refuseOldEdge(t, old, this) })
+			for _, f := range fillings {
+				if slices.Contains([]string{"holds", "ids", "lists"}, f.name) {
+					t.Run("leaves a store full of "+f.name, func(t *testing.T) { openFullStore(t, old, this, f) })
+				}
+			}
+		})
+	}
+}
+
+func refuseOldEdge(t *testing.T, old, this release) {
+	c := newCluster(t, this, local.Config{Replicas: 1, Edges: 1})
+	c.start(c.Replicas[0], this)
+	edge := c.Edges[0]
+	edge.Binary = old.binary
+	must(t, edge.Start())
+	eventually(t, func() error {
+		if log, _ := os.ReadFile(edge.LogPath); !strings.Contains(string(log), "no edge or Go client from before version 0.3") {
+			return fmt.Errorf("the edge has logged only:\n%s", log)
+		}
+		return nil
+	})
+}
+
+// openFullStore keeps the bounds, under which this release counts some records for more.
+func openFullStore(t *testing.T, old, this release, f filling) {
+	t.Parallel()
+	c := startCluster(t, old, leastBounds())
+	f.fill(t, connect(t, c.Replicas[1]))
+	for _, p := range c.Replicas {
+		p.Kill()
+		p.Binary = this.binary
+	}
+	c.startAndRecover(old.newest)
+	mustRun(t, c.activation(this.newest)...)
+	must(t, c.Start(localtest.Context(t)))
+	if old.newest == format.First && f.name == "holds" {
+		knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", c.growAValue)
+	} else {
+		must(t, c.growAValue())
+	}
+	f.goOn(c, new(int))
+	c.requireOneState()
+}
