@@ -20,7 +20,7 @@ import (
 )
 
 func main() {
-	r := round{}
+	r := round{load: load.Config{Thorough: true}}
 	flag.Uint64Var(&r.seed, "seed", 1, "fixes the faults, but not the load or the timing")
 	flag.DurationVar(&r.length, "for", 0, "play episodes for at least this long (default: each once)")
 	flag.StringVar(&r.cluster.Binary, "binary", "bin/tallyhouse-hooks", "the store, built with -tags testhooks")
@@ -90,7 +90,7 @@ func judgeAgain(file string, tolerance time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if finding := history.Judge(record, tolerance); finding.Verdict != history.Held {
+	if finding := history.Judge(record, tolerance, history.Utmost); finding.Verdict != history.Held {
 		return fmt.Errorf("%s: %s", finding.Verdict, finding.Why)
 	}
 	fmt.Println(history.Held)

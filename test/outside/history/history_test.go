@@ -100,10 +100,10 @@ var plantedReplies = []struct {
 func TestAPlantedReplyIsCaught(t *testing.T) {
 	for _, c := range plantedReplies {
 		t.Run(c.name, func(t *testing.T) {
-			if right := Judge(parse(strings.Replace(c.history, "?", c.right, 1)), 0); right.Verdict != Held {
+			if right := Judge(parse(strings.Replace(c.history, "?", c.right, 1)), 0, Usual); right.Verdict != Held {
 				t.Errorf("the right reply is judged so: %+v", right)
 			}
-			wrong := Judge(parse(strings.Replace(c.history, "?", c.wrong, 1)), 0)
+			wrong := Judge(parse(strings.Replace(c.history, "?", c.wrong, 1)), 0, Usual)
 			if wrong.Verdict != Broken || c.promise != 0 && !slices.Contains(wrong.Promises, c.promise) {
 				t.Errorf("the wrong reply is judged so: %+v", wrong)
 			}
@@ -120,7 +120,7 @@ func TestNoHoldIsRepeatedOrDroppedUnnoticed(t *testing.T) {
 		"4-5 APPEND a x => 2\n 6-7 SET a 4 => OK\n 8-9 TH.SETTLE a p 0 => [ 0 4 ]",
 		"4-5 RENAME b a => OK\n 6-7 TH.SETTLE a p 0 => [ 0 9 ]",
 	} {
-		if finding := Judge(parse(opened+wrong), 0); finding.Verdict == Held {
+		if finding := Judge(parse(opened+wrong), 0, Usual); finding.Verdict == Held {
 			t.Errorf("%q is judged so: %+v", wrong, finding)
 		}
 	}
@@ -131,7 +131,7 @@ func TestASearchThatGivesUpIsNoPass(t *testing.T) {
 	for _, n := range strings.Fields("2 4 8 16 32 64 128 256 512 1024 2048 4096 8192 16384 32768 65536 131072 262144") {
 		text.WriteString("0-1 TH.ADD a " + n + " => -UNKNOWN\n")
 	}
-	if finding := Judge(parse(text.String()+"2-3 GET a => 1"), 0); finding.Verdict != Undecided {
+	if finding := Judge(parse(text.String()+"2-3 GET a => 1"), 0, Usual); finding.Verdict != Undecided {
 		t.Errorf("%+v", finding)
 	}
 }
@@ -144,7 +144,7 @@ func TestManyIDsInDoubtAreDecided(t *testing.T) {
 		fmt.Fprintf(&text, "%d-%d TH.ONCE id%d 9000 TH.ADD a 1 => OK\n", 3*i, 3*i+2, i)
 	}
 	for total, want := range map[string]Verdict{"30": Held, "31": Broken} {
-		if finding := Judge(parse(text.String()+"100-101 GET a => "+total), 0); finding.Verdict != want {
+		if finding := Judge(parse(text.String()+"100-101 GET a => "+total), 0, Usual); finding.Verdict != want {
 			t.Errorf("a total of %s is judged so: %+v", total, finding)
 		}
 	}
@@ -157,7 +157,7 @@ func TestEndsThatALaterRequestCanTellApartAreBothTried(t *testing.T) {
 		"0-1 SET a 9 => OK\n 2-3 TH.RESERVE a p 5 100 => [ 1 4 ]\n 2-50 TH.RESERVE a p 5 100 => [ 1 4 ]\n 120-121 GET a => 4",
 		"0-1 SET a 9 => OK\n 3-4 TH.RESERVE a p 5 100 => [ 1 4 ]\n 2-5 TH.RESERVE a p 5 10 => [ 1 4 ]\n 50-51 backup GET a => 9",
 	} {
-		if finding := Judge(parse(history), 0); finding.Verdict != Held {
+		if finding := Judge(parse(history), 0, Usual); finding.Verdict != Held {
 			t.Errorf("%q is judged so: %+v", history, finding)
 		}
 	}
@@ -170,7 +170,14 @@ func TestManyUnknownWritesThatNeverRanAreDecided(t *testing.T) {
 		fmt.Fprintf(&text, "0-1 TH.ADD a %d => -UNKNOWN\n", 1<<i)
 	}
 	text.WriteString("2-3 SET b 1 => OK\n 2-4 SET b 2 => OK\n 5-6 SET c 1 => OK\n 7-8 MGET a b => [ nil 1 ]")
-	if finding := Judge(parse(text.String()), 0); finding.Verdict != Held {
+	if finding := Judge(parse(text.String()), 0, Usual); finding.Verdict != Held {
+		t.Errorf("%+v", finding)
+	}
+}
+
+// The second SET changes nothing if it comes first, which is where a hasty search puts it.
+func TestAWriteThatCouldChangeNothingIsTriedLaterToo(t *testing.T) {
+	if finding := Judge(parse("0-1 SET a 1 => OK\n 2-3 SET a 1 => OK\n 2-4 SET a 2 => OK\n 5-6 GET a => 1"), 0, Usual); finding.Verdict != Held {
 		t.Errorf("%+v", finding)
 	}
 }

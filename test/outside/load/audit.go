@@ -106,7 +106,11 @@ func (ld *Load) Judge() {
 }
 
 func (ld *Load) judgeGroup(g *group, file string) {
-	finding := history.Judge(g.record, ld.Tolerance)
+	finding := history.Judge(g.record, ld.Tolerance, history.Usual)
+	if finding.Verdict == history.Undecided && ld.Thorough && ld.ledger.Counted("groups broken")+ld.ledger.Counted("groups undecided") == 0 {
+		ld.ledger.Count("groups searched at length", 1)
+		finding = history.Judge(g.record, ld.Tolerance, history.Utmost)
+	}
 	ld.ledger.Count("groups "+string(finding.Verdict), 1)
 	promises := append([]int{7, 91}, g.promises...)
 	if finding.Verdict != history.Held {

@@ -29,6 +29,8 @@ type Config struct {
 	Timed bool
 	// Tolerance is how far the cluster's time may be from true.
 	Tolerance time.Duration
+	// Thorough spends minutes on a group, if that may be all that keeps the round from passing.
+	Thorough bool
 	// Full is how long the store is kept full in each minute.
 	Full time.Duration
 	// Rest is how long a client of the groups waits between requests.
