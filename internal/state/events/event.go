@@ -56,12 +56,22 @@ func (e *Event) read(r *command.Reader) (ok bool) {
 	return !r.Broken() && e.Kind >= Lapsed && e.Kind <= Limited && command.ValidName(e.Key) && len(e.Hold) <= command.MaxKeyBytes
 }
 
-// The lanes of budgets come first, and then as many for rate limits.
+// The feed has three sections, each of the same number of lanes. An alert is an event of a budget too:
+// a reader gets it with those, and its loss is marked in the lane that its key has there.
 const (
-	lanesOfTopic = 32
-	topics       = 2
-	allLanes     = topics * lanesOfTopic
+	ofBudgets = iota
+	ofLimits
+	ofAlerts
+	sections
+
+	lanesOfSection = 32
+	allLanes       = sections * lanesOfSection
+	// markedLanes are those in which losses are marked.
+	markedLanes = ofAlerts * lanesOfSection
 )
+
+// markedLane is the lane that stands for another, or that one itself.
+func markedLane(lane int) int { return lane % markedLanes }
 
 // Topic is a part of the feed that can be read by itself.
 type Topic uint8
@@ -73,12 +83,12 @@ const (
 	Limits
 )
 
-// laneSet has a bit for each lane.
+// laneSet has a bit for each marked lane.
 type laneSet uint64
 
-func (s laneSet) has(lane int) bool { return s>>lane&1 != 0 }
+func (s laneSet) has(lane int) bool { return s>>markedLane(lane)&1 != 0 }
 
-var lanesOf = [...]laneSet{Everything: 1<<allLanes - 1, Budgets: 1<<lanesOfTopic - 1, Limits: (1<<lanesOfTopic - 1) << lanesOfTopic}
+var lanesOf = [...]laneSet{Everything: 1<<markedLanes - 1, Budgets: 1<<lanesOfSection - 1, Limits: (1<<lanesOfSection - 1) << lanesOfSection}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -89,14 +99,28 @@ func budgetLane(name []byte) (lane int, hasColon bool) {
 	if end < 0 {
 		return 0, false
 	}
-	return int(crc32.Checksum(name[:end], castagnoli) % lanesOfTopic), true
+	return int(crc32.Checksum(name[:end], castagnoli) % lanesOfSection), true
 }
 
-func (e *Event) lane() int {
+func (e *Event) laneIn(section int) int {
 	_, name := command.SplitKey(e.Key)
 	lane, _ := budgetLane(name)
-	return e.Kind.topic()*lanesOfTopic + lane
+	return section*lanesOfSection + lane
 }
 
-// topic is zero for a budget, and one for a rate limit.
-func (k Kind) topic() int { return int(bit(k == Limited)) }
+func (e *Event) markedLane() int {
+	if e.Kind == Limited {
+		return e.laneIn(ofLimits)
+	}
+	return e.laneIn(ofBudgets)
+}
+
+func (f *Feed) sectionOf(k Kind) int {
+	switch {
+	case k == Limited:
+		return ofLimits
+	case (k == Threshold || k == Exhausted) && !f.AlertsShareRoom:
+		return ofAlerts
+	}
+	return ofBudgets
+}

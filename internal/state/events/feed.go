@@ -32,6 +32,8 @@ const (
 type Feed struct {
 	// InFormat8 means that events are ordered by their times alone.
 	InFormat8 bool
+	// AlertsShareRoom means that they lie among the other events of budgets, as before format 10.
+	AlertsShareRoom bool
 	// leastBytes is its size at first, and wantedBytes what capacity will be after the next barrier.
 	leastBytes, capacity, wantedBytes int64
 	bytes                             int64
@@ -42,8 +44,8 @@ type Feed struct {
 	waiting waiting
 	// drained has the budgets that blind adds have left with nothing since the last barrier. See [Feed.Added].
 	drained map[string]drain
-	// latest is derived: for each topic it has each key's last refusal or exhaustion, unless that is too old to matter. Its keys point into pages.
-	latest [topics]map[string]report
+	// latest is derived: for each section it has each key's last refusal or exhaustion, unless that is too old to matter. Its keys point into pages.
+	latest [sections]map[string]report
 	// earlyLapses is derived too, and has encoded events.
 	earlyLapses map[string]bool
 	saving      saving
@@ -54,7 +56,7 @@ type lane struct {
 	bytes int64
 	// stale is how many of the pages have left Feed.latest.
 	stale int
-	// lostThrough is the highest number of an event that is gone, or of a gap.
+	// lostThrough is the highest number of an event that is gone, or of a gap. Only marked lanes have it.
 	lostThrough uint64
 }
 
@@ -97,7 +99,7 @@ type drain struct {
 func NewFeed(leastBytes int64) *Feed {
 	return &Feed{
 		leastBytes: leastBytes, capacity: leastBytes, wantedBytes: leastBytes, next: 1,
-		drained: map[string]drain{}, latest: [topics]map[string]report{{}, {}}, saving: saving{loose: map[string]struct{}{}},
+		drained: map[string]drain{}, latest: [sections]map[string]report{{}, {}, {}}, saving: saving{loose: map[string]struct{}{}},
 	}
 }
 
@@ -123,7 +125,8 @@ func (f *Feed) Note(e *Event, otherKeys ...[]byte) {
 }
 
 func (f *Feed) add(e Event, isDrain bool) {
-	at, wanted := f.waiting.placeFor(&e)
+	lane := e.laneIn(f.sectionOf(e.Kind))
+	at, wanted := f.waiting.placeFor(&e, lane)
 	if !wanted {
 		return
 	}
@@ -132,43 +135,52 @@ func (f *Feed) add(e Event, isDrain bool) {
 		e.rank = f.waiting.rankFor(&e, isDrain)
 		f.waiting.moveRanks(&e, +1)
 	}
-	f.waiting.insert(&e, at, f.mostWaiting(e.Kind.topic()))
+	f.waiting.insert(&e, lane, at)
+	if encoded := f.waiting.dropOneBeyond(f.mostWaiting()); encoded != nil {
+		var gone Event
+		gone.readWaiting(encoded)
+		f.waiting.moveRanks(&gone, -1)
+	}
 	f.saving.due = true
 }
 
 // isRepeatedRefusal reports that the key has refused lately, and none of the keys has run out again since.
 func (f *Feed) isRepeatedRefusal(e *Event, otherKeys [][]byte) bool {
-	latest := f.latest[e.Kind.topic()]
-	last := latest[string(e.Key)]
+	last := f.latest[ofLimits][string(e.Key)]
+	if e.Kind == Refused {
+		last = f.latestOfBudget(e.Key)
+	}
 	return last.kind == e.Kind && e.Time-last.time < Quiet && !slices.ContainsFunc(otherKeys, func(key []byte) bool {
-		other := latest[string(key)]
+		other := f.latestOfBudget(key)
 		return other.kind == Exhausted && other.time > last.time
 	})
+}
+
+func (f *Feed) latestOfBudget(key []byte) report {
+	last := f.latest[ofBudgets][string(key)]
+	if alert := f.latest[ofAlerts][string(key)]; alert.number > last.number {
+		return alert
+	}
+	return last
 }
 
 // Overdrawn takes a negative add that has left a budget with nothing, whether or not that had anything before.
 func (f *Feed) Overdrawn(key []byte, left int64, at command.Time) { f.overdrawn(key, left, at, false) }
 
 func (f *Feed) overdrawn(key []byte, left int64, at command.Time, isDrain bool) {
-	if last := f.latest[Exhausted.topic()][string(key)]; !last.empty || at-last.time >= Quiet {
+	if last := f.latestOfBudget(key); !last.empty || at-last.time >= Quiet {
 		f.add(Event{Kind: Exhausted, Time: at, Key: key, Left: left}, isDrain)
 	}
 }
 
-func (f *Feed) mostWaiting(topic int) int {
-	most := int(min(f.capacity/bytesForEachWaiting, MostAtABarrier))
-	if topic == Limited.topic() {
-		return (most + 7) / 8
-	}
-	return most
-}
+func (f *Feed) mostWaiting() int { return int(min(f.capacity/bytesForEachWaiting, MostAtABarrier)) }
 
 // LoseAny says that events of budgets have gone unnoted.
 func (f *Feed) LoseAny() { f.waiting.lost, f.saving.due = f.waiting.lost|lanesOf[Budgets], true }
 
 // Lose is LoseAny for one budget.
 func (f *Feed) Lose(key []byte) {
-	f.waiting.lost, f.saving.due = f.waiting.lost|1<<(&Event{Key: key}).lane(), true
+	f.waiting.lost, f.saving.due = f.waiting.lost|1<<(&Event{Key: key}).markedLane(), true
 }
 
 // Added takes a blind add of n, which has left a budget with so much. The time must not depend on the add.
@@ -207,56 +219,61 @@ func (f *Feed) Barrier(clock command.Time, save Saver) {
 	}
 	f.drained, f.saving.loose = map[string]drain{}, map[string]struct{}{}
 	firstNew := f.next
-	for i := range f.lanes {
+	for i := range markedLanes {
 		f.seal(i)
 	}
 	f.saving.due = f.saving.due || f.next != firstNew || f.capacity != f.wantedBytes
 	f.waiting, f.capacity = waiting{}, f.wantedBytes
 	for f.bytes > f.capacity {
-		if first := f.dropPage(); first < firstNew {
-			save(pageName(first), nil)
+		if lane, first := f.dropPage(); first < firstNew {
+			save(pageName(lane, first), nil)
 		}
 	}
 	for i := range f.lanes {
 		l := &f.lanes[i]
 		for _, p := range l.pages[l.find(firstNew):] {
-			save(pageName(p.first), p.data)
-			f.index(&p)
+			save(pageName(i, p.first), p.data)
+			f.index(i, &p)
 		}
 		for ; l.stale < len(l.pages) && l.pages[l.stale].newest <= clock-Quiet; l.stale++ {
-			f.unindex(&l.pages[l.stale])
+			f.unindex(i, &l.pages[l.stale])
 		}
 	}
 	f.listEarlyLapses(clock)
 }
 
-// seal turns a lane's waiting events into pages, in the order of their times.
-func (f *Feed) seal(lane int) {
-	type dated struct {
-		time    command.Time
-		place   int
-		encoded []byte
-	}
-	list := make([]dated, len(f.waiting.lanes[lane]))
-	for i, encoded := range f.waiting.lanes[lane] {
-		var e Event
-		e.readWaiting(encoded)
-		list[i] = dated{e.Time, i, e.Append(nil)}
-		if !f.InFormat8 {
-			list[i].place += e.place() * len(list)
+// sealed is a waiting event, as a page will have it.
+type sealed struct {
+	time        command.Time
+	place, lane int
+	encoded     []byte
+}
+
+// inOrder returns the waiting events of the lanes that a marked one stands for, in the order of their times.
+func (f *Feed) inOrder(marked int) (list []sealed) {
+	for lane := marked; lane < allLanes; lane += markedLanes {
+		for _, encoded := range f.waiting.lanes[lane] {
+			var e Event
+			e.readWaiting(encoded)
+			list = append(list, sealed{e.Time, e.place() * int(bit(!f.InFormat8)), lane, e.Append(nil)})
 		}
 	}
-	slices.SortFunc(list, func(a, b dated) int { return cmp.Or(cmp.Compare(a.time, b.time), a.place-b.place) })
-	data, first := f.waiting.scratch[:0], f.next
+	slices.SortStableFunc(list, func(a, b sealed) int { return cmp.Or(cmp.Compare(a.time, b.time), a.place-b.place) })
+	return list
+}
+
+// seal turns those into pages. Alerts are numbered among the others, so that a key's events stay in order.
+func (f *Feed) seal(marked int) {
+	list, data, first := f.inOrder(marked), f.waiting.scratch[:0], f.next
 	for i, e := range list {
 		data, f.next = append(data, e.encoded...), f.next+1
-		if i == len(list)-1 || int64(len(data)) >= min(pageBytes, f.capacity/leastPages) {
-			f.addPage(lane, page{first: first, end: f.next, newest: e.time, data: slices.Clone(data)})
+		if i == len(list)-1 || list[i+1].lane != e.lane || int64(len(data)) >= min(pageBytes, f.capacity/leastPages) {
+			f.addPage(e.lane, page{first: first, end: f.next, newest: e.time, data: slices.Clone(data)})
 			data, first = data[:0], f.next
 		}
 	}
-	if f.waiting.scratch = data; f.waiting.lost.has(lane) {
-		f.lanes[lane].lostThrough = f.next
+	if f.waiting.scratch = data; f.waiting.lost.has(marked) {
+		f.lanes[marked].lostThrough = f.next
 		f.next++
 	}
 }
@@ -267,23 +284,33 @@ func (f *Feed) addPage(lane int, p page) {
 	l.pages, l.bytes, f.bytes = append(l.pages, p), l.bytes+p.bytes(), f.bytes+p.bytes()
 }
 
-// dropPage takes the oldest of the largest lane.
-func (f *Feed) dropPage() (first uint64) {
-	l := &f.lanes[0]
+// laneToShorten is the largest. But half of the feed is kept for alerts, whatever else floods it.
+func (f *Feed) laneToShorten() (largest int) {
+	var alertBytes int64
+	for i := markedLanes; i < allLanes; i++ {
+		alertBytes += f.lanes[i].bytes
+	}
 	for i := range f.lanes {
-		if f.lanes[i].bytes >= l.bytes {
-			l = &f.lanes[i]
+		if f.lanes[i].bytes >= f.lanes[largest].bytes && (i < markedLanes || 2*alertBytes > f.capacity) {
+			largest = i
 		}
 	}
+	return largest
+}
+
+// dropPage takes the oldest of that lane.
+func (f *Feed) dropPage() (lane int, first uint64) {
+	lane = f.laneToShorten()
+	l, marked := &f.lanes[lane], &f.lanes[markedLane(lane)]
 	p := l.pages[0]
 	if l.stale > 0 {
 		l.stale--
 	} else {
-		f.unindex(&p)
+		f.unindex(lane, &p)
 	}
 	l.pages[0], l.pages = page{}, l.pages[1:]
-	l.bytes, f.bytes, l.lostThrough = l.bytes-p.bytes(), f.bytes-p.bytes(), max(l.lostThrough, p.end-1)
-	return p.first
+	l.bytes, f.bytes, marked.lostThrough = l.bytes-p.bytes(), f.bytes-p.bytes(), max(marked.lostThrough, p.end-1)
+	return lane, p.first
 }
 
 // find returns the first page that has that number or a later one.
@@ -292,19 +319,19 @@ func (l *lane) find(number uint64) int {
 	return at
 }
 
-func (f *Feed) index(p *page) {
+func (f *Feed) index(lane int, p *page) {
 	for number, e := range p.all {
 		if e.Kind >= Exhausted {
 			// A map takes the new key with the new value, so this holds on to no older page.
-			f.latest[e.Kind.topic()][unsafe.String(&e.Key[0], len(e.Key))] = report{number, e.Time, e.Kind, e.Left <= 0}
+			f.latest[lane/lanesOfSection][unsafe.String(&e.Key[0], len(e.Key))] = report{number, e.Time, e.Kind, e.Left <= 0}
 		}
 	}
 }
 
-func (f *Feed) unindex(p *page) {
+func (f *Feed) unindex(lane int, p *page) {
 	for number, e := range p.all {
-		if e.Kind >= Exhausted && f.latest[e.Kind.topic()][string(e.Key)].number == number {
-			delete(f.latest[e.Kind.topic()], unsafe.String(&e.Key[0], len(e.Key)))
+		if e.Kind >= Exhausted && f.latest[lane/lanesOfSection][string(e.Key)].number == number {
+			delete(f.latest[lane/lanesOfSection], unsafe.String(&e.Key[0], len(e.Key)))
 		}
 	}
 }
@@ -313,9 +340,11 @@ func (f *Feed) unindex(p *page) {
 func (f *Feed) Forget(save Saver) {
 	for i := range f.lanes {
 		for _, p := range f.lanes[i].pages {
-			save(pageName(p.first), nil)
+			save(pageName(i, p.first), nil)
 		}
 	}
 	save([]byte{recordHead}, nil)
+	alertsShareRoom := f.AlertsShareRoom
 	*f = *NewFeed(f.leastBytes)
+	f.AlertsShareRoom = alertsShareRoom
 }

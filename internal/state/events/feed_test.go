@@ -27,6 +27,7 @@ func (d disk) restart(t *testing.T, f *Feed, clock command.Time) *Feed {
 		f.Copy(chunk, 3, copied.save)
 	}
 	loaded := NewFeed(f.leastBytes)
+	loaded.AlertsShareRoom = f.AlertsShareRoom
 	for name, value := range d {
 		if size += len(name) + len(value) + 5; !Valid([]byte(name), []byte(value)) {
 			t.Fatalf("it saved %q as %q", name, value)
@@ -52,11 +53,14 @@ func read(t *testing.T, f *Feed, q Query) Page {
 
 // Each key's writes keep their order. Those of different keys do not, and nor do blind adds.
 func TestNeitherOrderNorRestartsChangeTheFeed(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(180) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		size := int64(1024 << random.IntN(6))
 		feeds, disks := [2]*Feed{NewFeed(size), NewFeed(size)}, [2]disk{{}, {}}
 		for clock := command.Time(0); clock < 4*Quiet; clock += Quiet / 5 {
+			for _, f := range feeds { // some begin in format 9, and some stay there
+				f.AlertsShareRoom = clock < command.Time(seed%3)*2*Quiet
+			}
 			var queues [][]func(*Feed)
 			for k := range random.IntN(60) {
 				key := fmt.Append(nil, k%5*k%7, ":", k)

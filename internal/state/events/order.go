@@ -38,15 +38,18 @@ func (e *Event) readWaiting(encoded []byte) (ok bool) {
 	return ok && r.Done() && !r.Broken()
 }
 
-// tiesWith yields the waiting events that tie with one, each with its place in their lane.
-func (w *waiting) tiesWith(e *Event) iter.Seq2[int, Event] {
-	return func(yield func(int, Event) bool) {
+// tiesWith yields the waiting events that tie with one, each with the place of its encoding.
+func (w *waiting) tiesWith(e *Event) iter.Seq2[*[]byte, Event] {
+	return func(yield func(*[]byte, Event) bool) {
 		var other Event
-		list, first := w.lanes[e.lane()], append(command.AppendBytes(nil, e.Key), byte(Lapsed+1))
-		at, _ := slices.BinarySearchFunc(list, first, bytes.Compare)
-		for ; e.Kind != Lapsed && at < len(list) && other.readWaiting(list[at]) && bytes.Equal(other.Key, e.Key); at++ {
-			if other.Time == e.Time && !yield(at, other) {
-				return
+		first, marked := append(command.AppendBytes(nil, e.Key), byte(Lapsed+1)), e.markedLane()
+		for lane := marked; lane < allLanes && e.Kind != Lapsed; lane += markedLanes {
+			list := w.lanes[lane]
+			at, _ := slices.BinarySearchFunc(list, first, bytes.Compare)
+			for ; at < len(list) && other.readWaiting(list[at]) && bytes.Equal(other.Key, e.Key); at++ {
+				if other.Time == e.Time && !yield(&list[at], other) {
+					return
+				}
 			}
 		}
 	}
@@ -66,10 +69,10 @@ func (w *waiting) rankFor(e *Event, isDrain bool) (rank uint64) {
 
 // moveRanks makes or closes the gap for an event that is not among those that wait.
 func (w *waiting) moveRanks(e *Event, by int) {
-	for at, other := range w.tiesWith(e) {
+	for encoded, other := range w.tiesWith(e) {
 		if other.rank > e.rank || other.rank == e.rank && by > 0 {
 			other.rank += uint64(by)
-			w.lanes[e.lane()][at] = other.appendWaiting(nil)
+			*encoded = other.appendWaiting(nil)
 		}
 	}
 }
@@ -85,7 +88,7 @@ func (e *Event) place() int {
 // all yields the events of budgets. Each is valid only during the call.
 func (w *waiting) all(yield func(*Event) bool) {
 	var e Event
-	for _, list := range w.lanes[:lanesOfTopic] {
+	for _, list := range slices.Concat(w.lanes[:lanesOfSection], w.lanes[markedLanes:]) {
 		for _, encoded := range list {
 			r := command.NewReader(encoded)
 			e.read(&r)
@@ -121,7 +124,7 @@ func (f *Feed) Horizon() (latest command.Time) {
 // listEarlyLapses finds the lapses in the feed that the agreed clock has not reached.
 func (f *Feed) listEarlyLapses(clock command.Time) {
 	f.earlyLapses = map[string]bool{}
-	for i := range lanesOfTopic {
+	for i := range lanesOfSection {
 		l := &f.lanes[i]
 		for _, p := range l.pages[l.stale:] {
 			if p.newest <= clock {

@@ -32,7 +32,7 @@ type Filter struct {
 
 func (w Filter) lanes() laneSet {
 	if lane, known := budgetLane(w.Prefix); known {
-		return lanesOf[w.Topic] & (1<<lane | 1<<(lanesOfTopic+lane))
+		return lanesOf[w.Topic] & (1<<lane | 1<<(lanesOfSection+lane))
 	}
 	return lanesOf[w.Topic]
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -21,13 +20,13 @@ import (
 // A name begins with one of these. The values are part of the disk format.
 const (
 	recordHead    = iota
-	recordPage    // then its first number
+	recordPage    // then its first number, and one more byte if it is in a lane of alerts
 	recordWaiting // then the event's identity
 	recordDrained // then the key
 )
 
 // headBytes is the most that the head takes.
-const headBytes = (4 + allLanes) * binary.MaxVarintLen64
+const headBytes = (4 + markedLanes) * binary.MaxVarintLen64
 
 // Saver takes a record that has changed, and keeps no slice of it. One without a value is gone.
 type Saver func(name, value []byte)
@@ -38,7 +37,13 @@ type saving struct {
 	due   bool
 }
 
-func pageName(first uint64) []byte { return binary.AppendUvarint([]byte{recordPage}, first) }
+func pageName(lane int, first uint64) []byte {
+	name := binary.AppendUvarint([]byte{recordPage}, first)
+	if lane >= markedLanes {
+		name = append(name, ofAlerts)
+	}
+	return name
+}
 
 // Passing reports whether a record counts only until the next barrier.
 func Passing(name []byte) bool { return len(name) > 0 && name[0] >= recordWaiting }
@@ -78,7 +83,7 @@ func (f *Feed) Copy(chunk, chunks uint32, show Saver) (sound bool) {
 		for j := range f.lanes[i].pages {
 			if p := &f.lanes[i].pages[j]; spreadPage(p.first)%chunks != chunk {
 				continue
-			} else if show(pageName(p.first), p.data); p.sum() != p.check {
+			} else if show(pageName(i, p.first), p.data); p.sum() != p.check {
 				return false
 			}
 		}
@@ -98,7 +103,7 @@ func (f *Feed) showLoose(show Saver) {
 		for _, n := range [...]uint64{f.next, uint64(f.capacity), uint64(f.wantedBytes), uint64(f.waiting.lost)} {
 			head = binary.AppendUvarint(head, n)
 		}
-		for i := range f.lanes {
+		for i := range markedLanes {
 			head = binary.AppendUvarint(head, f.lanes[i].lostThrough)
 		}
 		show([]byte{recordHead}, head)
@@ -150,10 +155,7 @@ func (f *Feed) Load(name, value []byte) {
 // Loaded follows the last Load.
 func (f *Feed) Loaded(clock command.Time) {
 	defer f.listEarlyLapses(clock)
-	for topic := range topics { // an earlier cut may have left some that have given way since
-		for ; f.waiting.counts[topic] > f.mostWaiting(topic); f.waiting.counts[topic]-- {
-			f.waiting.shortenLongest(topic * lanesOfTopic)
-		}
+	for f.waiting.dropOneBeyond(f.mostWaiting()) != nil { // an earlier cut may have left some that have given way since
 	}
 	for i := range f.lanes {
 		l := &f.lanes[i]
@@ -162,7 +164,7 @@ func (f *Feed) Loaded(clock command.Time) {
 			l.stale++
 		}
 		for _, p := range l.pages[l.stale:] {
-			f.index(&p)
+			f.index(i, &p)
 		}
 	}
 }
@@ -181,8 +183,9 @@ func load(f *Feed, name, value []byte) (ok bool) {
 	case recordWaiting:
 		var e Event
 		if ok = e.readWaiting(slices.Concat(name[1:], value)); f != nil {
-			if at, wanted := f.waiting.placeFor(&e); wanted {
-				f.waiting.insert(&e, at, math.MaxInt)
+			lane := e.laneIn(f.sectionOf(e.Kind))
+			if at, wanted := f.waiting.placeFor(&e, lane); wanted {
+				f.waiting.insert(&e, lane, at)
 			}
 		}
 		return ok
@@ -197,14 +200,14 @@ func load(f *Feed, name, value []byte) (ok bool) {
 
 func loadHead(f *Feed, r *command.Reader) (ok bool) {
 	f.next, f.capacity, f.wantedBytes, f.waiting.lost = r.Uvarint(), int64(r.Uvarint()), int64(r.Uvarint()), laneSet(r.Uvarint())
-	for i := range f.lanes {
+	for i := range markedLanes {
 		f.lanes[i].lostThrough = r.Uvarint()
 	}
 	return f.next > 0 && f.capacity >= 0 && f.wantedBytes >= 0
 }
 
 func loadPage(f *Feed, name, value []byte) (ok bool) {
-	first, _ := binary.Uvarint(name[1:])
+	first, size := binary.Uvarint(name[1:])
 	var e Event
 	p := page{first: first, end: first}
 	for r := command.NewReader(value); !r.Done(); p.end++ {
@@ -212,9 +215,13 @@ func loadPage(f *Feed, name, value []byte) (ok bool) {
 			return false
 		}
 	}
+	lane := e.markedLane()
+	if len(name) > 1+size {
+		lane = e.laneIn(ofAlerts)
+	}
 	if f != nil {
 		p.newest, p.data = e.Time, bytes.Clone(value)
-		f.addPage(e.lane(), p)
+		f.addPage(lane, p)
 	}
-	return first > 0 && p.end > first && bytes.Equal(name, pageName(first))
+	return first > 0 && p.end > first && bytes.Equal(name, pageName(lane, first))
 }

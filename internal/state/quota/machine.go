@@ -94,7 +94,7 @@ func (m *Machine) SetFormat(f format.Number) {
 	}
 	m.format, m.spareVitals.format, m.rules = f, f, rulesOf(f)
 	if m.feed != nil {
-		m.feed.InFormat8 = m.rules.hasEventsOfFormat8
+		m.feed.InFormat8, m.feed.AlertsShareRoom = m.rules.hasEventsOfFormat8, m.rules.alertsShareRoom
 	}
 }
 

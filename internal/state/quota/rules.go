@@ -51,6 +51,12 @@ type rules struct {
 	alertsOnlyOnCrossing bool
 	// inspectsNoBooks means that TH.INSPECT shows nothing of a key's books and advances.
 	inspectsNoBooks bool
+	// longTransactionsLeaveNamesOpen means that their settles of unknown holds may leave no tombstones. See format9_settles.go.
+	longTransactionsLeaveNamesOpen bool
+	// insistingCutsLives means that a commit which insists may be late, though the lives that it begins cannot be moved.
+	insistingCutsLives bool
+	// alertsShareRoom means that refusals and lapses can push alerts out of the feed.
+	alertsShareRoom bool
 }
 
 func rulesOf(f format.Number) rules {
@@ -74,6 +80,10 @@ func rulesOf(f format.Number) rules {
 		periodsRunToTheirEnds:     f < format.Ten,
 		alertsOnlyOnCrossing:      f < format.Ten,
 		inspectsNoBooks:           f < format.Ten,
+
+		longTransactionsLeaveNamesOpen: f < format.Ten,
+		insistingCutsLives:             f < format.Ten,
+		alertsShareRoom:                f < format.Ten,
 	}
 }
 
