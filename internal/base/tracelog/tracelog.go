@@ -40,8 +40,6 @@ const (
 	Drafted = "drafted a commit"
 	// Probed says that a proposer reads the names of a command for which it may lack room: read.
 	Probed = "probed a command's names"
-	// Spared: a command runs again without the tombstones of unknown holds, and with its pages packed, since there was no room.
-	Spared = "spared tombstones"
 	// Late says that a founder has found its cluster founded without it, and doubts its disk.
 	Late = "came late to the founding"
 	// NewGeneration says that the hypervisor has resumed the machine from a snapshot.

@@ -48,8 +48,6 @@ type Op struct {
 	Format7 bool
 	// Format8 says the same of format 8 or an earlier one.
 	Format8 bool
-	// LacksRoom says that there may have been none for the tombstone of an unknown hold.
-	LacksRoom bool
 }
 
 func (o Op) String() string {

@@ -76,8 +76,6 @@ const (
 	flagJoint
 	// flagFormat8 marks every action of an op with Format8.
 	flagFormat8
-	// flagLacksRoom goes with flagReused: see Op.
-	flagLacksRoom
 	// flagFirstRoom marks a firstRoom.
 	flagFirstRoom
 )

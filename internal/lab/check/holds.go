@@ -49,7 +49,7 @@ func markReusedHolds(commands []*command) {
 			if a.hold == "" || reserves[name{c.keys[a.key], a.hold}] < 2 {
 				continue
 			}
-			a.flags |= flagReused | format7Flag(c.op) | flagLacksRoom*flag(bit(c.op.LacksRoom))
+			a.flags |= flagReused | format7Flag(c.op)
 			for i := range whole.actions {
 				if whole.form == formAll {
 					whole.actions[i].flags |= flagMayRepeat
@@ -85,7 +85,7 @@ func (a *action) closedAfter(before, after entry, now span) []closing {
 		return slices.Delete(slices.Clone(before.closed), at, at+1)
 	case a.verb == verbSettle && !wasClosed:
 		until := now.lo + closedMs
-		if a.has(flagFormat7) || a.has(flagFormat8|flagLacksRoom) && len(after.holds) == len(before.holds) {
+		if a.has(flagFormat7) || a.has(flagFormat8) && len(after.holds) == len(before.holds) {
 			until = math.Inf(-1)
 		}
 		return slices.Insert(slices.Clone(before.closed), at, closing{a.hold, until})

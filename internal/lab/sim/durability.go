@@ -170,7 +170,7 @@ func (w *world) aftermath() *world {
 // copyFor leaves out the learners whose era has ended, since whoever ends it again is compared with that.
 func (o *oracle) copyFor(w *world) *oracle {
 	return &oracle{
-		w: w, sparedAt: slices.Clone(o.sparedAt), submitted: maps.Clone(o.submitted), appliedAt: maps.Clone(o.appliedAt), attempts: maps.Clone(o.attempts),
+		w: w, submitted: maps.Clone(o.submitted), appliedAt: maps.Clone(o.appliedAt), attempts: maps.Clone(o.attempts),
 		acknowledged: o.acknowledged, commands: maps.Clone(o.commands), eras: maps.Clone(o.eras),
 		digests: maps.Clone(o.digests), captures: maps.Clone(o.captures), origins: maps.Clone(o.origins), reigns: slices.Clone(o.reigns),
 		times:    o.times.clone(),

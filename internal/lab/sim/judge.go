@@ -45,7 +45,6 @@ func (w *world) judge() {
 		if r.ran() {
 			op.Reply, end = respOf(r.reply), r.answeredAt
 		}
-		op.LacksRoom = slices.ContainsFunc(w.oracle.sparedAt, func(at time.Duration) bool { return r.sentAt <= at && at <= end })
 		ops = append(ops, op)
 		if key, step := r.args[1], stepOf(r); slices.Contains(plainKeys, key) && step != nil {
 			start := r.sentAt

@@ -78,8 +78,6 @@ func (p *process) observe(message string, values []any) {
 			p.w.failf("replica %d: %w\n%s", p.id, failure, failure.Stack)
 		}
 		p.reach(message)
-	case tracelog.Spared:
-		p.w.oracle.sparedAt = append(p.w.oracle.sparedAt, p.w.now)
 	case tracelog.Late, tracelog.NewGeneration:
 		p.rebooted = true
 		p.reach(message)

@@ -15,9 +15,6 @@ import (
 // proposed commands, only grow, and are pairwise compatible. A barrier
 // conflicts with everything, so it is enough to compare era by era.
 type oracle struct {
-	// sparedAt has the times at which tombstones found no room.
-	sparedAt []time.Duration
-
 	w *world
 	// submitted holds every command that a replica was given, and appliedAt
 	// when its last attempt was first applied, both by identity. A copy with

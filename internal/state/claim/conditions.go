@@ -12,7 +12,7 @@ import (
 type Conditions struct {
 	// Before, unless it is zero, is a time that the agreed clock must not have reached.
 	Before command.Time
-	// ClosesNames says that there is room for a tombstone for each settle of a long transaction. It needs format 9.
+	// ClosesNames says that there is room for a tombstone for each settle of a long transaction. Only format 9 has it.
 	ClosesNames bool
 	// paid is a number for each of the command's first so many records: see Rely.
 	paid    []byte

@@ -86,5 +86,13 @@ func LongestIDLifeMs(text string) (ms int64, ok bool) {
 // NeedsUpgrade is a proposer's refusal of a command that the format in force does not have.
 var NeedsUpgrade = AppendError(nil, CodeErr, "commands that are new in version 0.2 need format 8: finish this cluster's upgrade from version 0.1")
 
+// MaxChecksWithSliding is the most that a hold with a sliding window may have, so that its record has room for every raise.
+const MaxChecksWithSliding = 16
+
+// TooManyWithSliding is a proposer's refusal of a hold with more.
+var TooManyWithSliding = AppendError(nil, CodeErr, fmt.Sprintf("a hold with a sliding window may have at most %d checks", MaxChecksWithSliding))
+
 // BreaksRule reports the replies with ERR that are a proposer's, and no outcome. Another proposer may take the command.
-func (r Reply) BreaksRule() bool { return r.IsTooLongLived() || bytes.Equal(r, NeedsUpgrade) }
+func (r Reply) BreaksRule() bool {
+	return r.IsTooLongLived() || bytes.Equal(r, NeedsUpgrade) || bytes.Equal(r, TooManyWithSliding)
+}

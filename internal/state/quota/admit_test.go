@@ -160,7 +160,6 @@ func decide(a *Admission, m *Machine, c command.Command, allotment *Allotment, s
 	a.Begin(allotment, stamp, m.Summary())
 	defer a.End()
 	decoded := c.Decoded()
-	a.TryTombstones(decoded, MostAddedBytes)
 	if d := a.Admit(decoded); !d.Unsure {
 		return d
 	}

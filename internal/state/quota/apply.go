@@ -16,6 +16,7 @@ type job struct {
 	command.Decoded
 	batch, index int  // where it is among those given to ApplyBatches
 	conditional  bool // it came with claim.Conditions
+	closesNames  bool // is one of those
 }
 
 // Batch is valid commands that share a stamp. Reply may be nil; its r is valid only
@@ -114,9 +115,7 @@ func (m *Machine) prepare(batch *Batch, b, i int) {
 	if m.addToPlan(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
 		return
 	}
-	if conditions.ClosesNames && j.Kind() == command.KindMulti {
-		j.Parts[0].Flags |= closesNames
-	}
+	j.closesNames = conditions.ClosesNames
 	m.hashNames(j.Parts)
 	m.jobs = jobs
 }
@@ -173,7 +172,7 @@ func (m *Machine) change(j *job) {
 
 func (m *Machine) runWrite(j *job) {
 	stamp := m.stamp
-	m.sparesTombstones = isLongTransaction(j.Parts)
+	m.sparesTombstones = !j.closesNames && m.rules.leavesNamesOpen(j.Parts)
 	m.writing = j.Parts
 	switch m.stamp = m.timeOfJob(j); {
 	case m.needsRunner(j.Parts):

@@ -40,58 +40,17 @@ func appendClosedHold(dst []byte) command.Reply {
 }
 
 // findSettle is for a Finding. A tombstone without a hold needs room, and leaves the margin for small growth to others.
-// Where there is none, the settle goes to a runner as a repeat would, which answers it without one.
-func (ks *keyspace) findSettle(op *command.Op) found {
+// Where there is none the settle is refused, since its reply would say that the name is closed.
+func (ks *keyspace) findSettle(op *command.Op, most need) found {
 	record := ks.holdKeyOf(op)
 	if b := ks.table.Get(record); ks.rules.leavesUnknownHoldsOpen || b != nil && ks.takesRoom(op.Key, decodeHold(b)) {
 		return found{prepaidBytes: int32(opGrowth(op).MemoryBytes), unnumbered: true}
 	}
-	return found{need: ks.orCrowded(needLargeGrowth, record, op.Key, holdBytes), repeat: true, unnumbered: true}
+	return found{need: ks.orCrowded(min(most, needLargeGrowth), record, op.Key, holdBytes), unnumbered: true}
 }
 
 // takesRoom reports that no replica can have swept a hold's record.
 func (ks *keyspace) takesRoom(key []byte, h hold) bool {
 	owner := ks.valueOf(key)
 	return h.isClosed(ks.clock) || owner.owns(h, ks.clock)
-}
-
-// SpareTombstones follows Start for a command whose last commit found no room. Its settles of unknown holds then write nothing.
-func (d *Draft) SpareTombstones() { d.sparesTombstones = true }
-
-// MadeTombstones reports whether SpareTombstones would have made the command's commit smaller.
-func (d *Draft) MadeTombstones() bool { return d.madeTombstones }
-
-// MissesTombstone reports that the command reserves under a name whose tombstone it has spared. It must then be refused.
-func (d *Draft) MissesTombstone() bool { return d.spared.reserved }
-
-// sparedNames has the key and the name of each settle that has left no tombstone.
-type sparedNames struct {
-	all      map[[2]string]bool
-	reserved bool
-}
-
-func (s *sparedNames) add(settle *command.Op) {
-	if s.all == nil {
-		s.all = map[[2]string]bool{}
-	}
-	s.all[[2]string{string(settle.Key), string(settle.Hold)}] = true
-}
-
-func (s *sparedNames) noteReserves(c command.Command) {
-	if s.all == nil {
-		return
-	}
-	for op := range c.Ops() {
-		s.reserved = s.reserved || op.Kind == command.KindReserve && s.all[[2]string{string(op.Key), string(op.Hold)}]
-	}
-}
-
-// settlesNothing reports a settle that will find no hold.
-func (d *Draft) settlesNothing(op *command.Op) bool {
-	if op.Kind != command.KindSettle {
-		return false
-	}
-	c := d.peek(op.Key)
-	_, open := d.m.findHold(d.m.holdKeyOf(op), &c)
-	return !open
 }

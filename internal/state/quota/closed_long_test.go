@@ -19,27 +19,38 @@ func manySettlesOn(key string, count int) command.Command {
 }
 
 func TestTheSettlesOfALongTransactionCloseTheirNames(t *testing.T) {
-	inShare := newLanes(Config{Chunks: 4, MaxMemoryBytes: 4 << 30, MaxSnapshotBytes: 4 << 30})
-	inShare.m.SetTenants(sharing(1<<30, "a:"))
-	for where, l := range map[string]*lanes{"no share": newLanes(worldConfig), "a share": inShare} {
-		l.do(parse("set a:k 64"))
-		l.do(numbered(manySettlesOn("a:k", command.MaxOps), command.NewSessionID(epoch, 1), 1, 0))
-		for _, name := range []string{"h0", "h1023"} {
-			if err := errUnlessReplyBegins(l.m, "reserve a:k "+name+" 5 1000", l.now, "ERR"); err != nil {
-				t.Errorf("in %s: %v", where, err)
+	for _, f := range []format.Number{format.Nine, format.Ten} {
+		inShare := newLanes(Config{Chunks: 4, MaxMemoryBytes: 4 << 30, MaxSnapshotBytes: 4 << 30})
+		inShare.m.SetTenants(sharing(1<<30, "a:"))
+		for where, l := range map[string]*lanes{"no share": newLanes(worldConfig), "a share": inShare} {
+			l.m.SetFormat(f)
+			l.do(parse("set a:k 64"))
+			l.do(numbered(manySettlesOn("a:k", command.MaxOps), command.NewSessionID(epoch, 1), 1, 0))
+			for _, name := range []string{"h0", "h1023"} {
+				if err := errUnlessReplyBegins(l.m, "reserve a:k "+name+" 5 1000", l.now, "ERR"); err != nil {
+					t.Errorf("in format %d and %s: %v", f, where, err)
+				}
 			}
 		}
 	}
 }
 
-func TestALongTransactionOfSettlesRunsWhereItsTombstonesHaveNoRoom(t *testing.T) {
+func TestALongTransactionThatVersion3LoggedWithoutRoomLeavesItsNamesOpen(t *testing.T) {
+	m := NewMachine(worldConfig)
+	m.SetFormat(format.Nine)
+	apply(m, parse("set k 64"), epoch)
+	apply(m, manySettlesOn("k", manySettles+1), epoch)
+	if err := errUnlessReplyBegins(m, "reserve k h0 5 1000", epoch, "[1 59]"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALongTransactionOfSettlesIsRefusedWhereItsTombstonesHaveNoRoom(t *testing.T) {
 	fullShare := newTenantsLanes(sharing(testShareBytes, "a:"))
 	fullShare.grab("long keys", "a:", new(int))
-	inFormat8 := newLanes(worldConfig)
-	inFormat8.m.SetFormat(format.Eight)
-	for where, l := range map[string]*lanes{"small bounds": newLanes(smallConfig), "a full share": fullShare, "format 8": inFormat8} {
+	for where, l := range map[string]*lanes{"small bounds": newLanes(smallConfig), "a full share": fullShare} {
 		before := l.m.Footprint()
-		if reply := l.do(manySettlesOn("a:k", 500)); !strings.HasPrefix(reply.String(), "[[0 0] ") || l.m.Footprint() != before {
+		if reply := l.do(manySettlesOn("a:k", 500)); reply.Code() != command.CodeOOM || l.m.Footprint() != before {
 			t.Errorf("in %s it gets %.40v, and takes the store from %v to %v", where, reply, before, l.m.Footprint())
 		}
 	}
@@ -47,30 +58,29 @@ func TestALongTransactionOfSettlesRunsWhereItsTombstonesHaveNoRoom(t *testing.T)
 
 func TestTheTombstonesOfLongTransactionsStayWithinTheBounds(t *testing.T) {
 	l, n := newLanes(Config{Chunks: 4, MaxMemoryBytes: 8 << 20, MaxSnapshotBytes: 8 << 20}), 0
-	for l.m.Fullness() < 1 {
+	for refused := false; !refused; l.land() {
 		for lane := range 3 * len(l.admissions) {
-			n++
-			c, before := manySettlesOn(fmt.Sprint("k", n), 200), l.m.Footprint()
-			if d := l.offer(lane%len(l.admissions), c); d.Refusal != nil || n > 1000 {
-				t.Fatalf("transaction %d gets %v at %v", n, d.Refusal, before)
+			if n++; n > 1000 {
+				t.Fatalf("transaction %d is still admitted, at %v", n, l.m.Footprint())
 			}
+			refused = l.offer(lane%len(l.admissions), manySettlesOn(fmt.Sprint("k", n), 200)).Refusal != nil || refused
 		}
-		l.land()
 	}
-	full := l.m.Footprint()
-	if l.do(manySettlesOn("last", 200)); l.m.Footprint() != full || !full.within(l.m.limits.records.plus(l.m.limits.inFlight)) {
-		t.Errorf("a full store takes %v, and then %v", full, l.m.Footprint())
+	if full := l.m.Footprint(); l.m.Fullness() < 1 || !full.within(l.m.limits.largeGrowth.plus(l.m.limits.inFlight)) {
+		t.Errorf("the first refusal comes at %v", full)
 	}
 }
 
-func TestFewSettlesInATransactionThatNoCommitHoldsRunInAFullShare(t *testing.T) {
+func TestALongTransactionSettlesItsOpenHoldsInAFullShare(t *testing.T) {
+	const holds = manySettles + 1
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
-	l.do(parse("set a:k 0"))
+	l.do(parse("set a:k 1000"))
+	for i := range holds {
+		l.do(parse(fmt.Sprint("reserve a:k h", i, " 1 999999")))
+	}
 	l.grab("long keys", "a:", new(int))
 	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
-	for _, line := range []string{strings.Repeat("; settle a:k "+strings.Repeat("h", 300)+" 0", 120), strings.Repeat("; get a:k", 900)} {
-		if reply := l.do(parse("multi settle a:k h 0" + line)); !strings.HasPrefix(reply.String(), "[[0 0] ") {
-			t.Errorf("%.30q gets %.60v", line, reply)
-		}
+	if reply := l.do(manySettlesOn("a:k", holds)); !strings.HasSuffix(reply.String(), " [1 1000]]") {
+		t.Errorf("it gets %.60v", reply)
 	}
 }

@@ -10,31 +10,32 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-func TestASettleOfNothingIsAnsweredWhereItsTombstoneHasNoRoom(t *testing.T) {
-	m, settle := NewMachine(smallConfig), parse("settle k never 0")
-	admit := func(c []byte) Decision {
-		a := m.NewAdmission(0, 1)
-		a.Begin(new(Allotment), epoch, m.Summary())
-		a.Consult(m)
-		return a.Admit(command.Command(c).Decoded())
-	}
-	for i := 0; admit(settle).Propose != nil; i++ {
-		apply(m, parse(fmt.Sprint("settle k ", i, " 0")), epoch)
-		if i > 1e5 || !m.Footprint().within(m.config.bounds()) {
-			t.Fatalf("%d settles are still admitted, and take %v", i, m.Footprint())
+func TestASettleIsRefusedRatherThanLeaveItsNameOpen(t *testing.T) {
+	for _, f := range []format.Number{format.Nine, format.Ten} {
+		inShare, inStore := newTenantsLanes(sharing(testShareBytes, "a:")), newLanes(smallConfig)
+		for where, l := range map[string]*lanes{"a share": inShare, "the store": inStore} {
+			l.m.SetFormat(f)
+			l.do(parse("multi set a:k 64; reserve a:k open 5 999999"))
+			for i := 0; ; i++ {
+				reply := l.do(parse(fmt.Sprint("settle a:k h", i, " 0")))
+				if reply.Code() == command.CodeOOM {
+					break
+				}
+				if err := errUnlessReplyBegins(l.m, fmt.Sprint("reserve a:k h", i, " 5 1000"), l.now, "ERR"); err != nil {
+					t.Fatalf("format %d, in %s: after a settle that got %v, %v", f, where, reply, err)
+				}
+			}
+			for _, line := range []string{"settle a:k h0 0", "settle a:k open 1"} {
+				if reply := l.do(parse(line)); reply.Code() != 0 || reply.NeedsRunner() {
+					t.Errorf("format %d, in %s: %s needs no room, and gets %v", f, where, line, reply)
+				}
+			}
+			l.now += 2 * tombstoneLife
+			l.m.Barrier(l.now)
+			if l.m.SweepAll(); l.do(parse("settle a:k later 0")).String() != "[0 63]" {
+				t.Errorf("format %d: %s has no room once its tombstones have ended", f, where)
+			}
 		}
-	}
-	if refusal := admit(settle).Refusal; !refusal.NeedsRunner() {
-		t.Fatalf("it gets %v", refusal)
-	}
-	before := m.Footprint()
-	d := draftOf(m, epoch, settle)
-	d.Start(ReadsOf(settle), 0)
-	d.SpareTombstones()
-	reply := d.Apply(nil, settle)
-	commit, _ := d.Commit(nil, settle, reply)
-	if admit(commit).Propose == nil || apply(m, commit, epoch).NeedsRunner() || reply.String() != "[0 0]" || m.Footprint() != before {
-		t.Errorf("a runner answers %v, and the store goes from %v to %v", reply, before, m.Footprint())
 	}
 }
 
@@ -51,10 +52,10 @@ func TestConditionsNumberTheRecordsAsFormat8Did(t *testing.T) {
 }
 
 // A connection lets later writes follow at once, unless it knows that this one may take the way through a runner.
-func TestASettleThatGoesToARunnerIsKnownToBeOvertaken(t *testing.T) {
+func TestASettleNeedsNoRunnerAndIsNotOvertaken(t *testing.T) {
 	m := NewMachine(worldConfig)
 	for _, line := range []string{"settle k h 1", "multi incrby k 1; settle k h 1"} {
-		if c := parse(line); m.Find(nil, c, epoch).hasRepeat() != c.MayBeOvertaken() {
+		if c := parse(line); m.Find(nil, c, epoch).hasRepeat() || c.MayBeOvertaken() {
 			t.Errorf("%s may be overtaken: %v", line, c.MayBeOvertaken())
 		}
 	}

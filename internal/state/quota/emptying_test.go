@@ -62,7 +62,7 @@ func removals(m *Machine, w *world, history []command.Command, now command.Time)
 			l := command.Listing{Of: of, Count: 1 << 20}
 			for _, item := range allListed(m, l, now) {
 				removal := l.Removal(item)
-				if of == command.Holds && m.Find(nil, removal, now).hasRepeat() { // no settle finds it
+				if of == command.Holds && m.Find(nil, removal, now).Lacks() { // no settle finds it
 					removal = command.ReleaseOf(item)
 				}
 				if !yield(removal) {

@@ -103,14 +103,12 @@ func (ks *keyspace) findPart(dst Finding, p command.Parts, stamp command.Time, m
 		}
 	case op.Kind.IsGroup():
 		for inside := range p.Inside {
-			if inside[0].Kind != command.KindSettle || !isLongTransaction(p) {
-				dst = ks.findPart(dst, inside, stamp, most)
-			}
+			dst = ks.findPart(dst, inside, stamp, most)
 		}
 	case op.Kind == command.KindPlan && mayCreate(op):
 		dst = append(dst, ks.findPlan(op))
 	case op.Kind == command.KindSettle:
-		dst = append(dst, ks.findSettle(op))
+		dst = append(dst, ks.findSettle(op, most))
 	case op.PutsPage():
 		dst = append(dst, ks.findPage(op, ks.keyOf(op)))
 	case mayCreate(op):

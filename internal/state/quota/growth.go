@@ -60,7 +60,6 @@ func partGrowth(p command.Parts, i int) Footprint {
 	switch op := &p[i].Op; {
 	case op.Kind == command.KindOnce:
 		return onceGrowth(p.At(i))
-	case op.Kind == command.KindSettle && isLongTransaction(p) && p[i-1].Kind != command.KindOnce:
 	case mayCreate(op):
 		return opGrowth(op)
 	}

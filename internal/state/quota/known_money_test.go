@@ -17,22 +17,6 @@ func errUnlessReplyBegins(m *Machine, line string, stamp command.Time, want stri
 	return nil
 }
 
-func TestASettleInAFullShareClosesItsName(t *testing.T) {
-	l := newTenantsLanes(sharing(testShareBytes, "a:"))
-	l.do(parse("set a:k 64"))
-	l.grab("long keys", "a:", new(int))
-	l.do(manySettlesOn("a:k", manySettles+1))
-	knownbug.Expect(t, "A late reserve can open after a settle that had no room.", `gets \[1 59\]`, func() error {
-		return errUnlessReplyBegins(l.m, "reserve a:k h0 5 1000", l.now, "ERR")
-	})
-}
-
-func TestEveryRaiseAmongManyWindowsGoesBackToItsOwnStep(t *testing.T) {
-	knownbug.Expect(t, "A sliding window can refuse what fits after a hold on very many of them.", `gets \[0 98000 `, func() error {
-		return refundSixteenRaises(1000, command.MaxChecks, 0)
-	})
-}
-
 func TestSpendsOnExistingBooksGoOnInAShareThatWasLowered(t *testing.T) {
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
 	for _, line := range []string{"plan set p 99 0 month1", "set a:k 5", "spend 1 a:k=p"} {

@@ -13,14 +13,16 @@ const (
 	DefaultMaxHoldLife = 7 * 24 * time.Hour
 )
 
-// checkLives returns the refusal of a command, or nil.
-func (c *Config) checkLives(p command.Parts) (refusal command.Reply) {
+// checkLimits returns the refusal of a command, or nil.
+func (c *Config) checkLimits(p command.Parts) (refusal command.Reply) {
 	for i := 0; i < len(p) && refusal == nil; i++ {
 		switch p[i].Kind {
 		case command.KindOnce:
 			refusal = c.checkLife(p[i+1].Kind, p[i].TTLMs)
 		case command.KindReserve:
 			refusal = c.checkLife(command.KindHold, p[i].TTLMs)
+		case command.KindHold:
+			refusal = checkRaisesFit(p.At(i))
 		}
 	}
 	return refusal

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,6 +49,35 @@ func TestEveryRaiseGoesBackToItsOwnStep(t *testing.T) {
 	}{{1000, 1, 0}, {1 << 56, 1, 15}, {1 << 56, 18, 0}, {1 << 56, 6, 58}, {1 << 40, 16, 16}} {
 		if err := refundSixteenRaises(c.each, c.windows, c.budgets); err != nil {
 			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestAHoldIsRefusedUnlessAllItsRaisesFit(t *testing.T) {
+	for checks := 1; checks <= command.MaxChecks; checks++ {
+		for _, windows := range []int{0, 1, (checks + 1) / 2, checks} {
+			for _, keyBytes := range []int{2, min(mostDrawsBytes/checks-budgetHeadBytes, 255), 300} {
+				var all []string
+				for i := range checks {
+					if all = append(all, fmt.Sprintf("debit %0*d 0", keyBytes, i)); i < windows {
+						all[i] = fmt.Sprintf("slide w%d 1 9 1600", i)
+					}
+				}
+				m, list := NewMachine(worldConfig), strings.Join(all, ", ")
+				hold := parse("hold h 9000 " + list)
+				var order drawOrder
+				order.arrange(&m.keyspace, slices.Collect(hold.Ops()))
+				want := windows == 0 || checks <= 16
+				if admits(m, hold) != want || admits(m, groupOf(command.KindMulti, parse("get k"), hold)) != want || want && windows > 0 && order.raisesBytes < len(raises{}) {
+					t.Errorf("%d checks with %d sliding windows have %d bytes for raises; admitted: %v", checks, windows, order.raisesBytes, admits(m, hold))
+				}
+				if d := decide(m.NewAdmission(0, 1), m, hold, new(Allotment), epoch); !want && !d.Refusal.BreaksRule() {
+					t.Errorf("%v would fail the commands that a connection has joined to it", d.Refusal)
+				}
+				if !admits(m, parse("close h 30000 "+list)) {
+					t.Errorf("a close of %d checks is refused", checks)
+				}
+			}
 		}
 	}
 }

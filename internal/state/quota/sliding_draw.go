@@ -30,9 +30,17 @@ func (r *raisesRoom) add(op *command.Op, checks int) {
 	}
 }
 
-// bytes is how much of its raises each has. That is all, up to 16 checks, and for up to 18 windows that are alone.
+// bytes is how much of its raises each has. That is all, up to command.MaxChecksWithSliding.
 func (r *raisesRoom) bytes() int {
 	return min((mostRecordedBytes-r.usedBytes)/max(r.slides, 1), len(raises{}))
+}
+
+// checkRaisesFit returns the refusal of a KindHold, or nil.
+func checkRaisesFit(hold command.Parts) (refusal command.Reply) {
+	if hold[0].Count > command.MaxChecksWithSliding && hold.Has(command.KindSlide) {
+		return command.TooManyWithSliding
+	}
+	return nil
 }
 
 // grant is what a hold was given in one step.
@@ -59,8 +67,8 @@ func (d *draw) grants(dst []grant) []grant {
 	return dst
 }
 
-// setGrants is the reverse. If they do not fit, the smallest raise counts with the grant before it. Its refund
-// may then leave a newer count in place of an older one, which never makes room sooner than it is due.
+// setGrants is the reverse. Version 0.3 took holds with more checks, whose grants may not fit.
+// The smallest raise then counts with the grant before it. Its refund may then leave a newer count in place of an older one, which never makes room sooner than it is due.
 func (d *draw) setGrants(grants []grant, periodMs int64) {
 	length := stepLength(periodMs)
 	merge := func(i int) {

@@ -339,7 +339,6 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 	// The replica has read the keys before it refused, so another run no longer goes by old values.
 	if reply.Code() == command.CodeOOM && t.lackOfRoom == nil && (t.couldSpareRoom || !t.refused) {
 		if t.couldSpareRoom {
-			r.trace.Print(tracelog.Spared)
 			t.lackOfRoom = slices.Clone(reply)
 		}
 		t.reply, t.commit, t.refused = nil, nil, true

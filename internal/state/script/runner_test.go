@@ -233,17 +233,17 @@ func FuzzCalls(f *testing.F) {
 	})
 }
 
-func TestASettleClosesItsNameUnlessThatHasNoRoom(t *testing.T) {
+func TestASettleClosesItsNameOrIsRefused(t *testing.T) {
 	settle := command.Op{Kind: command.KindSettle, Key: []byte("k"), Hold: []byte("h")}
 	reserve := command.Op{Kind: command.KindReserve, Key: settle.Key, Hold: settle.Hold, TTLMs: 9}
-	for _, full := range []bool{false, true} {
+	for full, want := range map[bool]string{false: "[0 0]", true: "OOM full"} {
 		b := newBench(1 << 20)
 		b.refuses = func(commit command.Command) bool { return full && bytes.Contains(commit, settle.Append(nil)) }
 		b.send("ann", "return redis.call('TH.SETTLE', KEYS[1], 'h', 0)", "k")
 		for range 4 {
 			b.step()
 		}
-		if late := apply(b.machine, reserve.Append(nil), epoch); !slices.Equal(b.replies["ann"], []string{"[0 0]"}) || (late.Code() == 0) != full {
+		if late := apply(b.machine, reserve.Append(nil), epoch); !slices.Equal(b.replies["ann"], []string{want}) || (late.Code() == 0) != full {
 			t.Errorf("with a full store (%v), the settle gets %v, and a later reserve %v", full, b.replies, late)
 		}
 	}

@@ -194,7 +194,9 @@ func removeEach(r *request, items [][]byte, removal func(command.Reply) command.
 	r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, removals...) })
 	for i, reply := range replies {
 		// ERR is a balance that would overflow, or the name of an open hold. That stays, and must not stop the rest.
-		if code := reply.Code(); code != 0 && code != command.CodeErr && code != command.CodeWrongType {
+		// A settle needs room only if it finds no hold.
+		foundNoHold := reply.Code() == command.CodeOOM && removals[i].Kind() == command.KindSettle
+		if code := reply.Code(); code != 0 && code != command.CodeErr && code != command.CodeWrongType && !foundNoHold {
 			return nil, ask.Failure(reply)
 		}
 		if _, fields, isArray := reply.CutArray(); isArray {
