@@ -112,6 +112,12 @@ func TestModelAcceptsBalancesThatEndOrAreRewrittenUnderHolds(t *testing.T) {
 		"TH.PLAN SET P ALLOWANCE 8 OVERDRAFT 3 EVERY 200")
 }
 
+func TestModelAcceptsDebtsOnCreditsThatExpire(t *testing.T) {
+	wantAccepted(t, strings.Split(`SET W N PX T; SET W N PX T; PEXPIRE W T; TH.ADD W N; GET W; PTTL W; TH.INSPECT R; TH.INSPECT W; TH.RESERVE W H N T;
+		TH.SPEND R N PLAN P THEN W; TH.HOLD J T SPEND R N PLAN P THEN W UPTO; TH.CLOSE J SPEND R N PLAN P THEN W; TH.CLOSE J SPEND R 12 PLAN P THEN W`, ";"),
+		"TH.PLAN SET P ALLOWANCE 2 OVERDRAFT 6 EVERY 200")
+}
+
 // The rules of format 8, in which a SET can drop holds, must excuse nothing in a later one.
 func TestASetThatDropsAHoldPassesOnlyInFormat8(t *testing.T) {
 	for _, format8 := range []bool{true, false} {

@@ -31,6 +31,9 @@ func newSwap(seed uint64) swap {
 	for range w.IntN(4) {
 		s.future = append(s.future, w.event())
 	}
+	for _, key := range []string{"a", "b"} { // no world sends this, since it is never stored or drafted
+		s.future = append(s.future, event{parse("inspect " + key), w.stamp()})
+	}
 	return s
 }
 

@@ -66,6 +66,9 @@ func followWithTwins(t *testing.T, w *batchedWorld, m *Machine, events int) erro
 		if live, loaded := budgetsOf(m, w.keys), budgetsOf(twin, w.keys); !slices.Equal(live, loaded) {
 			return fmt.Errorf("the counters have %q, and after a load %q", live, loaded)
 		}
+		if live, loaded := apply(m, parse("inspect b"), e.stamp), apply(twin, parse("inspect b"), e.stamp); !slices.Equal(live, loaded) {
+			return fmt.Errorf("TH.INSPECT gives %v, and after a load %v", live, loaded)
+		}
 		if e.command != nil {
 			e.command = unnumbered(e.command) // sessions are saved whole only at a barrier
 		}
