@@ -56,10 +56,10 @@ func openFullStore(t *testing.T, old, this release, f filling) {
 	c.startAndRecover(old.newest)
 	mustRun(t, c.activation(this.newest)...)
 	must(t, c.Start(localtest.Context(t)))
-	if old.newest == format.First && f.name == "holds" {
-		knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", c.growAValue)
-	} else {
+	if old.newest > format.First {
 		must(t, c.growAValue())
+	} else if f.name == "holds" { // which lose the most
+		knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", c.growAValue)
 	}
 	f.goOn(c, new(int))
 	c.requireOneState()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // RunRecovery stops a loaded cluster of format 7 or 8 all at once, and starts this release on its folders. Faults strike
@@ -39,9 +38,10 @@ func RunRecovery(seed uint64, trace io.Writer) Result {
 	})
 }
 
+// timelessCommand makes every write unique by its amount, as randomCommand does.
 func (w *world) timelessCommand() spoken {
-	key, n := pick(w.rand, plainKeys...), 1+w.rand.Int64N(9)
-	return pick(w.rand, get(key), incrBy(key, n), say(command.Op{Kind: command.KindAdd, Key: []byte(key), N: n}, "TH.ADD", key, n))
+	key, n := pick(w.rand, plainKeys...), int64(len(w.requests)+1)
+	return pick(w.rand, add(key, n), add(key, n), debit(key, n), incrBy(key, n), get(key))
 }
 
 // stopForThisRelease leaves in the logs whatever was under way.
