@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -102,4 +103,35 @@ func TestNoRestoreKeepsAFormatInWhichNobodyIsServed(t *testing.T) {
 	c.start(p, this)
 	c.awaitFormat(format.Nine)
 	c.requireReplies(format.Eight)
+}
+
+func TestAnEdgeUsesNoReplicaThatServesAnOldFormat(t *testing.T) {
+	longtest.Mark(t)
+	previous, this := buildReleases(t, localtest.Releases[len(localtest.Releases)-1])
+	c := newCluster(t, previous, local.Config{Replicas: 1, Edges: 1})
+	p, edge := c.Replicas[0], c.Edges[0]
+	must(t, p.Wipe())
+	mustRun(t, previous.binary, "restore", unpackBackup(t, format.Eight), "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	c.start(p, previous)
+	edge.Binary = this.binary
+	must(t, edge.Start())
+	awaitLog(t, edge, "it runs an earlier release in format 8")
+	if reply, err := send(connect(t, edge), []string{"INCR", "everywhere"}); err == nil {
+		t.Errorf("the edge gave %v", reply)
+	}
+	mustRun(t, c.activation(previous.newest)...)
+	must(t, edge.WaitReady(localtest.Context(t)))
+	if reply, err := send(connect(t, edge), []string{"GET", "everywhere"}); reply != "3" {
+		t.Errorf("after the activation the edge gave %v (%v)", reply, err)
+	}
+}
+
+func awaitLog(t *testing.T, p *local.Process, text string) {
+	t.Helper()
+	eventually(t, func() error {
+		if log, _ := os.ReadFile(p.LogPath); !strings.Contains(string(log), text) {
+			return fmt.Errorf("%s has not logged %q", p.Name, text)
+		}
+		return nil
+	})
 }

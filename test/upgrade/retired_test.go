@@ -1,10 +1,7 @@
 package upgrade
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -36,12 +33,7 @@ func refuseOldEdge(t *testing.T, old, this release) {
 	edge := c.Edges[0]
 	edge.Binary = old.binary
 	must(t, edge.Start())
-	eventually(t, func() error {
-		if log, _ := os.ReadFile(edge.LogPath); !strings.Contains(string(log), "no edge or Go client from before version 0.3") {
-			return fmt.Errorf("the edge has logged only:\n%s", log)
-		}
-		return nil
-	})
+	awaitLog(t, edge, "no edge or Go client from before version 0.3")
 }
 
 // openFullStore keeps the bounds, under which this release counts some records for more.

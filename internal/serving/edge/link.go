@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
@@ -156,6 +157,10 @@ func (e *Edge) secure(ctx context.Context, conn *poll.Conn, address string) erro
 // listen posts what one connection says, from its start to its end.
 func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pong upstream.Pong) error {
 	defer context.AfterFunc(ctx, client.Close)()
+	if e.servesOldFormat(pong) {
+		client.Close()
+		return fmt.Errorf("it runs an earlier release in format %d, which this one cannot use: finish the replicas' upgrade, or use version 0.3 here until then", pong.Format)
+	}
 	client.OnSlots = func(o *slot.Ownership) {
 		e.news.posted.Add(1)
 		e.inbox.post(event{kind: linkToldSlots, link: l, pong: upstream.Pong{Ownership: o}}, nil)
@@ -168,6 +173,17 @@ func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pon
 	return client.Listen(timeouts.ReplicaGone,
 		func(replies submit.Pack) { e.inbox.post(event{kind: linkReplied, link: l}, replies) },
 		func(pong upstream.Pong) {
+			if e.servesOldFormat(pong) {
+				client.Close() // its next hello will be refused
+				return
+			}
 			e.inbox.post(event{kind: linkPulsed, link: l, pong: pong}, nil)
 		})
+}
+
+// servesOldFormat reports a server that would take commands below format 9, and so give plans no versions. A Go client
+// cannot go by the first format, which an edge with groups names too. But a cluster in that one has no plans.
+func (e *Edge) servesOldFormat(pong upstream.Pong) bool {
+	isEdge := e.config.Program.Edge != ""
+	return pong.Ready && (pong.Format == format.Eight || pong.Format == format.First && isEdge)
 }

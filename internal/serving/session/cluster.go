@@ -18,13 +18,11 @@ import (
 // Cluster returns the name of the cluster in use, or zero if there is none.
 func (c *Client) Cluster() uint64 { return c.cluster }
 
-// Format returns the newest format that can be used through every link that is up.
+// Format returns the newest format that any link of the cluster has told of.
 func (c *Client) Format() format.Number {
 	newest := format.First
 	for i := range c.links {
-		if l := &c.links[i]; l.up && l.said.Format == 0 {
-			return format.First
-		} else if l.said.Cluster == c.cluster {
+		if l := &c.links[i]; l.said.Cluster == c.cluster {
 			newest = max(newest, l.said.Format)
 		}
 	}

@@ -41,7 +41,7 @@ func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdic
 		cmd.withdrawing, cmd.asked = true, 0
 		c.stats.Withdrawals++
 	case s != nil && cmd.doubtful:
-		// In format 7 it keeps its number until its deadline. Later replies must not pile up behind that.
+		// Without a withdrawal it keeps its number until its deadline. Later replies must not pile up behind that.
 		s.waitFor(cmd.number)
 	}
 	c.reroute(now, cmd, from)

@@ -47,7 +47,7 @@ func (l PlanList) Within(other PlanList) PlanList {
 	return NewPlanList(both...)
 }
 
-// A call's flags follow its owner. Until format 9 is in force, a runner may take any of them for callReadOnly.
+// A call's flags follow its owner.
 const (
 	callFlagsAt = 1 + 4
 

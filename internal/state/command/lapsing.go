@@ -44,9 +44,3 @@ func (c Command) Lapses() bool {
 	}
 	return false
 }
-
-// RefusesLapsing reports what such a command gets before format 9, or from release 0.2.
-func (r Reply) RefusesLapsing() bool {
-	v, _, _ := r.Next()
-	return string(r) == string(NeedsUpgrade) || v.Code == CodeErr && string(v.Bytes) == errSyntax.Error()
-}

@@ -83,7 +83,7 @@ func LongestIDLifeMs(text string) (ms int64, ok bool) {
 	return ms, err == nil
 }
 
-// NeedsUpgrade is a proposer's refusal of a command that the format in force does not have.
+// NeedsUpgrade is how a proposer of an earlier release refuses a command that its format does not have.
 var NeedsUpgrade = AppendError(nil, CodeErr, "commands that are new in version 0.2 need format 8: finish this cluster's upgrade from version 0.1")
 
 // MaxChecksWithSliding is the most that a hold with a sliding window may have, so that its record has room for every raise.

@@ -123,5 +123,4 @@ type oneValue struct {
 	value values.Value
 }
 
-func (oneValue) Spelling() (s command.Spelling) { return s }
-func (o oneValue) Get([]byte) values.Value      { return o.value }
+func (o oneValue) Get([]byte) values.Value { return o.value }

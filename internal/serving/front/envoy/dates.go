@@ -26,7 +26,7 @@ type dater struct {
 
 // ask is Line.Ask for commands that have reports among them. Their dates count from when they came.
 func (d *dater) ask(line *ask.Line, caller ask.Caller, came time.Time, commands []command.Command, done func([]command.Reply, error)) {
-	if !slices.ContainsFunc(commands, mayLapse) || !d.config.TakesDates() || time.Now().UnixNano() < d.pausedUntil.Load() {
+	if !slices.ContainsFunc(commands, mayLapse) || time.Now().UnixNano() < d.pausedUntil.Load() {
 		line.Ask(caller, commands, done)
 		return
 	}
@@ -40,7 +40,7 @@ func (d *dater) ask(line *ask.Line, caller ask.Caller, came time.Time, commands 
 			switch lapsed := string(reply) == string(command.Lapsed); {
 			case lapsed && time.Since(came) > timeouts.LateUsage/2:
 				replies[i] = didNotRun
-			case lapsed, reply.RefusesLapsing(): // its group's time is ahead of ours, or something on the way is older
+			case lapsed: // its group's time is ahead of ours
 				misdated = append(misdated, i)
 			}
 		}

@@ -34,15 +34,13 @@ func TestAReportThatStallsCountsInNoLaterWindow(t *testing.T) {
 	}
 }
 
-func TestAReportIsChargedThoughItsDateIsWrongOrUnwelcome(t *testing.T) {
-	for _, refusal := range []command.Reply{command.Lapsed, command.NeedsUpgrade, command.AppendError(nil, command.CodeErr, "syntax error")} {
-		f := start(t, metered, Config{})
-		f.backend.refusesDates = refusal
-		conn := dial(t, f.listen(t), nil)
-		callAs(conn, "", "shop", "account=ann hits=7", "tokens=ann hits=900")
-		f.awaitReports(t)
-		if got := callAs(conn, "", "shop", "tokens=ann"); !strings.Contains(got, "left=99 ") || f.balance(annsAccount) != `"-7"` {
-			t.Errorf("after %v the next hit got %s, and the balance is %s", refusal, got, f.balance(annsAccount))
-		}
+func TestAReportIsChargedThoughItsDateIsWrong(t *testing.T) {
+	f := start(t, metered, Config{})
+	f.backend.refusesDates = command.Lapsed
+	conn := dial(t, f.listen(t), nil)
+	callAs(conn, "", "shop", "account=ann hits=7", "tokens=ann hits=900")
+	f.awaitReports(t)
+	if got := callAs(conn, "", "shop", "tokens=ann"); !strings.Contains(got, "left=99 ") || f.balance(annsAccount) != `"-7"` {
+		t.Errorf("the next hit got %s, and the balance is %s", got, f.balance(annsAccount))
 	}
 }

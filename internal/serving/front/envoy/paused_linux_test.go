@@ -47,7 +47,7 @@ func TestAnEdgeThatIsStoppedAsItWakesReadsTheConnectionsThatWait(t *testing.T) {
 
 func TestAReportThatWaitsAtAPausedEdgeCountsInNoLaterWindow(t *testing.T) {
 	t.Parallel()
-	f := start(t, metered+"  - {key: daily, rate_limit: {unit: day, requests_per_unit: 1000}}\n", Config{TakesDates: func() bool { return false }})
+	f := start(t, metered+"  - {key: daily, rate_limit: {unit: day, requests_per_unit: 1000}}\n", Config{})
 	port := pausedPort(t, 1, "account=ann hits=5", "tokens=ann hits=900", "daily=ann hits=900")
 	time.Sleep(timeouts.LateUsage * 11 / 10)
 	f.clock.Add(int64(50*time.Second + timeouts.LateUsage/2)) // the minute has just ended

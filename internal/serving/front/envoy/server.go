@@ -72,11 +72,9 @@ type Config struct {
 	// Clusters names the backend's one cluster, or those of its groups, as far as they have been heard.
 	Clusters func() (names []uint64, areAll bool)
 	// Route says where the edge looks for its cluster. It stands for the cluster until that is known.
-	Route string
-	// TakesDates reports whether the backend may know charges that lapse. By default it may.
-	TakesDates func() bool
-	Metrics    prometheus.Registerer
-	Log        *slog.Logger
+	Route   string
+	Metrics prometheus.Registerer
+	Log     *slog.Logger
 }
 
 // Server answers ShouldRateLimit and gRPC's health checks.
@@ -111,9 +109,6 @@ func New(config Config) *Server {
 	}
 	if config.Clusters == nil {
 		config.Clusters = func() ([]uint64, bool) { return nil, false }
-	}
-	if config.TakesDates == nil {
-		config.TakesDates = func() bool { return true }
 	}
 	metrics := newMetrics(config.Metrics)
 	return &Server{config: config, metrics: metrics, reports: newReports(config, metrics), progress: progress{backend: config.Progress}}

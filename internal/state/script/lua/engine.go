@@ -18,9 +18,6 @@ const (
 // An interpreter only ever runs one script for one caller. The script counts as well as
 // the caller, since many services may log in as one user.
 type Engine struct {
-	// Spelling may change between runs.
-	Spelling command.Spelling
-
 	programs     map[string]*program // by source
 	programBytes int
 	seats        []seat // the most recently used first
@@ -58,7 +55,7 @@ func (e *Engine) Run(caller Caller, source []byte, keys, args [][]byte, call Cal
 		e.remember(source, p)
 	}
 	in, preparing := e.interpreterFor(caller, p)
-	result := in.execute(p, source, keys, args, run{call: call, spelling: e.Spelling})
+	result := in.execute(p, source, keys, args, run{call: call})
 	result.Steps += compiling + preparing
 	return result
 }

@@ -47,7 +47,6 @@ type interpreter struct {
 type run struct {
 	budget
 	call       CallFunc
-	spelling   command.Spelling
 	depth      int    // of pcall
 	raisedAt   string // the position of the error in flight, unless gopher-lua raised it
 	raised     bool

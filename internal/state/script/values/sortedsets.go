@@ -41,7 +41,7 @@ func byRank(a, b entry) int {
 
 func (c *call) double(f float64) error {
 	var buf [32]byte
-	c.reply = command.AppendDouble(c.reply, c.ks.Spelling().Append(buf[:0], f))
+	c.reply = command.AppendDouble(c.reply, command.AppendNumber(buf[:0], f))
 	return nil
 }
 

@@ -77,7 +77,6 @@ type Keyspace interface {
 	// MaxValueBytes limits a string, and one entry of a collection.
 	MaxValueBytes() int
 	MaxCollectionBytes() int
-	Spelling() command.Spelling
 	// Spend counts work, in the steps of [Command.Steps].
 	Spend(steps int)
 }

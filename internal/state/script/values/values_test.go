@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // What each command answers is compared with Redis in test/differential. These tests are
@@ -18,16 +17,15 @@ type keyspace map[string]Value
 
 const testLimit = 64
 
-func (k keyspace) Get(key []byte) Value           { return k[string(key)] }
-func (k keyspace) Put(key []byte, v Value)        { k[string(key)] = v }
-func (k keyspace) Delete(key []byte)              { delete(k, string(key)) }
-func (k keyspace) NameEnd()                       {}
-func (k keyspace) ShowExpiry([]byte)              {}
-func (k keyspace) EndOfLife(ms int64) int64       { return 1000 + ms }
-func (k keyspace) MaxValueBytes() int             { return testLimit }
-func (k keyspace) MaxCollectionBytes() int        { return testLimit }
-func (k keyspace) Spelling() (s command.Spelling) { return s }
-func (k keyspace) Spend(int)                      {}
+func (k keyspace) Get(key []byte) Value     { return k[string(key)] }
+func (k keyspace) Put(key []byte, v Value)  { k[string(key)] = v }
+func (k keyspace) Delete(key []byte)        { delete(k, string(key)) }
+func (k keyspace) NameEnd()                 {}
+func (k keyspace) ShowExpiry([]byte)        {}
+func (k keyspace) EndOfLife(ms int64) int64 { return 1000 + ms }
+func (k keyspace) MaxValueBytes() int       { return testLimit }
+func (k keyspace) MaxCollectionBytes() int  { return testLimit }
+func (k keyspace) Spend(int)                {}
 
 func (k keyspace) do(line string) string {
 	args := bytes.Fields([]byte(line))
