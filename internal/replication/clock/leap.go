@@ -32,9 +32,6 @@ func (l *Leaps) Look(stamp command.Time, before, after time.Duration) {
 	l.offset = stamp - command.Time(before)
 }
 
-// LastAt is when the last leap was seen, or zero.
-func (l *Leaps) LastAt() time.Duration { return l.lastAt }
-
 // Landing returns the first stamp after the last leap, or zero. An earlier one may be from a frozen clock.
 func (l *Leaps) Landing() command.Time { return l.landing }
 

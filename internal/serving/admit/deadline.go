@@ -31,13 +31,13 @@ func mayWaitOverloaded(timeout time.Duration) time.Duration {
 func (q *Queue) deadline(s *Source) time.Duration {
 	switch a := s.oldest(); {
 	case a.timeout >= q.config.Deadline: // which an edge names for a caller that names none
-		return a.at + a.timeout + q.grace
+		return a.at + a.timeout
 	case a.timeout > 0:
 		return a.at + a.timeout
 	case s.deep:
 		return max(a.queuedAt, q.movedAt) + q.Outage()
 	default:
-		return a.at + q.config.Deadline + q.grace
+		return a.at + q.config.Deadline
 	}
 }
 
@@ -78,12 +78,6 @@ func (q *Queue) Extend(now time.Duration, s *Source, deadline time.Duration) tim
 	return deadline
 }
 
-// Excuse says how long commands have lately waited for something other than their turn, and how long they always must.
-// The first does not count towards the short wait of an overloaded user. The second takes at most half of the default deadline.
-func (q *Queue) Excuse(lately, always time.Duration) {
-	q.excused, q.grace = lately, max(0, always-q.config.Deadline/2)
-}
-
 // late reports whether a source's first command must be refused.
 func (q *Queue) late(now time.Duration, s *Source) bool {
 	a := s.oldest()
@@ -92,5 +86,5 @@ func (q *Queue) late(now time.Duration, s *Source) bool {
 	}
 	// The short wait leaves out time in a socket. Otherwise a process that is slow
 	// to read would refuse everything, and leave the cluster idle.
-	return now > q.deadline(s)-a.timeout/2 || now-a.queuedAt-q.excused > mayWaitOverloaded(a.timeout)
+	return now > q.deadline(s)-a.timeout/2 || now-a.queuedAt > mayWaitOverloaded(a.timeout)
 }

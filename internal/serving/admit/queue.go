@@ -46,8 +46,6 @@ type Queue struct {
 	// movedAt is when Next last returned a command, of headBytes and headCost.
 	movedAt, sweptAt, tendedAt time.Duration
 	headBytes, headCost        int
-	// queuedAt is when the newest command was queued, and the others are from Excuse.
-	queuedAt, excused, grace time.Duration
 
 	interval interval
 	credit   credit
@@ -79,8 +77,6 @@ type Command struct {
 	// no sooner than Date, by the cluster's time. That is zero until somebody has dated it.
 	Earliest time.Duration
 	Date     command.Time
-	// QueuedAt is when it was put in this queue.
-	QueuedAt time.Duration
 	// Unhurried means that it is of a deep pipeline that names no deadline.
 	Unhurried bool
 	// Persistent and For are as in submit.Terms.
@@ -147,7 +143,6 @@ func (q *Queue) enqueue(s *Source, commands submit.Pack, a arrival) {
 		return
 	}
 	s.compact()
-	q.queuedAt = max(q.queuedAt, a.queuedAt)
 	if s.arrivals == nil {
 		s.arrivals = q.spares.arrivals.pop()
 	}
@@ -176,7 +171,6 @@ func (q *Queue) Adopt(now time.Duration, old *Queue) {
 			q.users.join(s.user)
 		}
 	}
-	q.queuedAt = max(q.queuedAt, old.queuedAt)
 	q.Hold(now)
 }
 
@@ -251,7 +245,7 @@ func (q *Queue) Next(now time.Duration) (c Command, ok bool) {
 			continue
 		}
 		q.movedAt, q.headBytes, q.headCost = now, len(s.commands)-s.taken-len(rest), cost
-		return Command{s, tag, body, q.headCost, a.at, q.deadline(s), a.earliest, a.date, a.queuedAt, s.mayPass(), a.persistent, a.sentFor, &u.holding}, true
+		return Command{s, tag, body, q.headCost, a.at, q.deadline(s), a.earliest, a.date, s.mayPass(), a.persistent, a.sentFor, &u.holding}, true
 	}
 	return Command{}, false
 }
@@ -458,9 +452,6 @@ func (q *Queue) Deliver(deliver func(*Source, submit.Pack)) {
 
 // Len counts the commands that wait.
 func (q *Queue) Len() int { return q.queued }
-
-// QueuedAt is when the newest command was queued.
-func (q *Queue) QueuedAt() time.Duration { return q.queuedAt }
 
 // Bytes is the memory that they take.
 func (q *Queue) Bytes() int { return q.bytes }
