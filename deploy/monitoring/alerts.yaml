@@ -65,7 +65,7 @@ groups:
           runbook: docs/operating/runbook.md#keep-a-standby
 
       - alert: TallyhouseWritesStalled
-        expr: tallyhouse_not_ready{reason=~"disk_stalled|log_full|no_coordinator|no_progress|unreleased|sessions_refused|writes_failing|wrong_groups"} == 1
+        expr: tallyhouse_not_ready{reason=~"disk_stalled|log_full|no_coordinator|no_progress|unreleased|old_format|sessions_refused|writes_failing|wrong_groups"} == 1
         for: 1m
         labels: {severity: page}
         annotations:
