@@ -66,6 +66,7 @@ func (f *Feed) SaveLoose(save Saver) {
 		return
 	}
 	gone := f.saving.loose
+	gone[string(rune(recordHead))] = struct{}{} // a feed that is back at its first size before any event has none
 	f.saving = saving{loose: map[string]struct{}{}}
 	f.showLoose(func(name, value []byte) {
 		delete(gone, string(name))
