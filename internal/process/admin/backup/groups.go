@@ -154,11 +154,11 @@ func ownershipAt(cut checkpoint.Cut) (*slot.Ownership, error) {
 	return slot.ParseOwnership(cover.Identity.Ownership)
 }
 
-// VerifyAll is VerifyFile for each of Files.
+// VerifyAll is Load for each of Files.
 func VerifyAll(path string) (parts []Part, err error) {
 	paths, err := Files(path)
 	for _, file := range paths {
-		summary, err := VerifyFile(file)
+		summary, err := checkFile(file, Load)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}

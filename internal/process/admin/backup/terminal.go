@@ -22,13 +22,15 @@ func openFile(path string) (*os.File, error) {
 }
 
 // VerifyFile is Verify for a file.
-func VerifyFile(path string) (Summary, error) {
+func VerifyFile(path string) (Summary, error) { return checkFile(path, Verify) }
+
+func checkFile(path string, check func(io.Reader, Progress) (Summary, error)) (Summary, error) {
 	file, err := openFile(path)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer file.Close()
-	return Verify(file, Bar("verifying"))
+	return check(file, Bar("verifying"))
 }
 
 // WriteFile exports a backup file, or all those of a store. It verifies them first, so that
