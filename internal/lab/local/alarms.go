@@ -8,7 +8,7 @@ import (
 )
 
 // alarms are what no process may log. A replica whose state or memory has gone wrong mends itself, so only its log may show it.
-const alarms = `(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*(?i:differs? from)|.*memory has changed by itself|.*has written something else)`
+const alarms = `(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*(?i:differs? from)|.*memory has changed by itself|.*has written something else|.*that no replica can load)`
 
 // Alarm quotes the log from the first line that tells of a crash, a race or a state that may be wrong. It is nil if there is none.
 func (p *Process) Alarm() error {

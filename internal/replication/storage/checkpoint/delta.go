@@ -26,6 +26,7 @@ type delta struct {
 	// work is what has been done. listedBytes of the changes have been listed, and not folded yet.
 	work, listedBytes int64
 	committed         bool
+	malformed         int
 	// late lets a step use several threads.
 	late bool
 }
@@ -89,6 +90,7 @@ func (d *delta) addRun(r *Reader, listed places) error {
 	}
 	for _, f := range results {
 		d.writer.addFolded(d.chunk, f)
+		d.malformed += f.malformed
 		d.chunk, d.work, d.listedBytes = d.chunk+1, d.work+f.readBytes*foldWork, d.listedBytes-f.readBytes
 	}
 	return nil
@@ -130,7 +132,7 @@ func (d *delta) gather(r *Reader, listed *[]uint32) folded {
 		*listed = nil // a busy key made it large, and another chunk's may be hot next time
 	}
 	f := r.pack(r.fold.entries)
-	f.readBytes = int64(readBytes)
+	f.readBytes, f.malformed = int64(readBytes), r.fold.filter.Malformed()
 	return f
 }
 

@@ -22,3 +22,14 @@ func TestADeltaFindsDamageBetweenItsSteps(t *testing.T) {
 		t.Errorf("the next gives %v", err)
 	}
 }
+
+func TestADeltaTellsOfAnEntryThatNoReplicaCanLoad(t *testing.T) {
+	t.Parallel()
+	n, m := newNode(t, newHistory(1)), quota.NewMachine(quota.Config{Chunks: 1})
+	tooLong := make([]byte, command.MaxKeyBytes+1) // a machine does not validate
+	m.Apply([]command.Command{append(command.AppendOnce(nil, tooLong, 1000), command.Op{Kind: command.KindDel, Key: []byte("k")}.Append(nil)...)}, 1, nil)
+	k, d := n.manager, delta{cut: Cut{ID: n.View().Head.ID + 1}, changes: m.TakeChanges()}
+	if err := d.step(k.reader, k.listed, 1<<20); err != nil || !d.committed || d.malformed != 1 {
+		t.Errorf("it counts %d (%v)", d.malformed, err)
+	}
+}

@@ -395,6 +395,9 @@ func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 			k.machine.Do(func(m *quota.Machine) { m.Recycle(d.changes) }, nil)
 			k.inflow.add(d)
 			k.Totals.Deltas++
+			if d.malformed > 0 {
+				k.Log.Error("an entry was saved that no replica can load, which is a bug; do not stop the replicas, and report it", "entries", d.malformed, "cut", d.cut.ID)
+			}
 			k.Saved(k.store.View())
 		}
 	})

@@ -14,6 +14,8 @@ type folded struct {
 	// readBytes is what it was folded from.
 	readBytes int64
 	digest    uint64
+	// malformed counts the entries that a delta has kept though it cannot decode them.
+	malformed int
 	err       error
 }
 
