@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -60,7 +60,7 @@ func (w *world) dial(m *machine) *conn {
 	}
 	w.scheduled++
 	c := &conn{w: w, number: w.scheduled, direct: m, gate: order.Gate{OrdersWrites: true}}
-	source := &replica.Source{Deliver: func(replies submit.Pack) {
+	source := &propose.Source{Deliver: func(replies submit.Pack) {
 		replies = bytes.Clone(replies)
 		w.after(0, func() { c.hear(replies) })
 	}}

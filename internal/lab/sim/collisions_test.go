@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -46,7 +46,7 @@ func TestReplicasAgreeThoughFingerprintsCollide(t *testing.T) {
 			cmd := command.AppendNumbered(nil, add(fmt.Sprint("k", m.id), 1<<(number%20)+int64(number)).command, session, number+1, number)
 			s.oracle.submitted[identity(cmd)] = true
 			m.process.do(func() {
-				m.process.node.Submit(&replica.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(0, cmd), submit.Terms{})
+				m.process.node.Submit(&propose.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(0, cmd), submit.Terms{})
 			})
 		}
 		s.do("wait 30ms")

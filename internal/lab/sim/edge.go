@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -41,7 +41,7 @@ type edge struct {
 type edgeLink struct {
 	index     int
 	process   *process
-	source    replica.Source
+	source    propose.Source
 	arrivesAt time.Duration
 	slots     *slot.Ownership
 	// name is from its last pong, and vouched are the slots that it had then, if it was ready.

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 )
 
 // This file brings in replicas of another cluster, and folders that an operator has formatted again.
@@ -29,7 +30,7 @@ func (w *world) recordForeigners() (frames []foreignFrame) {
 	s := w.shape
 	s.loss = 0
 	other := newWorld(s, w.rand, nil)
-	decoder, acquainted := replica.NewDecoder(keyed.Key{}), false
+	decoder, acquainted := propose.NewDecoder(keyed.Key{}), false
 	other.tap = func(from, to int, data []byte) {
 		// A cluster that has never heard of an id cannot be told from that founder's own.
 		if nameless := !must(replica.ParseFrame(data, decoder, format.Supported)).Name().Complete(); nameless || acquainted {

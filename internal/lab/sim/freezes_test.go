@@ -12,7 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -191,7 +191,7 @@ func TestATryThatLayInItsSocketThroughAFreezeIsNoNewCommand(t *testing.T) {
 		late := append(command.Command(nil), try.command...)
 		late.Backdate(unread + ms)
 		m.process.do(func() {
-			m.process.node.Submit(&replica.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(1, late), submit.Terms{})
+			m.process.node.Submit(&propose.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(1, late), submit.Terms{})
 		})
 		t.runFor(time.Second)
 		if got := t.replyTo(get("k")); got.String() != `"1"` {
@@ -239,7 +239,7 @@ func TestAReserveThatWaitedThroughALongFreezeDoesNotRun(t *testing.T) {
 		t.heal(t.machines)
 		t.runFor(waited)
 		var got command.Reply
-		source := &replica.Source{Deliver: func(replies submit.Pack) {
+		source := &propose.Source{Deliver: func(replies submit.Pack) {
 			_, reply, _, _ := replies.Next()
 			got = append(got, reply...)
 		}}
@@ -302,7 +302,7 @@ func TestAReserveThatIsPassedToTheRunnerKeepsItsDate(t *testing.T) {
 
 // submitDated returns the reply to a command that is said to be of some age, or nil if there is none in a second.
 func (t *lagTrial) submitDated(p *process, cmd command.Command, age command.Time) (got command.Reply) {
-	source := &replica.Source{Deliver: func(replies submit.Pack) {
+	source := &propose.Source{Deliver: func(replies submit.Pack) {
 		_, reply, _, _ := replies.Next()
 		got = append(got, reply...)
 	}}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
@@ -184,7 +185,7 @@ func (m *machine) start() {
 	if m.stopwatch == nil {
 		m.stopwatch = marker.NewStopwatch(m.uptime)
 	}
-	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: replica.NewDecoder(keyed.Key{})}
+	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: propose.NewDecoder(keyed.Key{})}
 	p.settings = replica.Settings{
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas,

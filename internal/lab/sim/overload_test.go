@@ -12,7 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -97,7 +97,7 @@ func (d frontEnd) openSource(hear func(submit.Pack)) line {
 		}
 	}
 	p := d.machines[1].process
-	source := &replica.Source{Deliver: func(replies submit.Pack) {
+	source := &propose.Source{Deliver: func(replies submit.Pack) {
 		replies = bytes.Clone(replies)
 		d.after(0, func() { hear(replies) })
 	}}

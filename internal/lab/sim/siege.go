@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/hostile"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -130,7 +130,7 @@ func (w *world) submitRaw(m *machine, commands []command.Command, done func([]co
 			done(replies)
 		}
 	}
-	source := &replica.Source{Deliver: func(pack submit.Pack) {
+	source := &propose.Source{Deliver: func(pack submit.Pack) {
 		for _, reply, rest, ok := pack.Next(); ok; _, reply, rest, ok = rest.Next() {
 			replies = append(replies, bytes.Clone(reply))
 		}

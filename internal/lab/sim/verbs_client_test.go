@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -59,7 +59,7 @@ func (s *story) pipeline(words []string) {
 // sendCopy reads "b of a via 2". The judge does not count a copy as a request.
 func (s *story) sendCopy(words []string) {
 	r, p := &request{command: s.named[words[2]].command, sentAt: s.now}, s.one(words[4]).process
-	source := &replica.Source{Deliver: func(replies submit.Pack) {
+	source := &propose.Source{Deliver: func(replies submit.Pack) {
 		_, reply, _, _ := replies.Next()
 		r.reply, r.answeredAt = bytes.Clone(reply), s.now
 	}}

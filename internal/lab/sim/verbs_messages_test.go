@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 )
 
 // A transcript is what the replicas have sent to each other, and to their clients.
@@ -38,7 +39,7 @@ type utterance struct {
 func (s *story) watch([]string) {
 	t := &transcript{routes: map[utterance][]hop{}, answered: map[string]bool{}, repeated: map[hop]map[string]bool{}}
 	t.narrator = paxos.NewNarrator(s.coordinator().process.node.Status().Base, s.nameOf)
-	decoder := replica.NewDecoder(keyed.Key{})
+	decoder := propose.NewDecoder(keyed.Key{})
 	s.tap = func(from, to int, data []byte) {
 		if frame := must(replica.ParseFrame(bytes.Clone(data), decoder, format.Supported)).Protocol(); frame != nil {
 			t.note(s, hop{from, to}, t.narrator.Describe(frame))

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
@@ -84,7 +84,7 @@ func newReplay(b *testing.B, name string) *replay {
 	spec.ScaleKeys(*replayScale)
 	r := &replay{
 		b: b, source: NewSource(spec, "replay"), perSecond: int(300_000 * *replayScale), now: 1_800_000_000 * command.Second,
-		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()), keys: paxos.NewKeys(keyed.Random()),
+		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: propose.NewDecoder(keyed.Random()), keys: paxos.NewKeys(keyed.Random()),
 	}
 	m := quota.NewMachine(quota.Config{
 		Chunks: bounds.Chunks, OffHeap: true, FeedBytes: *replayFeed, MaxMemoryBytes: fixedBytes + int64(*replayScale**replayGiB*(1<<30)),

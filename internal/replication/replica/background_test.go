@@ -24,7 +24,7 @@ func (e *queueEnv) Go(_ Worker, work, done func()) {
 // After a failed sync nobody knows what the disk holds, and bundles may be queued behind it.
 func TestNoDiskWorkFollowsAFailure(t *testing.T) {
 	env, failure := &queueEnv{}, errors.New("a failed sync")
-	n := newNode(Settings{Handover: &Handover{}}, env)
+	n := newNode(Settings{Totals: &Totals{}, Handover: &Handover{}}, env)
 	n.background(StateWorker, func() error { return failure }, nil)
 	n.background(StateWorker, func() error { t.Error("later work ran"); return nil }, nil)
 	for _, job := range env.jobs {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -27,16 +26,13 @@ func TestAStartLeavesRoomForSessions(t *testing.T) {
 
 func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
 	t.Parallel()
-	n, large := newLockstep(t, 3, nil).nodes[0], manyKeys(strings.Repeat("k", 50), 1000)
+	n := newLockstep(t, 3, nil).nodes[0]
 	small, _ := bounds.Plan(bounds.MinDiskBytes, bounds.MinMemoryBytes, 3)
 	n.beacons.Rooms.Assume(2, small.Machine.Room())
 	n.followRooms()
-	for u := &n.intake.unsettled; u.bytes <= small.LaneAddedBytes; u.bytes += quota.MaxAddedBytes(large.Decoded()) {
-		if _, held := u.holdBack(large.Decoded()); held {
-			return
-		}
+	if limit := n.path.Backlog().LaneLimitBytes; limit == 0 || limit > small.LaneAddedBytes {
+		t.Errorf("it may add %d bytes, where %d fit", limit, small.LaneAddedBytes)
 	}
-	t.Errorf("it may add over %d bytes", small.LaneAddedBytes)
 }
 
 const valueBytes = 30_000

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -20,7 +21,7 @@ func lowerAfterABurst(t *testing.T, kind command.Kind, wantKeys int64) (refusal 
 		burst = burst.Append(uint64(i), command.Op{Kind: kind, Key: fmt.Appendf(nil, "%200d", i), N: 1}.Append(nil))
 	}
 	burst = burst.Append(200, command.Op{Kind: command.KindSet, Key: []byte("last"), N: 1}.Append(nil))
-	s.nodes[0].Submit(&Source{Deliver: func(submit.Pack) {}}, burst, submit.Terms{})
+	s.nodes[0].Submit(&propose.Source{Deliver: func(submit.Pack) {}}, burst, submit.Terms{})
 	s.wait(time.Second)
 	old := s.nodes[0].Settings
 	lowered := old

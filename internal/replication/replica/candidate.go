@@ -118,7 +118,7 @@ func (n *Node) prepareFor(plan roster.Roster) {
 		return
 	}
 	n.trace.Print("changed its plan")
-	c.plan, c.sharedAt, n.untied = plan, n.flights.newest, true
+	c.plan, c.sharedAt, n.untied = plan, n.path.LastPosition(), true
 	n.shareAdmission(max(n.Protocol.Replicas, len(plan.Members)))
 	n.tendLinks()
 }

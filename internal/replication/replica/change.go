@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -50,7 +51,7 @@ func (c *Change) Advance(n *Node) error {
 		c.proposer = nil
 		return fmt.Errorf("%w by this request, since another has made them %s", ErrUnchanged, strings.Join(voters.Addresses(), ","))
 	case !n.seat.votes():
-		return ErrFollower
+		return propose.ErrFollower
 	case n.paxos.Format() != 0 && n.paxos.Format() < follow.LeastFormat:
 		return fmt.Errorf("a change of members needs format %d: finish the upgrade with 'tallyhouse activate'; %w", follow.LeastFormat, ErrUnchanged)
 	case n.Ownership().Splitting():

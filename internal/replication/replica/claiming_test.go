@@ -14,9 +14,9 @@ import (
 
 // strand cuts a replica off just after it has proposed a large command.
 func (s *smallShares) strand(replica, keys int) {
-	flights := s.nodes[replica].flights
+	path := s.nodes[replica].path
 	s.send(replica, "large", 0, manyKeys(fmt.Sprintf("a:large:%d:", replica), keys))
-	for len(flights.byPosition) == 0 {
+	for path.Backlog().Batches == 0 {
 		if s.step(); s.unanswered == 0 {
 			s.Fatalf("the command to be stranded got %v", s.replies)
 		}
@@ -76,7 +76,7 @@ func TestTheRoomOfReplicasThatAreCutOffIsKeptUntilTheirClaimsEnd(t *testing.T) {
 			for _, replica := range s.cutOff {
 				s.send(replica, "large", 0, manyKeys(fmt.Sprintf("a:large:%d:", replica), 60))
 			}
-			if s.wait(away); len(s.nodes[3].flights.byPosition) == 0 || len(s.nodes[4].flights.byPosition) == 0 {
+			if s.wait(away); s.nodes[3].path.Backlog().Batches == 0 || s.nodes[4].path.Backlog().Batches == 0 {
 				t.Fatal("no command is held up")
 			}
 			if got := s.fill(0); got != refusal {
@@ -174,7 +174,7 @@ func TestAnIdleTenantLeavesNoClaims(t *testing.T) {
 	s.wait(3 * time.Second)
 	applied := s.nodes[0].Totals.applied
 	s.wait(3 * time.Second)
-	if n := s.nodes[1]; n.Totals.applied != applied || n.intake.admission.MayClaim(n.executor.Summary()) {
+	if n := s.nodes[1]; n.Totals.applied != applied || n.path.Admission().MayClaim(n.executor.Summary()) {
 		t.Errorf("%d more commands were applied", n.Totals.applied-applied)
 	}
 }

@@ -43,8 +43,8 @@ func (n voter) describe(s *Status) {
 	}
 	state, machine := n.paxos.State(), n.executor.Summary()
 	s.Incarnation, s.Coordinator = state.Incarnation.Count(), state.Coordinator
-	s.Fullness, s.RefusesNewSessions = n.intake.admission.Fullness(*machine), n.intake.admission.RefusesNewSessions(*machine)
-	describeTenants(s, n.intake.admission, machine)
+	s.Fullness, s.RefusesNewSessions = n.path.Admission().Fullness(*machine), n.path.Admission().RefusesNewSessions(*machine)
+	describeTenants(s, n.path.Admission(), machine)
 	s.ClockOffsetSeconds = time.Duration(n.Stamp() - n.env.Wall()).Seconds()
 	if s.CatchUp = n.reporter.progress(); s.CatchUp == nil {
 		s.Role = RoleVoter

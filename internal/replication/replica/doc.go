@@ -18,7 +18,7 @@
 //
 //	life        life.go      what all share: the time, the standing, background work, the end
 //	sender      frame.go     frames for the peers
-//	clients     clients.go   the queue of commands, and the delivery of replies
+//	path        propose/     from the queue of commands into batches, and their replies back
 //
 // The holding (holding.go) keeps a copy of the state, whoever the members are:
 //
@@ -33,9 +33,6 @@
 //
 // The rest depends on the Node's role (role.go). A follower is in follower.go, and its promotion in standby.go. A voter has these:
 //
-//	flights     flight.go    this replica's proposed batches, and who waits for them
-//	lookups     lookups.go   commands that wait for a look at their keys, near a bound or a share
-//	intake      intake.go    from the queue into batches; waiting.go and claiming.go get them room in tenants' shares
 //	referee     digest.go    whether the state is the same as the peers', and what follows if not
 //	donor       donate.go    serving peers that are catching up, and its followers.go
 //	readiness   ready.go     why writes cannot succeed, when they cannot
@@ -47,10 +44,10 @@
 //
 // Beside them stand a paxos.Node, an executor.Executor and a beacon.Exchange. A command goes
 //
-//	clients ─▶ intake ─▶ paxos ─▶ applier ─▶ executor ─▶ flights ─▶ clients
-//	                      │ ▲
-//	                      ▼ │
-//	              logWriter, and the peers
+//	source ─▶ path ──▶ paxos ─▶ applier ─▶ executor ─▶ path ─▶ source
+//	                    │ ▲
+//	                    ▼ │
+//	            logWriter, and the peers
 //
 // standing.go says what a Node can hold, package bounds how --max-disk and --max-memory are
 // shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade,

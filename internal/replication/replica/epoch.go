@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"math"
 	"strings"
 	"time"
 
@@ -47,9 +46,10 @@ func (n *Node) enter(cover paxos.Cover, cut func()) {
 	}
 	cut()
 	if n.excusedUntil = 0; verdict == rejoin.Seeded {
-		n.flights.lane, n.excusedUntil = n.paxos.ProposeAgain(left), n.now+n.Protocol.Timeouts.Outage()
+		n.path.MoveLane(n.paxos.ProposeAgain(left))
+		n.excusedUntil = n.now + n.Protocol.Timeouts.Outage()
 	} else {
-		n.closeLane(left)
+		n.path.CloseLane(left)
 	}
 	n.meetNewPeers()
 }
@@ -85,24 +85,6 @@ func (n *Node) reckon() (cluster command.Time, at time.Duration, known bool) {
 	return cluster, at, known
 }
 
-// closeLane refuses the commands that a Stop has left out. None of them can run any more.
-func (n *Node) closeLane(left []paxos.Chosen) {
-	for _, c := range left {
-		if f := n.flights.of(c.Batch); f != nil && c.Commands != (paxos.Bits{}) {
-			n.trace.Print("refused what a Stop had left out")
-			var replies []command.Reply
-			for range c.Commands.All() {
-				replies = append(replies, replyFollowing)
-			}
-			n.flights.answer(f, c.Commands, replies, false)
-		}
-	}
-	n.flights.oldest, n.flights.newest = 0, 0
-	n.intake.unsettled.settle(math.MaxUint64)
-	n.intake.settleClaims(math.MaxUint64)
-	n.intake.claiming = claiming{}
-}
-
 // meetNewPeers drops what the parts know of the old voters, whose ids are now others'.
 func (n *Node) meetNewPeers() {
 	for id := range paxos.MaxReplicas {
@@ -111,8 +93,8 @@ func (n *Node) meetNewPeers() {
 	}
 	n.detours, n.toldOfCopy, n.muster, n.candidate = detours{}, 0, nil, candidate{early: n.candidate.early}
 	n.shareAdmission(n.Protocol.Replicas)
-	n.assumeRooms(label.Rooms{}, cmp.Or(n.intake.machineRoom, n.scout.watch.Room(), n.Bounds.Machine.Room()))
-	n.intake.confine()
+	n.assumeRooms(label.Rooms{}, cmp.Or(n.path.MachineRoom(), n.scout.watch.Room(), n.Bounds.Machine.Room()))
+	n.path.Confine(n.seat.voters.Epoch)
 	n.place.publish()
 	if n.standing != replaying {
 		n.Log.Info("the voters have changed", "epoch", n.seat.voters.Epoch, "voters", strings.Join(n.seat.voters.Addresses(), ","), "id", n.seat.id)
@@ -124,7 +106,7 @@ func (n *Node) meetNewPeers() {
 
 // shareAdmission leaves this replica its part of the room that so many proposers give out.
 func (n *Node) shareAdmission(proposers int) {
-	n.intake.admission.Among(n.Protocol.ID, proposers)
+	n.path.Admission().Among(n.Protocol.ID, proposers)
 	n.executor.Do(func(m *quota.Machine) { m.SetProposers(proposers) }, nil)
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,9 +11,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
-
-// ErrFollower is the answer to whatever only a voter can do.
-var ErrFollower = errors.New("this is a follower, whose copy may be out of date: ask a voter")
 
 // follower is the role of a Node that only keeps a copy. Package follow describes it.
 type follower struct {
@@ -45,8 +41,8 @@ func (f *follower) await() {
 
 func (f *follower) work() (next time.Duration) {
 	f.barriers.cutBetween()
-	f.clients.tend(f.refusal(), false)
-	f.intake.tendLookups(f.refusal())
+	f.path.TendQueue(f.refusal(), false)
+	f.path.TendSetAside(f.refusal())
 	more := f.fetcher.advance()
 	more = f.applier.learnOrdered() || more
 	if f.role != f {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/digest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 )
 
@@ -44,7 +45,7 @@ func sampleFrames() [][]byte {
 
 func FuzzParseFrame(f *testing.F) {
 	for _, data := range sampleFrames() {
-		if _, err := ParseFrame(data, NewDecoder(keyed.Key{}), format.Supported); err != nil {
+		if _, err := ParseFrame(data, propose.NewDecoder(keyed.Key{}), format.Supported); err != nil {
 			f.Fatalf("the sample of kind %d: %v", data[0], err)
 		}
 		f.Add(data)
@@ -52,7 +53,7 @@ func FuzzParseFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		frame, err := ParseFrame(data, NewDecoder(keyed.Key{}), format.Supported)
+		frame, err := ParseFrame(data, propose.NewDecoder(keyed.Key{}), format.Supported)
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > 256*uint64(len(data))+1<<20 {
 			t.Fatalf("%d bytes of input took %d bytes of memory", len(data), used)
@@ -66,7 +67,7 @@ func FuzzParseFrame(f *testing.F) {
 		if frame.body == nil {
 			return // nobody can tell where a frame of an unknown format ends
 		}
-		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), NewDecoder(keyed.Key{}), format.Supported); err == nil {
+		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), propose.NewDecoder(keyed.Key{}), format.Supported); err == nil {
 			t.Fatal("a frame was accepted with a byte too many")
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -14,7 +15,7 @@ func TestOneUsersLongReadsThroughAnEdgeLeaveRoomForAnothers(t *testing.T) {
 	c := newLockstep(t, 1, nil)
 	node, refused := c.nodes[0], map[string]int{}
 	users, due := []string{"mallory", "ann"}, [2]int{} // by tag
-	edge := &Source{Deliver: func(replies submit.Pack) {
+	edge := &propose.Source{Deliver: func(replies submit.Pack) {
 		for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 			if due[tag]--; bytes.Equal(reply, command.RunnerBusy) {
 				refused[users[tag]]++

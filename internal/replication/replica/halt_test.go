@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog/tracelogtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -38,7 +39,7 @@ func TestASalvageNamesACommandThatPanicsAndCanLeaveItOut(t *testing.T) {
 	set := func(key string) command.Command {
 		return command.Op{Kind: command.KindSet, Key: []byte(key), N: 1}.Append(nil)
 	}
-	n.Submit(&Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(0, set("before")).Append(1, set("poison")).Append(2, set("after")), submit.Terms{})
+	n.Submit(&propose.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(0, set("before")).Append(1, set("poison")).Append(2, set("after")), submit.Terms{})
 	s.wait(100 * time.Millisecond)
 	salvage := func(skip ...string) (*disktest.Memory, error) {
 		copied := n.Folder.(*disktest.Memory).Clone()

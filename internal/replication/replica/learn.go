@@ -21,7 +21,7 @@ import (
 const learnCommands = 4096
 
 // applier gives the executor what the protocol has chosen, in the order in which it was
-// learned, and as fast as there is room. Replies to this replica's own commands go to the flights.
+// learned, and as fast as there is room. Replies to this replica's own commands go to the answerer.
 type applier struct {
 	*life
 	paxos    *paxos.Node
@@ -29,9 +29,10 @@ type applier struct {
 	beacons  *beacon.Exchange
 	saved    *savedState
 	room     *room
-	flights  *flights
 	barriers *barriers
 	place    *place
+	// answerer returns nil for a batch that is not this replica's own.
+	answerer func(b *paxos.Batch, commands paxos.Bits, fast bool) func([]command.Reply)
 	// enter begins the next epoch: see epoch.go.
 	enter func(cover paxos.Cover, cut func())
 
@@ -145,10 +146,7 @@ func (a *applier) queue(c paxos.Chosen, fast bool) {
 	}
 	a.Totals.applied += uint64(len(a.commands))
 	a.samples.offer(a.commands)
-	var answer func([]command.Reply)
-	if f := a.flights.of(b); f != nil {
-		answer = func(replies []command.Reply) { a.flights.answer(f, commands, replies, fast) }
-	}
+	answer := a.answerer(b, commands, fast)
 	a.executor.Apply(a.commands, changeBytes, quota.Timing{Stamp: command.Time(b.Stamp), Delay: command.Time(c.Time - b.Stamp), Perishable: b.Perishable}, answer)
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
@@ -42,8 +43,8 @@ func set(key string, n int64) command.Command {
 	return command.Op{Kind: command.KindSet, Key: []byte(key), N: n}.Append(nil)
 }
 
-func (c *neighbours) connect() *Source {
-	return &Source{Deliver: func(replies submit.Pack) {
+func (c *neighbours) connect() *propose.Source {
+	return &propose.Source{Deliver: func(replies submit.Pack) {
 		for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 			if _, twice := c.replies[c.names[tag]]; twice {
 				c.Errorf("%s is answered twice", c.names[tag])
@@ -53,7 +54,7 @@ func (c *neighbours) connect() *Source {
 	}}
 }
 
-func (c *neighbours) send(source *Source, terms submit.Terms, name string, cmd command.Command) {
+func (c *neighbours) send(source *propose.Source, terms submit.Terms, name string, cmd command.Command) {
 	c.node.Submit(source, submit.Pack(nil).Append(uint64(len(c.names)), cmd), terms)
 	c.names = append(c.names, name)
 }
@@ -65,12 +66,7 @@ func (c *neighbours) run(steps int) {
 }
 
 // proposed counts the commands that have been sent to the acceptors and are not applied yet, but for the first.
-func (c *neighbours) proposed() (commands int) {
-	for _, f := range c.node.flights.byPosition {
-		commands += f.unapplied
-	}
-	return commands - 1
-}
+func (c *neighbours) proposed() int { return c.node.path.Backlog().Unapplied - 1 }
 
 // finish lets the executor go on, and checks how each named reply starts.
 func (c *neighbours) finish(want map[string]string) {
@@ -82,8 +78,8 @@ func (c *neighbours) finish(want map[string]string) {
 			c.Errorf("%s got %q, and not %q", name, got, start)
 		}
 	}
-	if l := c.node.lookups; l.bytes != 0 || len(l.ahead) > 0 || l.queue.InFlight() != 0 || c.node.Waiting() {
-		c.Errorf("%d bytes of %d sources are left aside, and %d is in flight", l.bytes, len(l.ahead), l.queue.InFlight())
+	if l := c.node.path.Backlog(); l.SetAsideBytes != 0 || l.BehindLookups > 0 || l.CostInFlight != 0 || c.node.Waiting() {
+		c.Errorf("%d bytes of %d sources are left aside, and %d is in flight", l.SetAsideBytes, l.BehindLookups, l.CostInFlight)
 	}
 }
 
@@ -95,7 +91,7 @@ func TestATenantAtItsLimitHoldsUpNobodyElse(t *testing.T) {
 			rival, neighbour, number := c.connect(), c.connect(), uint64(0)
 			session := command.NewSessionID(c.node.Stamp(), 1)
 			want := map[string]string{}
-			send := func(source *Source, key, reply string) {
+			send := func(source *propose.Source, key, reply string) {
 				number++
 				name, cmd := fmt.Sprint(key, " as number ", number), set(key, 2)
 				if want[name] = reply; throughAnEdge { // on one connection
@@ -107,7 +103,7 @@ func TestATenantAtItsLimitHoldsUpNobodyElse(t *testing.T) {
 				send(rival, fmt.Sprint("rival:", i), "OOM")
 				send(rival, "rival:old", "OK")
 				send(neighbour, fmt.Sprint("neighbour:", i), "OK")
-				if c.step(); c.proposed() != i+1 || c.node.intake.awaitsMachine {
+				if c.step(); c.proposed() != i+1 || c.node.path.AwaitsMachine() {
 					t.Fatalf("%d of the neighbour's %d commands have been proposed", c.proposed(), i+1)
 				}
 			}
@@ -132,23 +128,23 @@ func TestAConnectionsCommandsStayBehindOneThatIsSetAside(t *testing.T) {
 
 func TestACommandThatIsSetAsideDoesNotRunOnceNobodyWaits(t *testing.T) {
 	t.Parallel()
-	for name, happen := range map[string]func(*neighbours, *Source){
-		"TRYAGAIN": func(c *neighbours, _ *Source) { c.run(600) },
-		"LOADING":  func(c *neighbours, _ *Source) { c.node.Drain() },
-		"":         func(c *neighbours, source *Source) { c.node.CloseSource(source) },
+	for name, happen := range map[string]func(*neighbours, *propose.Source){
+		"TRYAGAIN": func(c *neighbours, _ *propose.Source) { c.run(600) },
+		"LOADING":  func(c *neighbours, _ *propose.Source) { c.node.Drain() },
+		"":         func(c *neighbours, source *propose.Source) { c.node.CloseSource(source) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newNeighbours(t)
 			source, want := c.connect(), map[string]string{"set": name}
 			c.send(source, submit.Terms{Timeout: 50 * time.Millisecond}, "set", set("rival:old", 50))
-			if c.step(); c.node.lookups.bytes == 0 {
+			if c.step(); c.node.path.Backlog().SetAsideBytes == 0 {
 				t.Fatal("it was not set aside")
 			}
 			if happen(c, source); name == "" {
 				want = nil
 			}
 			c.finish(want)
-			if ran := c.node.Totals.fast + c.node.Totals.classic; ran != 2 {
+			if ran := c.node.Totals.path.Fast + c.node.Totals.path.Classic; ran != 2 {
 				t.Errorf("%d commands have run", ran)
 			}
 		})
@@ -166,7 +162,7 @@ func TestWhatIsSetAsideStaysInsideItsMemory(t *testing.T) {
 		want[key] = "OOM"
 	}
 	c.run(10)
-	if bytes, most := c.node.lookups.bytes, c.node.Bounds.LookupBytes(); bytes > most || bytes < most/2 {
+	if bytes, most := c.node.path.Backlog().SetAsideBytes, c.node.Bounds.LookupBytes(); bytes > most || bytes < most/2 {
 		t.Errorf("%d bytes are set aside, and there is room for %d", bytes, most)
 	}
 	c.finish(want)

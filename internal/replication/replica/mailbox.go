@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -29,7 +31,7 @@ type mail struct {
 	// The submissions' commands lie end to end.
 	submissions []submission
 	commands    submit.Pack
-	closed      []*Source
+	closed      []*propose.Source
 }
 
 // postedFrame has no frame if it stands for the loss of the peer's connections.
@@ -39,7 +41,7 @@ type postedFrame struct {
 }
 
 type submission struct {
-	source   *Source
+	source   *propose.Source
 	end      int
 	terms    submit.Terms
 	postedAt time.Time
@@ -84,7 +86,7 @@ type refusal struct{}
 
 // postCommands needs no limit of its own: front ends limit what each
 // connection has unanswered.
-func (m *mailbox) postCommands(p *Source, commands submit.Pack, terms submit.Terms) {
+func (m *mailbox) postCommands(p *propose.Source, commands submit.Pack, terms submit.Terms) {
 	now := time.Now()
 	m.mu.Lock()
 	m.mail.commands = append(m.mail.commands, commands...)
@@ -97,7 +99,7 @@ func (m *mailbox) postCommands(p *Source, commands submit.Pack, terms submit.Ter
 }
 
 // postClosed does not wake the loop, since nobody waits for it.
-func (m *mailbox) postClosed(p *Source) {
+func (m *mailbox) postClosed(p *propose.Source) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.closed {
@@ -130,7 +132,7 @@ func (m *mailbox) close() {
 }
 
 func (m *mailbox) discard() {
-	m.mail.refuseCommands(replyDraining)
+	m.mail.RefuseCommands(propose.Refusal(health.Stopping))
 	m.mail.reset()
 }
 
@@ -157,13 +159,18 @@ func (m *mail) handTo(n *Node) {
 			n.Receive(f.from, f.frame)
 		}
 	}
-	m.eachSubmission(n.Submit)
+	m.EachSubmission(n.Submit)
+	m.EachClosed(n.CloseSource)
+}
+
+// EachClosed gives the sources that have been closed.
+func (m *mail) EachClosed(take func(*propose.Source)) {
 	for _, p := range m.closed {
-		n.CloseSource(p)
+		take(p)
 	}
 }
 
-func (m *mail) eachSubmission(take func(*Source, submit.Pack, submit.Terms)) {
+func (m *mail) EachSubmission(take func(*propose.Source, submit.Pack, submit.Terms)) {
 	from := 0
 	for _, s := range m.submissions {
 		take(s.source, m.commands[from:s.end], s.terms.After(time.Since(s.postedAt)))
@@ -183,7 +190,7 @@ func (m *mail) keepHistory(h *catchup.HistoryReader, known format.Number, now ti
 	}
 }
 
-func (m *mail) refuseCommands(refusal command.Reply) {
+func (m *mail) RefuseCommands(refusal command.Reply) {
 	from := 0
 	for _, s := range m.submissions {
 		var replies submit.Pack

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
@@ -97,7 +98,7 @@ func (s *Settings) complete() {
 	}
 	s.trace = tracelog.New(s.Log)
 	s.Protocol.Trace = s.trace
-	s.Protocol.Commands = new(quotaCommands)
+	s.Protocol.Commands = new(propose.Conflicts)
 	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
 	s.Protocol.FoundingFormat = cmp.Or(s.Protocol.FoundingFormat, s.Formats.Newest)
 }

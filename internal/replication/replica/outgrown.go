@@ -26,7 +26,7 @@ func (n *Node) followRooms() {
 		known[id] = n.beacons.Rooms.Known(id)
 	}
 	n.label.NoteRooms(known)
-	n.intake.confine()
+	n.path.Confine(n.seat.voters.Epoch)
 }
 
 // stopIfOutgrown ends a replica that is given more keys than its bounds hold. Among equal bounds

@@ -3,34 +3,38 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 func TestCommandsGatherOnlyBehindABatchThatIsUnanswered(t *testing.T) {
 	t.Parallel()
-	c := newLockstep(t, 5, nil)
-	n, source := c.nodes[1], &Source{Deliver: func(submit.Pack) {}}
-	n.BatchPace = timeouts.BatchPace
+	const pace = 20 * time.Millisecond // longer than the first command takes
+	c := newLockstepWith(t, 5, func(s *Settings) { s.BatchPace = pace })
+	n, source := c.nodes[1], &propose.Source{Deliver: func(submit.Pack) {}}
 	send := func(i int) (waits bool) {
 		n.Submit(source, submit.Pack(nil).Append(uint64(i), command.Op{Kind: command.KindIncrBy, Key: fmt.Append(nil, i), N: 1}.Append(nil)), submit.Terms{})
 		n.Turn()
-		return n.clients.queue.Len() > 0
+		return n.path.Backlog().Queued > 0
 	}
-	for send(0); n.clients.queue.Len() > 0 || n.Waiting(); {
+	began := c.now
+	for send(0); n.path.Backlog().Queued > 0 || n.Waiting(); {
 		c.step()
 	}
-	n.intake.proposedAt = c.now // however quick the answer was
+	if c.now-began >= pace {
+		t.Fatal("the pace has passed, so nothing would wait for it")
+	}
 	if send(1) || !send(2) {
 		t.Fatal("the first must go at once, and the second wait for more")
 	}
 	c.holdsMachine = true
-	for until := c.now + n.BatchPace; c.now < until; {
+	for until := c.now + pace; c.now < until; {
 		c.step()
 	}
-	if n.clients.queue.Len() > 0 {
+	if n.path.Backlog().Queued > 0 {
 		t.Error("it waited for the answer, and not just for the pace")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 )
 
 // readiness says whether a write can succeed here now, and if not, why. It goes by
@@ -18,8 +19,7 @@ type readiness struct {
 	log      *logWriter
 	saved    *savedState
 	room     *room
-	flights  *flights
-	intake   *intake
+	path     *propose.Path
 	barriers *barriers
 	referee  *referee
 
@@ -43,10 +43,10 @@ func (r *readiness) watch() {
 		r.syncedAt = r.now
 	}
 	// An obstacle is a reason of its own, and a stall is counted from its end.
-	if r.Totals.answered() != r.answered || r.idleAndAble() || r.obstacle() != health.None {
+	if r.Totals.path.Answered() != r.answered || r.idleAndAble() || r.obstacle() != health.None {
 		r.workedAt = r.now
 	}
-	r.answered, r.syncs = r.Totals.answered(), r.Totals.syncs
+	r.answered, r.syncs = r.Totals.path.Answered(), r.Totals.syncs
 }
 
 // rest stands in for watch on a follower, which would otherwise seem stalled as it becomes a voter.
@@ -55,7 +55,7 @@ func (r *readiness) rest() { r.workedAt, r.syncedAt = r.now, r.now }
 // idleAndAble lets the routine barriers stand in for writes when there are none,
 // so that a replica whose clients have left can still tell how it is.
 func (r *readiness) idleAndAble() bool {
-	return r.flights.awaited == 0 && r.now-r.barriers.passedAt < 2*r.BarrierEvery && r.intake.mayPropose()
+	return !r.path.AwaitsBatches() && r.now-r.barriers.passedAt < 2*r.BarrierEvery && r.path.MayPropose()
 }
 
 // obstacle returns why every new command is refused now, if it is.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -18,7 +19,7 @@ const hourMs = 3_600_000
 
 // ask returns the whole of a command's reply.
 func (s *smallShares) ask(replica int, cmd command.Command) (reply string) {
-	source := &Source{Deliver: func(replies submit.Pack) {
+	source := &propose.Source{Deliver: func(replies submit.Pack) {
 		_, r, _, _ := replies.Next()
 		reply = command.Reply(r).String()
 	}}
@@ -34,7 +35,7 @@ func (s *smallShares) readmit(change func(*quota.Config)) {
 		config := n.Bounds.Machine
 		change(&config)
 		m := quota.NewMachine(config)
-		*n.intake.admission = *m.NewAdmission(n.Protocol.ID, len(s.nodes))
+		*n.path.Admission() = *m.NewAdmission(n.Protocol.ID, len(s.nodes))
 		m.Close()
 	}
 }
@@ -67,7 +68,7 @@ func TestARepeatGetsItsFirstReplyWhereNothingNewIsTaken(t *testing.T) {
 		"a bound": func(s *smallShares) {
 			s.readmit(func(*quota.Config) {})
 			for _, n := range s.nodes {
-				n.intake.admission.Confine(quota.Footprint{MemoryBytes: 1 << 30, SnapshotBytes: 16 * kib})
+				n.path.Admission().Confine(quota.Footprint{MemoryBytes: 1 << 30, SnapshotBytes: 16 * kib})
 			}
 		},
 		"the lives": func(s *smallShares) {

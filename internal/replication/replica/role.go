@@ -40,11 +40,11 @@ func (n voter) await() {
 }
 
 func (n voter) windDown() {
-	n.flights.giveUpBefore(never)
-	n.intake.tendLookups(n.obstacle())
+	n.path.GiveUpBefore(never)
+	n.path.TendSetAside(n.obstacle())
 }
 
-func (n voter) awaitsMachine() bool { return n.intake.awaitsMachine }
+func (n voter) awaitsMachine() bool { return n.path.AwaitsMachine() }
 
 func (n voter) resign() {
 	if !n.lone() {

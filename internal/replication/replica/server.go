@@ -31,6 +31,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/peer"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
@@ -165,7 +166,7 @@ func Start(c Config) (*Server, error) {
 	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(paxos.MaxReplicas)
 	s.takeScript, s.election = c.HearScript, c.ElectionTimeout
 	s.presence.Store(new(submit.Presence))
-	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
+	s.decoders.New = func() any { return propose.NewDecoder(settings.Protocol.HashKey) }
 	found := c.peekAtLabel()
 	id, _ := found.Role()
 	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, func() bool { return settings.Handover.Duties().Lone() }); err != nil {
@@ -391,8 +392,8 @@ func (s *Server) run() {
 		s.err = err
 	}
 	s.notReady.Store(health.Stopping)
-	s.settings.Handover.loaders.giveUp()
-	s.settings.Handover.loaders.tendWithoutNode(new(mail), s.env.Now())
+	s.settings.Handover.path.GiveUpLoaders()
+	s.settings.Handover.path.TendWithoutPath(new(mail), s.env.Now())
 	s.mailbox.close()
 	s.env.close()
 	s.unlock()
@@ -415,7 +416,7 @@ func (s *Server) meanwhile(work func()) {
 			return 0, false
 		}
 		s.mailbox.collectWithoutNode(&mail)
-		s.settings.Handover.loaders.tendWithoutNode(&mail, s.env.Now())
+		s.settings.Handover.path.TendWithoutPath(&mail, s.env.Now())
 		mail.keepHistory(history, s.settings.Handover.format.Get(), s.env.Now())
 		return timeouts.DefaultDeadline, true // a loader's wait may end meanwhile
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -36,7 +37,7 @@ func (s *Server) OrdersWrites() bool { return true }
 
 type serverSource struct {
 	server *Server
-	source Source
+	source propose.Source
 	closed atomic.Bool
 }
 
@@ -49,7 +50,7 @@ func (p *serverSource) Submit(commands submit.Pack, terms submit.Terms) {
 }
 
 func (p *serverSource) Overloaded(within time.Duration) bool {
-	return p.source.source.Overloaded(within)
+	return p.source.Overloaded(within)
 }
 
 func (p *serverSource) Close() {
@@ -61,7 +62,7 @@ func (p *serverSource) Close() {
 // look runs f between two turns, if a voter with keys is running.
 func (s *Server) look(f func(*Node)) error {
 	if s.Follows() {
-		return ErrFollower
+		return propose.ErrFollower
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -193,7 +194,7 @@ func (s *Server) SetMembers(ctx context.Context, addresses []string, approve fun
 		switch waited := time.Since(began); {
 		case obstacle == nil:
 			return nil
-		case obstacle == ErrFollower:
+		case obstacle == propose.ErrFollower:
 			return fmt.Errorf("the process that was asked does not vote, so %w: ask another", ErrUnchanged)
 		case change.InDoubt() && waited < 2*timeouts.Muster && ctx.Err() == nil, waited < timeouts.Muster && ctx.Err() == nil:
 		case errors.Is(obstacle, errInForce):

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
@@ -111,10 +112,8 @@ type Handover struct {
 	history *catchup.HistoryReader
 	// format is the highest that is known to have been chosen. The replica may hold
 	// batches or bundles of it before its own base has got there.
-	format  format.Highest
-	loaders loaders
-	// leaps outlast a Node, as the commands that have waited through them do.
-	leaps clock.Leaps
+	format format.Highest
+	path   propose.Handover
 	// child is the name of the group that one of them has founded, though perhaps not durably.
 	child lineage.Name
 	// fences are the clusters that this one has replaced. The list only grows.

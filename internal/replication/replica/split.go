@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -57,7 +58,7 @@ func (a *Amendment) Advance(n *Node) error {
 	case version != a.From:
 		return errOtherVersion
 	case !n.seat.votes():
-		return ErrFollower
+		return propose.ErrFollower
 	case a.proposer == n && n.paxos.Settled() < a.position:
 		return errStepProposed
 	case !n.barriers.orderly() || !n.room.forBatch():

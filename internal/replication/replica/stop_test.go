@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -30,7 +31,7 @@ func TestABoundCanBeLoweredAfterABurstAndAStopInGoodOrder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := &smallShares{lockstep: newLockstep(t, c.replicas, nil)}
 			n := s.nodes[0]
-			n.Submit(&Source{Deliver: func(submit.Pack) {}}, largeBurst(), submit.Terms{})
+			n.Submit(&propose.Source{Deliver: func(submit.Pack) {}}, largeBurst(), submit.Terms{})
 			s.wait(time.Second)
 			s.cutOff = c.cutOff
 			for n.Drain(); !n.drained(); {
@@ -60,7 +61,7 @@ func TestABoundCanBeLoweredAfterABurstAndAStopInGoodOrder(t *testing.T) {
 func TestAStopOfAllAtOnceSavesABurst(t *testing.T) {
 	t.Parallel()
 	s := &smallShares{lockstep: newLockstep(t, 5, nil)}
-	n, source := s.nodes[0], &Source{Deliver: func(submit.Pack) {}}
+	n, source := s.nodes[0], &propose.Source{Deliver: func(submit.Pack) {}}
 	add := submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
 	n.Submit(source, largeBurst(), submit.Terms{})
 	s.wait(1200 * time.Millisecond)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
@@ -22,19 +21,6 @@ func (s *Settings) tenants() *tenant.Set {
 		return nil
 	}
 	return s.Tenants()
-}
-
-// tenantOf returns the name of the tenant of a command's first key, or nothing.
-func (s *Settings) tenantOf(cmd command.Command) string {
-	tenants := s.tenants()
-	for first := range cmd.Ops() {
-		_, name := command.SplitKey(first.Key)
-		if i := tenants.Of(name); i != tenant.None {
-			return tenants.All()[i].Name
-		}
-		break
-	}
-	return ""
 }
 
 func describeTenants(s *Status, admission *quota.Admission, machine *quota.Summary) {

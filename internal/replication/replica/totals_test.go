@@ -10,7 +10,7 @@ func TestTheSumOfLatenciesOutlastsADuration(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	var totals Totals
 	for range 3000 {
-		totals.latency.Observe(year)
+		totals.path.Latency.Observe(year)
 	}
 	var s Status
 	if totals.fill(&s); s.LatencySumMicros != 3000*uint64(year.Microseconds()) {

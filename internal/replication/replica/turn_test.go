@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -47,13 +48,19 @@ type lockstepEnv struct {
 	id int
 }
 
-func (e lockstepEnv) Now() time.Duration                    { return e.now }
-func (e lockstepEnv) Wall() command.Time                    { return command.Time(1_800_000_000*time.Second + e.now) }
-func (e lockstepEnv) BulkBytes(int) int                     { return 0 }
+func (e lockstepEnv) Now() time.Duration { return e.now }
+
+func (e lockstepEnv) Wall() command.Time { return command.Time(1_800_000_000*time.Second + e.now) }
+
+func (e lockstepEnv) BulkBytes(int) int { return 0 }
+
 func (e lockstepEnv) AtLowPriority(work func() error) error { return work() }
-func (lockstepEnv) Connect(Ties)                            {}
-func (lockstepEnv) Linked(int) bool                         { return true }
-func (lockstepEnv) GiveWay()                                {}
+
+func (lockstepEnv) Connect(Ties) {}
+
+func (lockstepEnv) Linked(int) bool { return true }
+
+func (lockstepEnv) GiveWay() {}
 
 func (lockstepEnv) Each(n int, work func(int) error) (err error) {
 	for i := 0; i < n && err == nil; i++ {
@@ -90,15 +97,20 @@ func newLockstep(t testing.TB, replicas int, tenants *tenant.Set) *lockstep {
 }
 
 func newLockstepIn(t testing.TB, founding format.Number, replicas int, tenants *tenant.Set) *lockstep {
-	c := &lockstep{TB: t, decoder: NewDecoder(keyed.Key{})}
+	return newLockstepWith(t, replicas, func(s *Settings) {
+		s.Protocol.FoundingFormat, s.Tenants = founding, func() *tenant.Set { return tenants }
+	})
+}
+
+func newLockstepWith(t testing.TB, replicas int, change func(*Settings)) *lockstep {
+	c := &lockstep{TB: t, decoder: propose.NewDecoder(keyed.Key{})}
 	for id := range replicas {
 		config := Config{ID: id, Peers: make([]string, replicas), MaxDiskBytes: 256 * mib, MaxMemoryBytes: 1024 * mib, Log: slog.New(slog.DiscardHandler)}
-		config.Tenants = func() *tenant.Set { return tenants }
 		s, err := config.settings()
 		c.check(err)
 		s.Folder, s.Protocol.HashKey, s.Protocol.Secret, s.Protocol.Rand = disktest.NewMemory(), keyed.Key{}, keyed.Key{}, rand.New(rand.NewPCG(uint64(id), 0))
-		s.Protocol.FoundingFormat = founding
 		s.BatchPace = 0 // its steps are the pace
+		change(&s)
 		c.check(Found(s.Folder, id, replicas, format.Supported.Oldest, uint64(id), s.Bounds.LogFileBytes))
 		n, err := Open(s, lockstepEnv{c, id})
 		c.check(err)
@@ -146,7 +158,7 @@ func BenchmarkBatch(b *testing.B) {
 				batch = batch.Append(uint64(i), command.Op{Kind: command.KindIncrBy, Key: fmt.Append(nil, "key", i), N: 1}.Append(nil))
 			}
 			var unanswered int
-			source := &Source{Deliver: func(replies submit.Pack) {
+			source := &propose.Source{Deliver: func(replies submit.Pack) {
 				for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
 					unanswered--
 					if command.Reply(reply).Code() != 0 {

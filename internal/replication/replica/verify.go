@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
@@ -122,7 +123,7 @@ func (n *Node) stopIfResumed() bool {
 	}
 	if generation := n.Generation(); generation != n.Handover.generation {
 		n.resumed, n.Handover.generation, n.Handover.vouched = true, generation, false
-		n.Handover.loaders.giveUp() // what waits may have run since the snapshot
+		n.Handover.path.GiveUpLoaders() // what waits may have run since the snapshot
 		n.trace.Print(tracelog.NewGeneration)
 		n.Log.Warn("this machine has been resumed from a snapshot, which counts as a reboot")
 		n.stop(ErrReopen)
@@ -158,7 +159,7 @@ func (n *Node) hearVacancy(from int, name lineage.Name) {
 // reports whether that was needed, and then the Node ends, so that the next starts verified.
 func (n *Node) Vouch() (needed bool, err error) {
 	if !n.seat.votes() {
-		return false, ErrFollower
+		return false, propose.ErrFollower
 	}
 	if n.standing == blank || n.err != nil {
 		return false, ErrLoading

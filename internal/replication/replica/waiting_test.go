@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -43,8 +44,8 @@ func newSmallSharesIn(t *testing.T, f format.Number) *smallShares {
 }
 
 // send is one connection's.
-func (s *smallShares) send(replica int, name string, timeout time.Duration, commands ...command.Command) *Source {
-	source := &Source{Deliver: func(replies submit.Pack) {
+func (s *smallShares) send(replica int, name string, timeout time.Duration, commands ...command.Command) *propose.Source {
+	source := &propose.Source{Deliver: func(replies submit.Pack) {
 		for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
 			outcome, _, _ := strings.Cut(command.Reply(reply).String(), " ")
 			s.replies, s.unanswered = append(s.replies, name+" "+outcome), s.unanswered-1
@@ -62,12 +63,12 @@ func (s *smallShares) finish() string {
 	for s.unanswered > 0 {
 		s.step()
 	}
-	for until := s.now + longestWait; s.now < until; {
+	for until := s.now + propose.LongestWait; s.now < until; {
 		s.step()
 	}
 	for _, n := range s.nodes {
-		if waiting := len(n.intake.waiting.leading); waiting+n.lookups.bytes != 0 {
-			s.Errorf("at replica %d, %d sources and %d bytes still wait", n.Protocol.ID, waiting, n.lookups.bytes)
+		if waiting := n.path.Backlog().BehindWaiting; waiting+n.path.Backlog().SetAsideBytes != 0 {
+			s.Errorf("at replica %d, %d sources and %d bytes still wait", n.Protocol.ID, waiting, n.path.Backlog().SetAsideBytes)
 		}
 	}
 	return strings.Join(s.replies, ", ")
@@ -99,7 +100,7 @@ func TestACommandThatWaitsForRoomKeepsItsPlaceAndHoldsUpNobodyElse(t *testing.T)
 		long := "a:" + strings.Repeat("x", 500) // few keys, so that the credit lets the next commands follow at once
 		increment := command.Op{Kind: command.KindIncrBy, Key: []byte(long + "0"), N: 1}.Append(nil)
 		source := s.send(0, "a", 0, manyKeys(long, 50), increment)
-		for len(s.nodes[0].intake.waiting.commands) == 0 {
+		for s.nodes[0].path.Backlog().Waiting == 0 {
 			s.step()
 		}
 		s.nodes[0].Submit(source, submit.Pack(nil).Append(2, increment), submit.Terms{})
@@ -144,5 +145,5 @@ func (s *smallShares) fill(replica int) (refusal string) {
 
 func (s *smallShares) usedBytes(replica int) int64 {
 	n := s.nodes[replica]
-	return n.intake.admission.Tenants(n.executor.Summary())[0].UsedBytes
+	return n.path.Admission().Tenants(n.executor.Summary())[0].UsedBytes
 }

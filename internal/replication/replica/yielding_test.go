@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -18,7 +19,7 @@ type hotKey struct {
 	*lockstep
 	terms    submit.Terms
 	numbered bool
-	writers  []*Source
+	writers  []*propose.Source
 	// sentAt is by tag. longest is the longest wait of an add.
 	sentAt   []time.Duration
 	answered int
@@ -28,7 +29,7 @@ type hotKey struct {
 func newHotKey(t *testing.T, terms submit.Terms, numbered bool) *hotKey {
 	h := &hotKey{lockstep: newLockstep(t, 3, nil), terms: terms, numbered: numbered}
 	for range h.nodes {
-		h.writers = append(h.writers, &Source{Deliver: h.hear})
+		h.writers = append(h.writers, &propose.Source{Deliver: h.hear})
 	}
 	for range 100 {
 		h.step()
@@ -58,7 +59,7 @@ func (h *hotKey) addSome(replica int, key string, amount int64) {
 
 // eval runs a script on the key while the adds go on, and then waits for them all.
 func (h *hotKey) eval(source string, readOnly bool) (reply string) {
-	caller := &Source{Deliver: func(replies submit.Pack) {
+	caller := &propose.Source{Deliver: func(replies submit.Pack) {
 		_, r, _, _ := replies.Next()
 		reply = command.Reply(r).String()
 	}}
@@ -95,8 +96,8 @@ func TestWritesToAHotKeyYieldToAScript(t *testing.T) {
 				t.Errorf("an add waited for %v, long after the script had its turn", h.longest)
 			}
 			for _, n := range h.nodes {
-				if n.lookups.bytes != 0 || n.intake.yielding.bytes != 0 {
-					t.Errorf("%d bytes are left aside", n.lookups.bytes)
+				if n.path.Backlog().SetAsideBytes != 0 || n.path.Backlog().YieldingBytes != 0 {
+					t.Errorf("%d bytes are left aside", n.path.Backlog().SetAsideBytes)
 				}
 			}
 		})
@@ -157,7 +158,7 @@ func TestReadersOfAHotKeySeeOneHistory(t *testing.T) {
 	var seen [][3]int64
 	read := func(replica int) {
 		least := h.answered
-		caller := &Source{Deliver: func(replies submit.Pack) {
+		caller := &propose.Source{Deliver: func(replies submit.Pack) {
 			_, reply, _, _ := replies.Next()
 			sum, _, _ := command.Reply(reply).CutInt()
 			counts := [3]int64{sum % digit, sum / digit % digit, sum / digit / digit}

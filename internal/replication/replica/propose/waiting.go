@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"slices"
@@ -15,9 +15,9 @@ import (
 const (
 	// waitingPoll is how often it is asked whether they may go on.
 	waitingPoll = time.Millisecond
-	// A command waits for longestWait and waitingTrips round trips at most. That outlasts a change of
+	// A command waits for LongestWait and waitingTrips round trips at most. That outlasts a change of
 	// coordinator, but not the claims of a replica that has died, which would hold up its connection for seconds.
-	longestWait  = 500 * time.Millisecond
+	LongestWait  = 500 * time.Millisecond
 	waitingTrips = 8
 )
 
@@ -49,7 +49,7 @@ func (w *waiting) due() time.Duration {
 
 // putsOff has the command that was judged last wait, if that may help, and there is room for it.
 func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
-	if d.Refusal == nil || !d.NeedsClaim || in.lookups.bytes > in.Bounds.LookupBytes()/2 {
+	if d.Refusal == nil || !d.NeedsClaim || in.lookups.bytes > in.bounds.LookupBytes()/2 {
 		return false
 	}
 	wait := in.admission.Wait()
@@ -61,12 +61,12 @@ func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
 
 // waitsUntil leaves a quarter of the caller's patience for the command itself.
 func (in *intake) waitsUntil(c *admit.Command) time.Duration {
-	deadline := in.queue.Extend(in.now, c.Source, c.Deadline)
+	deadline := in.queue.Extend(in.host.TurnTime(), c.Source, c.Deadline)
 	return deadline - min(deadline-c.ArrivedAt, time.Second)/4
 }
 
 func (in *intake) await(c *admit.Command, ticket quota.Ticket) *waitingCommand {
-	w := waitingCommand{Command: *c, ticket: ticket, since: in.now}
+	w := waitingCommand{Command: *c, ticket: ticket, since: in.host.TurnTime()}
 	w.Body = slices.Clone(w.Body)
 	in.waiting.commands = append(in.waiting.commands, w)
 	in.countWaiting(&w, +1)
@@ -90,10 +90,10 @@ func (w *waitingCommand) leads() bool { return leads(w.Body) }
 // tendWaiting sends on the commands whose wait is over, and refuses those that cannot go on.
 func (in *intake) tendWaiting(obstacle health.Reason) {
 	all := &in.waiting
-	if len(all.commands) == 0 || isWaitedOut(obstacle) && in.now < all.due() {
+	if len(all.commands) == 0 || isWaitedOut(obstacle) && in.host.TurnTime() < all.due() {
 		return
 	}
-	all.polledAt = in.now
+	all.polledAt = in.host.TurnTime()
 	// A source's commands must come back in order, and not before those that have yet to join them.
 	stays := map[*admit.Source]bool{}
 	for i := range all.commands {
@@ -102,9 +102,9 @@ func (in *intake) tendWaiting(obstacle health.Reason) {
 	}
 	machine := in.executor.Summary()
 	book := in.admission.Book(machine, in.beacons.Time.Estimate(machine.Clock))
-	longest := longestWait + waitingTrips*in.paxos.Distance()
+	longest := LongestWait + waitingTrips*in.paxos.Distance()
 	isOver := func(w *waitingCommand) bool {
-		return w.ticket.Wait == nil || book.IsOver(w.ticket.Wait) || in.now >= w.since+longest
+		return w.ticket.Wait == nil || book.IsOver(w.ticket.Wait) || in.host.TurnTime() >= w.since+longest
 	}
 	all.commands = slices.DeleteFunc(all.commands, func(w waitingCommand) (gone bool) {
 		switch {
@@ -114,7 +114,7 @@ func (in *intake) tendWaiting(obstacle health.Reason) {
 			in.shed(&w.Command, obstacle)
 			return true
 		case w.probes.areAwaited():
-		case obstacle == health.None && !stays[w.Source] && (isOver(&w) || in.now >= in.waitsUntil(&w.Command)) && in.comeBack(&w):
+		case obstacle == health.None && !stays[w.Source] && (isOver(&w) || in.host.TurnTime() >= in.waitsUntil(&w.Command)) && in.comeBack(&w):
 			return true
 		}
 		stays[w.Source] = stays[w.Source] || w.leads()

@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"log/slog"
@@ -16,12 +16,12 @@ import (
 // needsProbe reports a refusal that may come of a lag. A lone replica has none. Only
 // the simulator has bounds so small that a command could never come back through the lookups.
 func (in *intake) needsProbe(d quota.Decision, c *admit.Command) bool {
-	return d.MayBeStale && in.Protocol.Replicas > 1 && len(c.Body)+lookupOverheadBytes <= in.Bounds.LookupBytes()
+	return d.MayBeStale && in.host.Voters() > 1 && len(c.Body)+lookupOverheadBytes <= in.bounds.LookupBytes()
 }
 
 // hasRoomToWait is for a command that is not among the lookups, and so is not counted yet.
 func (in *intake) hasRoomToWait(c *admit.Command) bool {
-	return in.lookups.bytes+len(c.Body)+lookupOverheadBytes <= in.Bounds.LookupBytes()
+	return in.lookups.bytes+len(c.Body)+lookupOverheadBytes <= in.bounds.LookupBytes()
 }
 
 // keepsItsPlace reports whether a command may wait. It may do so a second time only if no other relies on its order.
@@ -32,7 +32,7 @@ func (in *intake) keepsItsPlace(c *lookup) bool {
 // probe is for a command that has just begun to wait. The probe takes its place in its user's credit.
 func (in *intake) probe(f *flight, w *waitingCommand) {
 	read := command.Command(w.Body).Probe()
-	if read == nil || in.Protocol.Replicas == 1 {
+	if read == nil || in.host.Voters() == 1 {
 		return
 	}
 	if in.trace.On() {

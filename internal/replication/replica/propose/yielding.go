@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"slices"
@@ -38,7 +38,7 @@ func yieldsUntil(c *admit.Command) time.Duration {
 // yield reports whether the queue's next command has been made to wait.
 func (in *intake) yield(c *admit.Command, stamp command.Time) bool {
 	cmd, contests := command.Command(c.Body), in.executor.Summary().Contests
-	if !contests.Any(stamp) || in.now >= yieldsUntil(c) || cmd.IsCommit() || cmd.IsStrict() {
+	if !contests.Any(stamp) || in.host.TurnTime() >= yieldsUntil(c) || cmd.IsCommit() || cmd.IsStrict() {
 		return false
 	}
 	in.touches = cmd.Touches(in.touches[:0])
@@ -54,7 +54,7 @@ func (in *intake) yield(c *admit.Command, stamp command.Time) bool {
 		return true
 	}
 	w := yieldingWrite{*c, in.touches[i].Key}
-	if most := in.Bounds.LookupBytes(); in.yielding.bytes+w.bytes() > most/2 || in.lookups.bytes+w.bytes() > most {
+	if most := in.bounds.LookupBytes(); in.yielding.bytes+w.bytes() > most/2 || in.lookups.bytes+w.bytes() > most {
 		return false
 	}
 	w.Body, w.key = slices.Clone(w.Body), slices.Clone(w.key)
@@ -74,10 +74,10 @@ func (in *intake) countYielding(w *yieldingWrite, sign int) {
 // tendYielding sends on the writes whose wait is over, and refuses those that cannot go on.
 func (in *intake) tendYielding(obstacle health.Reason) {
 	y := &in.yielding
-	if len(y.writes) == 0 || isWaitedOut(obstacle) && in.now < y.polledAt+yieldPoll {
+	if len(y.writes) == 0 || isWaitedOut(obstacle) && in.host.TurnTime() < y.polledAt+yieldPoll {
 		return
 	}
-	y.polledAt = in.now
+	y.polledAt = in.host.TurnTime()
 	y.writes = slices.DeleteFunc(y.writes, func(w yieldingWrite) (gone bool) {
 		in.countYielding(&w, -1)
 		if !isWaitedOut(obstacle) || in.lookups.isLate(&lookup{Command: w.Command}) {
@@ -97,7 +97,7 @@ func (in *intake) tendYielding(obstacle health.Reason) {
 
 func (in *intake) stillYields(w *yieldingWrite) bool {
 	machine := in.executor.Summary()
-	return in.now < yieldsUntil(&w.Command) && machine.Contests.Has(w.key, in.beacons.Time.Estimate(machine.Clock))
+	return in.host.TurnTime() < yieldsUntil(&w.Command) && machine.Contests.Has(w.key, in.beacons.Time.Estimate(machine.Clock))
 }
 
 // due is when to look at the writes that yield.

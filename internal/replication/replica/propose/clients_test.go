@@ -1,24 +1,36 @@
-package replica
+package propose
 
 import (
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
+// clockHost is a Host with no state, whose time a test sets.
+type clockHost struct {
+	Host
+	now time.Duration
+}
+
+func (h *clockHost) TurnTime() time.Duration { return h.now }
+
+func (h *clockHost) Fetching() bool { return false }
+
 func TestAReplicaThatCatchesUpKeepsALoaderWaiting(t *testing.T) {
 	t.Parallel()
-	node := newNeighbours(t).node
-	c, add := node.clients, submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
+	host := new(clockHost)
+	config := Config{Host: host, Bounds: &bounds.Bounds{QueueBytes: 1 << 20}, Timeout: time.Second, Handover: new(Handover)}
+	c, add := newClients(config, nil), submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
 	var loader, gateway admit.Source
-	c.queue.Submit(c.now, &loader, add, submit.Terms{Deep: true})
-	c.queue.Submit(c.now, &gateway, add, submit.Terms{})
+	c.queue.Submit(host.now, &loader, add, submit.Terms{Deep: true})
+	c.queue.Submit(host.now, &gateway, add, submit.Terms{})
 	refused := func(after time.Duration) map[*admit.Source]bool {
-		node.now += after
+		host.now += after
 		c.tend(health.Behind, true)
 		answered := map[*admit.Source]bool{}
 		c.queue.Deliver(func(s *admit.Source, _ submit.Pack) { answered[s] = true })

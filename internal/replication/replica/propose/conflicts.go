@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
@@ -8,8 +8,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
-// quotaCommands tells the protocol which of the store's commands conflict. It is for one goroutine.
-type quotaCommands struct {
+// Conflicts tells the protocol which of the store's commands conflict. It is for one goroutine.
+type Conflicts struct {
 	decoded command.Decoded
 	planID  []byte
 }
@@ -17,7 +17,7 @@ type quotaCommands struct {
 var modes = [...]paxos.Mode{command.ModeRead: paxos.Read, command.ModeAdd: paxos.Add, command.ModeWrite: paxos.Write}
 
 // Describe weighs a command by the most that it could add to the changes.
-func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err error) {
+func (q *Conflicts) Describe(cmd []byte, keys *paxos.Keys) (weight int, err error) {
 	if command.Command(cmd).Kind() == command.KindClaims {
 		return describeClaims(cmd, keys)
 	} else if command.Command(cmd).Kind() == command.KindResizeFeed {
@@ -32,7 +32,7 @@ func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err 
 	return quota.MaxChangeBytes(&q.decoded), nil
 }
 
-func (q *quotaCommands) useKeys(d *command.Decoded, keys *paxos.Keys) {
+func (q *Conflicts) useKeys(d *command.Decoded, keys *paxos.Keys) {
 	for i := range d.Parts {
 		if part := &d.Parts[i]; !part.Kind.IsGroup() {
 			keys.Use(part.Key, modes[d.Mode])
@@ -50,7 +50,7 @@ func (q *quotaCommands) useKeys(d *command.Decoded, keys *paxos.Keys) {
 	}
 }
 
-func (q *quotaCommands) usePlans(op *command.Op, keys *paxos.Keys) {
+func (q *Conflicts) usePlans(op *command.Op, keys *paxos.Keys) {
 	for name, mode := range op.Plans {
 		q.planID = command.AppendPlanID(q.planID[:0], name)
 		keys.Use(q.planID, modes[mode])
@@ -67,5 +67,5 @@ func describeClaims(list command.Command, keys *paxos.Keys) (weight int, err err
 
 // NewDecoder returns what ParseFrame needs, for a Node with the given HashKey.
 func NewDecoder(hashKey keyed.Key) *paxos.Decoder {
-	return &paxos.Decoder{Commands: new(quotaCommands), HashKey: hashKey}
+	return &paxos.Decoder{Commands: new(Conflicts), HashKey: hashKey}
 }

@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"time"
@@ -12,11 +12,10 @@ import (
 
 // runnerHost is the replica as its script.Runner sees it.
 type runnerHost struct {
-	*life
+	host     Host
 	paxos    *paxos.Node
 	executor *executor.Executor
 	beacons  *beacon.Exchange
-	place    *place
 }
 
 // Read spares a lone call the way to an idle executor and back.
@@ -29,23 +28,17 @@ func (h *runnerHost) Read(work func(*quota.Machine), done func()) {
 	done()
 }
 
-func (h *runnerHost) Work(worker int, work, done func()) {
-	h.busy++
-	h.env.Go(FirstScriptWorker+Worker(worker), work, func() {
-		h.busy--
-		done()
-	})
-}
+func (h *runnerHost) Work(worker int, work, done func()) { h.host.RunScript(worker, work, done) }
 
 // Stamp does not wait for the next beacons to undo a freeze, or a script would run again and again at the same old time.
 func (h *runnerHost) Stamp() command.Time {
 	return h.beacons.Time.Stamp(max(h.executor.Summary().Clock, command.Time(h.paxos.LatestTime())))
 }
 
-func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.now) }
+func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.host.TurnTime()) }
 
 func (h *runnerHost) Contests() quota.Contests { return h.executor.Summary().Contests }
 
 func (h *runnerHost) SharesGlance(a, b quota.Reads) bool {
-	return quota.SharesGlance(h.place.ownership, h.paxos.Format(), a, b)
+	return quota.SharesGlance(h.host.Ownership(), h.paxos.Format(), a, b)
 }

@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -40,7 +40,8 @@ func (u *unsettledChanges) proposed(position uint64) {
 
 // A batch may take a quarter of the lane's part, so one is begun only if that much is left.
 func (u *unsettledChanges) mayBeginBatch() bool { return u.bytes < u.laneBytes/4*3 }
-func (u *unsettledChanges) batchFull() bool     { return u.fillingBytes >= u.laneBytes/4 }
+
+func (u *unsettledChanges) batchFull() bool { return u.fillingBytes >= u.laneBytes/4 }
 
 // holdBack refuses a command that is larger than the lane's part, and has one wait that is larger than what is left of it.
 func (u *unsettledChanges) holdBack(c *command.Decoded) (instead quota.Decision, held bool) {

@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"bytes"
@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
@@ -19,19 +22,24 @@ import (
 
 const (
 	// fullBatchBytes of queued commands are sent without waiting for the pace.
-	fullBatchBytes = 8 * kib
-	maxBatchBytes  = 32 * kib
+	fullBatchBytes = 8 << 10
+	maxBatchBytes  = 32 << 10
 )
 
 // intake takes commands from the clients' queue and proposes them in batches, as fast as
 // credit and room allow. It refuses those that would take the keys beyond their bound.
 type intake struct {
-	*life
+	host   Host
+	bounds *bounds.Bounds
+	totals *Totals
+	leaps  *clock.Leaps
+	trace  tracelog.Log
+
+	batchPace, feedReviewEvery time.Duration
+
 	paxos    *paxos.Node
 	executor *executor.Executor
 	beacons  *beacon.Exchange
-	log      *logWriter
-	room     *room
 	queue    *admit.Queue
 	runner   *script.Runner
 	flights  *flights
@@ -41,8 +49,6 @@ type intake struct {
 	claiming claiming
 	// The latest stamp was read between these times. A pause may have come between.
 	stamping struct{ from, to time.Duration }
-
-	place *place
 
 	// admission is shared with the flights, which hold its allotments.
 	admission  *quota.Admission
@@ -73,7 +79,7 @@ func (in *intake) propose(obstacle health.Reason) (next time.Duration) {
 	defer in.sendLookups()
 	for in.queue.Len() > 0 || in.lookups.next() != nil {
 		due := in.batchDueAt()
-		if in.now < due && in.queue.Bytes() < fullBatchBytes {
+		if in.host.TurnTime() < due && in.queue.Bytes() < fullBatchBytes {
 			return due
 		}
 		credit := in.credit()
@@ -81,7 +87,7 @@ func (in *intake) propose(obstacle health.Reason) (next time.Duration) {
 		if in.lookups.next() == nil && !in.findSender(credit) || !in.mayPropose() {
 			return never
 		}
-		if in.outOfCredit && in.now < due {
+		if in.outOfCredit && in.host.TurnTime() < due {
 			return due // the bytes that wait are somebody else's
 		}
 		if more := in.proposeBatch(); !more {
@@ -95,9 +101,9 @@ func (in *intake) propose(obstacle health.Reason) (next time.Duration) {
 // to gather: all that follows from a batch is sent at once. So a client that is alone never waits.
 func (in *intake) batchDueAt() time.Duration {
 	if in.flights.awaited == 0 {
-		return in.now
+		return in.host.TurnTime()
 	}
-	return in.proposedAt + in.BatchPace
+	return in.proposedAt + in.batchPace
 }
 
 func (in *intake) sendLookups() {
@@ -129,7 +135,7 @@ func (in *intake) shed(c *admit.Command, obstacle health.Reason) {
 	if obstacle != health.None {
 		refusal = refusals[obstacle]
 	}
-	in.Totals.shed++
+	in.totals.Shed++
 	in.queue.Reply(c.Source, c.Tag, refusal)
 }
 
@@ -152,21 +158,21 @@ func (in *intake) regainedCredit() bool { return in.outOfCredit && in.credit() >
 
 // mayPropose reports whether there is room for another batch, and a time to give it.
 func (in *intake) mayPropose() bool {
-	if !in.beacons.Time.KeepsTime(in.now) {
+	if !in.beacons.Time.KeepsTime(in.host.TurnTime()) {
 		return false // as after a pause, until the next beacons are back
 	}
-	if in.beacons.Time.AwaitsBarrier(in.executor.Summary().Clock, in.now) {
+	if in.beacons.Time.AwaitsBarrier(in.executor.Summary().Clock, in.host.TurnTime()) {
 		return false
 	}
-	return in.room.forBatch() && in.paxos.CanPropose() && !in.log.full() && in.unsettled.mayBeginBatch()
+	return in.host.LogHasRoom() && in.paxos.CanPropose() && in.unsettled.mayBeginBatch()
 }
 
 // stamp returns the cluster's time, which this replica must be keeping, and notes whether it has leapt.
 func (in *intake) stamp() command.Time {
-	in.stamping.from = in.env.Now()
+	in.stamping.from = in.host.Now()
 	stamp := in.beacons.Time.Stamp(in.executor.Summary().Clock)
-	in.stamping.to = in.env.Now()
-	in.Handover.leaps.Look(stamp, in.stamping.from, in.stamping.to)
+	in.stamping.to = in.host.Now()
+	in.leaps.Look(stamp, in.stamping.from, in.stamping.to)
 	return stamp
 }
 
@@ -176,14 +182,14 @@ func (in *intake) date(cmd command.Command, arrivedAt time.Duration, stamp comma
 		return
 	}
 	for part := range cmd.Parts() {
-		doubt := in.stamping.to - in.stamping.from + in.Handover.leaps.Since(arrivedAt-part.Lead())
+		doubt := in.stamping.to - in.stamping.from + in.leaps.Since(arrivedAt-part.Lead())
 		part.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-arrivedAt)), doubt)
 	}
 }
 
 // watchTime sees a leap when it happens, so that it casts no doubt on a command that comes later.
 func (in *intake) watchTime() {
-	if in.beacons.Time.KeepsTime(in.now) {
+	if in.beacons.Time.KeepsTime(in.host.TurnTime()) {
 		in.stamp()
 	}
 }
@@ -209,7 +215,7 @@ func (in *intake) proposeBatch() (more bool) {
 		in.flights.recycle(f)
 		return more
 	}
-	in.proposedAt = in.now
+	in.proposedAt = in.host.TurnTime()
 	batch := in.paxos.Propose(&in.builder, int64(stamp))
 	in.flights.launch(f, batch)
 	in.noteProposed(batch)
@@ -222,14 +228,14 @@ func (in *intake) noteProposed(batch *paxos.Batch) {
 }
 
 func (in *intake) batchFull() bool {
-	return in.builder.Len() == paxos.MaxBatchCommands || in.builder.Bytes() >= min(maxBatchBytes, in.Bounds.LaneBytes/4) ||
+	return in.builder.Len() == paxos.MaxBatchCommands || in.builder.Bytes() >= min(maxBatchBytes, in.bounds.LaneBytes/4) ||
 		in.unsettled.batchFull()
 }
 
 // addNext adds the next command to the batch or refuses it, and reports false if that must
 // wait. It then keeps its turn, or small commands would starve a large one.
 func (in *intake) addNext(f *flight, stamp command.Time) bool {
-	c, ok := in.queue.Next(in.now)
+	c, ok := in.queue.Next(in.host.TurnTime())
 	if !ok {
 		return false
 	}
@@ -240,16 +246,16 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
 	hasCall := cmd.HasCall()
 	refusal := in.checkValid(cmd, hasCall)
-	if refusal == nil && in.place.ownership != nil {
+	if refusal == nil && in.host.Ownership() != nil {
 		if turnedAway := in.turnAway(&c); turnedAway {
 			return true
 		}
 	}
-	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.Handover.leaps.Since(c.Earliest)))
+	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.leaps.Since(c.Earliest)))
 	if refusal == nil && c.ReservesLate(stamp) {
 		refusal = command.HeldUp
 	}
-	if refusal == nil && quota.IsStaleCommit(cmd, stamp, in.Handover.leaps.Landing()) {
+	if refusal == nil && quota.IsStaleCommit(cmd, stamp, in.leaps.Landing()) {
 		refusal = command.AppendNeedsRunner(nil)
 	}
 	in.date(cmd, c.ArrivedAt, stamp)
@@ -429,21 +435,21 @@ func (in *intake) countRefusal(refusal command.Reply) {
 	}
 	switch refusal.Code() {
 	case command.CodeOOM:
-		in.Totals.oom++
+		in.totals.OOM++
 	case command.CodeTryAgain:
-		in.Totals.shed++
+		in.totals.Shed++
 	}
 }
 
 // confine keeps new keys, and unsettled batches, within the room that every replica has.
-func (in *intake) confine() {
-	room := in.beacons.Rooms.Least(in.Bounds.RoomIn(in.seat.voters.Epoch))
+func (in *intake) confine(epoch uint64) {
+	room := in.beacons.Rooms.Least(in.bounds.RoomIn(epoch))
 	in.admission.Confine(room)
-	in.paxos.NarrowLane(in.Bounds.LaneBytesWithin(room, in.Protocol.Replicas))
-	if in.Bounds.ArePlanned() {
-		in.unsettled.limit(in.Bounds.LaneAddedBytesWithin(room, in.Protocol.Replicas))
+	in.paxos.NarrowLane(in.bounds.LaneBytesWithin(room, in.host.Voters()))
+	if in.bounds.ArePlanned() {
+		in.unsettled.limit(in.bounds.LaneAddedBytesWithin(room, in.host.Voters()))
 	}
-	if room != cmp.Or(in.machineRoom, in.Bounds.Machine.Room()) {
+	if room != cmp.Or(in.machineRoom, in.bounds.Machine.Room()) {
 		in.machineRoom = room
 		in.executor.Do(func(m *quota.Machine) { m.Confine(room) }, nil)
 	}

@@ -1,13 +1,13 @@
-package replica
+package propose
 
 import "github.com/tallyhouse/tallyhouse/internal/base/health"
 
 // resizeFeed has the coordinator propose another size for the feed of events, if it should have one.
 func (in *intake) resizeFeed(obstacle health.Reason) {
-	if in.now < in.feedReviewedAt+in.BarrierEvery || obstacle != health.None || !in.mayPropose() {
+	if in.host.TurnTime() < in.feedReviewedAt+in.feedReviewEvery || obstacle != health.None || !in.mayPropose() {
 		return
 	}
-	in.feedReviewedAt = in.now
+	in.feedReviewedAt = in.host.TurnTime()
 	if cmd := in.admission.ResizeFeed(in.executor.Summary()); cmd != nil && in.paxos.State().Coordinator {
 		in.trace.Print("resized the feed")
 		stamp := in.stamp()

@@ -1,9 +1,11 @@
-package replica
+package propose
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -62,7 +64,12 @@ func (f *flight) add(w waiter, holding *admit.Holding, cost int) {
 // flights follows this replica's own batches from their proposal until all their commands
 // are applied, and answers the clients that wait for them.
 type flights struct {
-	*life
+	host   Host
+	totals *Totals
+	trace  tracelog.Log
+	// timeout is for a command that is passed on to the runner.
+	timeout time.Duration
+
 	queue     *admit.Queue
 	runner    *script.Runner
 	admission *quota.Admission
@@ -89,7 +96,7 @@ func (t *flights) take() *flight {
 }
 
 func (t *flights) launch(f *flight, b *paxos.Batch) {
-	f.batch, f.unapplied, f.proposedAt = b, b.Len(), t.now
+	f.batch, f.unapplied, f.proposedAt = b, b.Len(), t.host.TurnTime()
 	t.lane, t.newest = b.Lane, b.Position
 	t.byPosition[b.Position] = f
 	t.queue.Fly(f.cost)
@@ -107,42 +114,42 @@ func (t *flights) of(b *paxos.Batch) *flight {
 func (t *flights) passToRunner(cmd command.Command, w *waiter) {
 	t.trace.Print("passed a command to the runner")
 	t.runner.Add(script.Request{
-		Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, Date: w.date,
-		For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd), Caller: w.sentFor,
+		Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.host.TurnTime() + t.timeout, Date: w.date,
+		For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.host.TenantOf(cmd), Caller: w.sentFor,
 	})
 }
 
 // answer passes on the replies to commands of this replica's own, which have been applied.
 func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply, fast bool) {
-	if t.err != nil {
+	if t.host.Ended() {
 		return // the machine may be what is wrong
 	}
 	count := len(replies)
 	if count > f.unapplied {
-		broken("%d commands of batch %d were applied, and only %d were still to be", count, f.batch.Position, f.unapplied)
+		panic(fmt.Sprintf("propose: %d commands of batch %d were applied, and only %d were still to be", count, f.batch.Position, f.unapplied))
 	}
 	for i := range commands.All() {
 		switch w, r, cmd := &f.waiters[i], replies[0], claim.Bare(f.batch.Command(i)); {
 		case w.source == nil:
 		case r.IsAgain():
 			t.trace.Print("sent a command again as a write")
-			t.queue.Resubmit(t.now, w.source, submit.Pack(nil).Append(w.tag, cmd.Strict()))
+			t.queue.Resubmit(t.host.TurnTime(), w.source, submit.Pack(nil).Append(w.tag, cmd.Strict()))
 		case r.NeedsRunner() && !cmd.IsCommit():
 			t.passToRunner(cmd, w)
 		default:
 			t.queue.Reply(w.source, w.tag, r)
-			t.Totals.latency.Observe(t.now - w.arrivedAt)
+			t.totals.Latency.Observe(t.host.TurnTime() - w.arrivedAt)
 		}
 		f.waiters[i].source, replies = nil, replies[1:]
 	}
 	if fast {
-		t.Totals.fast += uint64(count)
+		t.totals.Fast += uint64(count)
 	} else {
-		t.Totals.classic += uint64(count)
+		t.totals.Classic += uint64(count)
 	}
 	if !f.answering {
 		t.queue.Served(f.cost)
-		t.queue.Timed(t.now - f.proposedAt)
+		t.queue.Timed(t.host.TurnTime() - f.proposedAt)
 	}
 	t.beginLanding(f)
 	f.unapplied -= count
@@ -192,7 +199,7 @@ func (t *flights) giveUpBefore(limit time.Duration) {
 		}
 		for _, w := range f.waiters {
 			if w.source != nil {
-				t.Totals.unknown++
+				t.totals.Unknown++
 				t.queue.Reply(w.source, w.tag, replyUnknown)
 			}
 		}

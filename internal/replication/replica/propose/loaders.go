@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // loaders keeps the deep pipelines that name no deadline waiting while a replica that has been
@@ -30,8 +31,8 @@ func (l *loaders) noteFetching(now time.Duration) {
 	}
 }
 
-// giveUp has them refused like all others, until the replica has served again.
-func (l *loaders) giveUp() { l.served, l.until = false, 0 }
+// GiveUpLoaders has them refused like all others, until the replica has served again.
+func (h *Handover) GiveUpLoaders() { h.loaders.served, h.loaders.until = false, 0 }
 
 // moveTo must come before any other use of a new Node's queue.
 func (l *loaders) moveTo(queue *admit.Queue, now time.Duration) {
@@ -41,22 +42,28 @@ func (l *loaders) moveTo(queue *admit.Queue, now time.Duration) {
 	l.queue = queue
 }
 
-// tendWithoutNode takes the clients' part of the mail, and refuses whoever is not to wait.
-func (l *loaders) tendWithoutNode(m *mail, now time.Duration) {
+// Arrivals is what clients have sent while there is no Path.
+type Arrivals interface {
+	EachSubmission(take func(*Source, submit.Pack, submit.Terms))
+	RefuseCommands(command.Reply)
+	EachClosed(take func(*Source))
+}
+
+// TendWithoutPath takes the arrivals between one Path and the next, and refuses whoever is not to wait.
+func (h *Handover) TendWithoutPath(m Arrivals, now time.Duration) {
+	l := &h.loaders
 	if l.queue == nil {
-		m.refuseCommands(replyLoading)
+		m.RefuseCommands(replyLoading)
 		return
 	}
 	if l.wait(now) {
-		m.eachSubmission(func(p *Source, commands submit.Pack, terms submit.Terms) { p.submitTo(l.queue, now, commands, terms) })
+		m.EachSubmission(func(p *Source, commands submit.Pack, terms submit.Terms) { p.submitTo(l.queue, now, commands, terms) })
 		l.queue.RefuseHurried(replyLoading)
 	} else {
 		l.queue.RefuseAll(replyLoading)
-		m.refuseCommands(replyLoading)
+		m.RefuseCommands(replyLoading)
 	}
-	for _, p := range m.closed {
-		l.queue.Close(&p.source)
-	}
+	m.EachClosed(func(p *Source) { l.queue.Close(&p.source) })
 	l.queue.Deliver(func(s *admit.Source, replies submit.Pack) {
 		if p, ok := s.Owner.(*Source); ok {
 			p.Deliver(replies)

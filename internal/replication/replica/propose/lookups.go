@@ -1,8 +1,9 @@
-package replica
+package propose
 
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
@@ -19,7 +20,8 @@ import (
 // They keep their order, and count as in flight, against their user's credit and the room for
 // new keys. So a flood that is refused is held back just as one that is admitted.
 type lookups struct {
-	*life
+	host      Host
+	bounds    *bounds.Bounds
 	executor  *executor.Executor
 	queue     *admit.Queue
 	admission *quota.Admission
@@ -90,7 +92,7 @@ func (l *lookups) hasPredecessorOf(c *command.Decoded) bool {
 // add copies a command, or reports that there is no room for it.
 func (l *lookups) add(c admit.Command) bool {
 	cmd, bytes := command.Command(c.Body), len(c.Body)+lookupOverheadBytes
-	if l.bytes+bytes > l.Bounds.LookupBytes() {
+	if l.bytes+bytes > l.bounds.LookupBytes() {
 		return false
 	}
 	var reserved quota.Footprint
@@ -130,7 +132,7 @@ func (l *lookups) emptyGroup() *lookupGroup {
 }
 
 func (l *lookups) recycle(g *lookupGroup) {
-	if bytes := l.spareBytes + g.memoryBytes(); bytes <= l.Bounds.LookupBytes() {
+	if bytes := l.spareBytes + g.memoryBytes(); bytes <= l.bounds.LookupBytes() {
 		clear(g.commands)
 		*g = lookupGroup{commands: g.commands[:0], bodies: g.bodies[:0], findings: g.findings[:0]}
 		l.spare, l.spareBytes = append(l.spare, g), bytes
@@ -200,5 +202,5 @@ func (l *lookups) take() {
 
 // isLate reports whether the command's caller has stopped waiting.
 func (l *lookups) isLate(c *lookup) bool {
-	return c.Source.Closed() || l.now > l.queue.Extend(l.now, c.Source, c.Deadline)
+	return c.Source.Closed() || l.host.TurnTime() > l.queue.Extend(l.host.TurnTime(), c.Source, c.Deadline)
 }

@@ -1,4 +1,4 @@
-package replica
+package propose
 
 import (
 	"time"
@@ -23,10 +23,10 @@ func (in *intake) proposeClaims(obstacle health.Reason) (next time.Duration) {
 	if obstacle != health.None || !in.admission.MayClaim(machine) || !in.mayPropose() {
 		return never
 	}
-	if due := in.claiming.plannedAt + planningPace; in.now < due {
+	if due := in.claiming.plannedAt + planningPace; in.host.TurnTime() < due {
 		return due
 	}
-	in.claiming.plannedAt = in.now
+	in.claiming.plannedAt = in.host.TurnTime()
 	stamp := in.stamp()
 	if list := in.admission.Book(machine, stamp).Plan(in.paxos.Distance()); list != nil {
 		in.trace.Print("proposed its claims")

@@ -1,6 +1,7 @@
-package replica
+package propose
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
@@ -44,6 +45,9 @@ var refusals = map[health.Reason]command.Reply{
 	health.Following:    replyFollowing,
 }
 
+// Refusal is the reply to a new command under an obstacle.
+func Refusal(obstacle health.Reason) command.Reply { return refusals[obstacle] }
+
 // Source is one client connection. It may outlive a Node.
 type Source struct {
 	// Deliver receives the replies, as in submit.Backend.
@@ -51,6 +55,9 @@ type Source struct {
 
 	source admit.Source
 }
+
+// Overloaded is as in submit.Source. Any goroutine may ask.
+func (p *Source) Overloaded(within time.Duration) bool { return p.source.Overloaded(within) }
 
 func (p *Source) submitTo(queue *admit.Queue, now time.Duration, commands submit.Pack, terms submit.Terms) {
 	p.source.Owner = p
@@ -60,29 +67,34 @@ func (p *Source) submitTo(queue *admit.Queue, now time.Duration, commands submit
 // clients owns the queue in which commands wait to be proposed, and replies to be
 // delivered. The runner of scripts is one more client of that queue.
 type clients struct {
-	*life
-	queue  *admit.Queue
-	runner *script.Runner
+	host     Host
+	totals   *Totals
+	handover *Handover
+	queue    *admit.Queue
+	runner   *script.Runner
 	// refusedBefore is how many of the queue's refusals are in the totals.
 	refusedBefore uint64
 	// servingAt is when there was last no obstacle, or one that loaders wait out on the way to a fetched state.
 	servingAt time.Duration
 }
 
-// newClients needs no host if every command will be refused.
-func newClients(l *life, host script.Host) *clients {
-	queue := admit.New(admit.Config{Deadline: l.Timeout, Bytes: l.Bounds.QueueBytes, Turn: turnCommands, StartingCredit: startingCredit})
-	return &clients{life: l, queue: queue, runner: script.NewRunner(host, queue, l.Bounds.QueueBytes, l.trace)}
+// newClients needs no host for scripts if every command will be refused.
+func newClients(c Config, scripts script.Host) *clients {
+	queue := admit.New(admit.Config{Deadline: c.Timeout, Bytes: c.Bounds.QueueBytes, Turn: turnCommands, StartingCredit: startingCredit})
+	return &clients{
+		host: c.Host, totals: c.Totals, handover: c.Handover,
+		queue: queue, runner: script.NewRunner(scripts, queue, c.Bounds.QueueBytes, c.Trace),
+	}
 }
 
 func (c *clients) submit(p *Source, commands submit.Pack, terms submit.Terms) {
-	now := c.env.Now()
-	c.Handover.loaders.moveTo(c.queue, now)
+	now := c.host.Now()
+	c.handover.loaders.moveTo(c.queue, now)
 	p.submitTo(c.queue, now, commands, terms)
 }
 
 func (c *clients) close(p *Source) {
-	c.Handover.loaders.moveTo(c.queue, c.env.Now())
+	c.handover.loaders.moveTo(c.queue, c.host.Now())
 	c.queue.Close(&p.source)
 }
 
@@ -94,36 +106,36 @@ func isWaitedOut(obstacle health.Reason) bool {
 // tend refuses the waiting commands that are late, or all if there is an obstacle that will last.
 // catchingUp says that the replica is reading a peer's log or state.
 func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
-	loaders := &c.Handover.loaders
-	loaders.moveTo(c.queue, c.now)
+	loaders := &c.handover.loaders
+	loaders.moveTo(c.queue, c.host.TurnTime())
 	if obstacle == health.None {
-		c.servingAt = c.now
+		c.servingAt = c.host.TurnTime()
 		loaders.noteServing()
-	} else if c.standing == fetching {
-		loaders.noteFetching(c.now)
+	} else if c.host.Fetching() {
+		loaders.noteFetching(c.host.TurnTime())
 	}
 	switch {
 	case obstacle == health.None:
-		c.queue.Tend(c.now, admit.Overloaded)
-	case loaders.wait(c.now) && c.comesOfFetching(obstacle):
-		if catchingUp || c.err != nil {
-			c.queue.Hold(c.now)
+		c.queue.Tend(c.host.TurnTime(), admit.Overloaded)
+	case loaders.wait(c.host.TurnTime()) && c.comesOfFetching(obstacle):
+		if catchingUp || c.host.Ended() {
+			c.queue.Hold(c.host.TurnTime())
 		}
-		c.servingAt = c.now
+		c.servingAt = c.host.TurnTime()
 		c.queue.RefuseHurried(refusals[obstacle])
-		c.queue.Tend(c.now, refusals[obstacle])
+		c.queue.Tend(c.host.TurnTime(), refusals[obstacle])
 	case obstacle == health.Behind && !catchingUp:
 		// At the peak the slowest replica falls behind for moments. It catches up
 		// once it stops proposing, so its commands wait as long as they are willing.
-		c.queue.Tend(c.now, replyBehind)
+		c.queue.Tend(c.host.TurnTime(), replyBehind)
 	case obstacle == health.Behind:
 		// That takes longer, so all but loaders had better go elsewhere.
 		c.queue.RefuseHurried(replyBehind)
-		c.queue.Tend(c.now, replyBehind)
+		c.queue.Tend(c.host.TurnTime(), replyBehind)
 	case obstacle == health.NoMajority:
 		// In a bare majority one peer's stall looks like this, and it is soon over.
-		c.queue.Tend(c.now, replyNoMajority)
-		c.queue.RefuseOutlasted(c.now-c.servingAt, replyNoMajority)
+		c.queue.Tend(c.host.TurnTime(), replyNoMajority)
+		c.queue.RefuseOutlasted(c.host.TurnTime()-c.servingAt, replyNoMajority)
 	default:
 		c.queue.RefuseAll(refusals[obstacle])
 	}
@@ -131,7 +143,7 @@ func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
 
 // comesOfFetching reports whether an obstacle is one that a replica passes on its way to a fetched state.
 func (c *clients) comesOfFetching(obstacle health.Reason) bool {
-	return obstacle == health.Behind || obstacle == health.Joining || obstacle == health.Loading && c.err == ErrReopen
+	return obstacle == health.Behind || obstacle == health.Joining || obstacle == health.Loading && c.host.Reopening()
 }
 
 // runCalls follows the delivery of replies, some of which are the runner's.
@@ -140,10 +152,10 @@ func (c *clients) runCalls(obstacle health.Reason) {
 	if !isWaitedOut(obstacle) {
 		refusal = refusals[obstacle]
 	}
-	if replied := c.runner.Turn(c.now, refusal); replied {
+	if replied := c.runner.Turn(c.host.TurnTime(), refusal); replied {
 		c.deliver()
 	}
-	c.Totals.calls.Add(c.runner.TakeTotals())
+	c.totals.Calls.Add(c.runner.TakeTotals())
 }
 
 func (c *clients) deliver() {
@@ -155,5 +167,8 @@ func (c *clients) deliver() {
 		}
 	})
 	refused := c.queue.Refused()
-	c.Totals.shed, c.refusedBefore = c.Totals.shed+refused-c.refusedBefore, refused
+	c.totals.Shed, c.refusedBefore = c.totals.Shed+refused-c.refusedBefore, refused
 }
+
+// ErrFollower is the answer to whatever only a voter can do.
+var ErrFollower = errors.New("this is a follower, whose copy may be out of date: ask a voter")
