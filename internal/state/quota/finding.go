@@ -107,6 +107,18 @@ func (ks *keyspace) findPart(dst Finding, p command.Parts, stamp command.Time, m
 		}
 	case op.Kind == command.KindPlan && mayCreate(op):
 		dst = append(dst, ks.findPlan(op))
+	default:
+		from := len(dst)
+		if dst = ks.findOp(dst, op, most); len(dst) > from && ks.place.kept.lacks(spaceKeys, op.Key) {
+			dst[from].paidBytes = 0 // a split has released the key, and other replicas may have freed it
+		}
+	}
+	return dst
+}
+
+// findOp appends what is found of an op's key, unless it can make no record.
+func (ks *keyspace) findOp(dst Finding, op *command.Op, most need) Finding {
+	switch {
 	case op.Kind == command.KindSettle:
 		dst = append(dst, ks.findSettle(op, most))
 	case op.PutsPage():

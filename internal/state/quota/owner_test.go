@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -121,5 +122,23 @@ func TestFrozenKeysAreKeptAndReleasedOnesFreed(t *testing.T) {
 	expectRecords(restore(t, p.config, unswept), 101, 2)
 	if expectRecords(p.Machine, 101, 2); !slices.Equal(digests(t, unswept), digests(t, stateOf(p.Machine))) {
 		t.Error("a replica that has swept differs from one that has not")
+	}
+}
+
+// The command was proposed before the slot left. Whether it opens its session must not depend on the sweeper.
+func TestNoConditionIsMetByAReleasedKey(t *testing.T) {
+	var conditions claim.Conditions
+	conditions.Rely(0, 1)
+	for _, swept := range []bool{false, true} {
+		p := newParent(t)
+		apply(p.Machine, onKey(command.KindSet, "a"), epoch)
+		p.cede()
+		if p.pass(slot.VerbRelease); swept {
+			p.SweepAll()
+		}
+		late := conditions.Wrap(nil, command.AppendNumbered(nil, onKey(command.KindIncrBy, "a"), p.session, 1, 0))
+		if p.expect(apply(p.Machine, late, epoch), "TRYAGAIN"); p.Sessions() != 0 {
+			t.Errorf("it has opened a session, where swept is %v", swept)
+		}
 	}
 }
