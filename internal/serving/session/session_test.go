@@ -158,7 +158,7 @@ func crowdedReply(t *testing.T) command.Reply {
 	for i := range uint64(100) {
 		a, c := m.NewAdmission(0, 1), command.AppendNumbered(nil, add("k"), command.NewSessionID(1e18, i), 1, 0)
 		a.Begin(new(quota.Allotment), 1e18, m.Summary())
-		a.Consult(m)
+		a.Consult(m.Finder())
 		if refusal := a.Admit(c.Decoded()).Refusal; refusal.IsCrowded() {
 			return refusal
 		}

@@ -64,7 +64,7 @@ func (l *lanes) send(lane int, c command.Command, allotment *Allotment) {
 func (l *lanes) offerAgain(lane int, c command.Command, ticket Ticket) Decision {
 	a, allotment := l.admissions[lane], new(Allotment)
 	a.Begin(allotment, l.now, l.m.Summary())
-	d := a.AdmitFound(c.Decoded(), l.m.Find(nil, c, l.now), ticket)
+	d := a.AdmitFound(c.Decoded(), l.m.finder.Find(nil, c, l.now), ticket)
 	a.End()
 	a.Withdraw(ticket)
 	l.send(lane, d.Propose, allotment)
@@ -163,7 +163,7 @@ func decide(a *Admission, m *Machine, c command.Command, allotment *Allotment, s
 	if d := a.Admit(decoded); !d.Unsure {
 		return d
 	}
-	a.Consult(m)
+	a.Consult(m.Finder())
 	return a.Admit(decoded)
 }
 
@@ -357,7 +357,7 @@ func TestAnAcknowledgementAloneFreesALongReply(t *testing.T) {
 	l.do(command.Acknowledgement(id, 1))
 	l.m.Barrier(epoch)
 	for range leastConfig.Chunks {
-		l.m.sweepSessions()
+		l.m.sweeper.sweepSessions()
 	}
 	if freed := before - l.m.Footprint().MemoryBytes; reply.Code() != 0 || freed < int64(len(reply)) {
 		t.Errorf("%d bytes were freed, of a reply of %d", freed, len(reply))

@@ -42,13 +42,13 @@ func (j *jointHold) keepKeyFindable(i int, end command.Time) {
 }
 
 // keepName sees that a key has books until a time.
-func (rec *recorder) keepName(key []byte, until, now command.Time) {
+func (rec *checker) keepName(key []byte, until, now command.Time) {
 	a := account{record: new(table.Key)}
 	rec.table.Hash(a.record, spaceOnce, command.AppendBooksID(nil, key))
 	if found := decodeRemembered(rec.table.Get(a.record)).deadline; found > now {
 		a.found = found
 	}
-	a.keepUntil(rec, until)
+	a.keepUntil(rec.keyspace, until)
 }
 
 // keptNamesBytes bounds what keepName lists among the changes for a TH.HOLD.

@@ -24,7 +24,7 @@ type checks struct {
 }
 
 // all runs TH.ALL or TH.SPEND.
-func (e *evaluator) all(p command.Parts) {
+func (e *checker) all(p command.Parts) {
 	if e.checks == nil {
 		e.checks = new(checks)
 	}
@@ -57,7 +57,7 @@ func (e *evaluator) all(p command.Parts) {
 	}
 }
 
-func (e *evaluator) openChecks(all *checks, group command.Parts) {
+func (e *checker) openChecks(all *checks, group command.Parts) {
 	all.ops, all.cells = all.ops[:0], all.cells[:0]
 	all.alone, all.hasSpend = group[0].Kind == command.KindSpend, false
 	for i := range group[1:] {
@@ -75,7 +75,7 @@ func (e *evaluator) openChecks(all *checks, group command.Parts) {
 }
 
 // wellTyped reports whether each check suits its key, and the other checks on that key.
-func (e *evaluator) wellTyped(all *checks) bool {
+func (e *checker) wellTyped(all *checks) bool {
 	var used [command.MaxChecks]EntryKind
 	for i := range all.ops {
 		kind, at := needs[all.ops[i].Kind], all.cellOf[i]
@@ -115,7 +115,7 @@ func (all *checks) mixesRates() bool {
 }
 
 // judgeAll judges each check as if those before it that had room were charged.
-func (e *evaluator) judgeAll(all *checks) (granted bool) {
+func (e *checker) judgeAll(all *checks) (granted bool) {
 	all.tentative = append(all.tentative[:0], all.cells...)
 	all.adoptRates(all.tentative) // the command may yet fail, and must then have changed nothing
 	granted = true
@@ -212,7 +212,7 @@ func (all *checks) overflows(granted bool) bool {
 	return false
 }
 
-func (e *evaluator) commitAll(all *checks, granted bool) {
+func (e *checker) commitAll(all *checks, granted bool) {
 	if !granted {
 		e.noteRefusals(all)
 	}
@@ -246,7 +246,7 @@ func (all *checks) count() int {
 	return checks
 }
 
-func (e *evaluator) reportChecks(all *checks) {
+func (e *checker) reportChecks(all *checks) {
 	for i := range all.ops {
 		if op := &all.ops[i]; !op.IsSource() {
 			e.report(op, &all.cells[all.cellOf[i]], all.verdicts[i])

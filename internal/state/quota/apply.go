@@ -97,10 +97,10 @@ func (m *Machine) runGroup(batches []Batch) {
 			m.descents.step(&m.deadlines.nodePool)
 		}
 	}
-	m.endStreak()
+	m.sessions.endStreak()
 	m.jobs = m.jobs[:0]
 	m.plan.reset()
-	m.keepPace()
+	m.sweeper.keepPace()
 }
 
 // prepare makes a job of the i-th command of the b-th batch.
@@ -140,7 +140,7 @@ func (m *Machine) run(j *job) {
 
 func (m *Machine) runRead(j *job) {
 	stamp := m.stamp
-	if m.stamp = m.timeOfJob(j); m.needsRunner(j.Parts) {
+	if m.stamp = m.timeOfJob(j.Parts); m.needsRunner(j.Parts) {
 		m.out = command.AppendNeedsRunner(m.out)
 	} else if !m.read(j.Parts) {
 		m.out = command.AppendAgain(m.out[:0])
@@ -174,7 +174,7 @@ func (m *Machine) runWrite(j *job) {
 	stamp := m.stamp
 	m.sparesTombstones = !j.closesNames && m.rules.leavesNamesOpen(j.Parts)
 	m.writing = j.Parts
-	switch m.stamp = m.timeOfJob(j); {
+	switch m.stamp = m.timeOfJob(j.Parts); {
 	case m.needsRunner(j.Parts):
 		m.out = command.AppendNeedsRunner(m.out)
 	case j.Kind() == command.KindCommit:

@@ -17,9 +17,7 @@ type holdAudit struct {
 // auditHolds fails unless every counter has on hold just what a load would give it. It reads the whole table.
 func (ks *keyspace) auditHolds() error {
 	a := holdAudit{keyspace: ks}
-	for at := ks.table.Walk(0, a.visit); at != 0; {
-		at = ks.table.Walk(at, a.visit)
-	}
+	ks.walkAll(a.visit)
 	if a != (holdAudit{keyspace: ks}) {
 		return errors.New("a counter disagrees with the records of its holds")
 	}

@@ -88,12 +88,12 @@ func (b *claimBoard) appendChunk(dst []byte, config Config, chunk int) []byte {
 	return dst
 }
 
-func (m *Machine) loadClaims(chunk int, e *Entry) error {
+func (m *loader) loadClaims(chunk int, e *Entry) error {
 	if m.ChunkOf(e) != chunk {
 		return errMisplaced(e)
 	}
-	m.loader.Lock()
-	defer m.loader.Unlock()
+	m.Lock()
+	defer m.Unlock()
 	m.claims.put(e.claims())
 	return nil
 }
@@ -110,7 +110,7 @@ func (m *Machine) applyUpkeep(batch *Batch, i int) {
 	}
 }
 
-func (m *Machine) applyClaims(c command.Command) {
+func (m *keyspace) applyClaims(c command.Command) {
 	l, _ := claim.ReadList(c)
 	m.claims.put(l)
 	m.claims.endBy(m.clock)
@@ -126,15 +126,5 @@ func (m *Machine) meetsConditions(wrapped command.Command, j *job) bool {
 	if conditions.Before != 0 && m.clock >= conditions.Before {
 		return false
 	}
-	if !conditions.Relies() {
-		return true
-	}
-	m.finding = m.find(m.finding[:0], j.Parts, m.timeOfJob(j), needNothing) // a need would be granted room in a crowded chunk
-	m.finding = slices.DeleteFunc(m.finding, func(f found) bool { return f.unnumbered })
-	for record, paidBytes := range conditions.Paid() {
-		if record >= len(m.finding) || uint64(m.finding[record].paidBytes) < paidBytes {
-			return false
-		}
-	}
-	return true
+	return !conditions.Relies() || m.finder.hasPaid(&conditions, j.Parts, m.timeOfJob(j.Parts))
 }

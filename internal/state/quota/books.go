@@ -207,7 +207,7 @@ func (a *account) enter(figure *int64, n int64) {
 }
 
 // save writes the books, if they have changed.
-func (a *account) save(rec *recorder, c *cell) {
+func (a *account) save(rec *keyspace, c *cell) {
 	if a.turned && (a.changed || a.hadPeriod) || a.changed && !rec.rules.booksLeaveKeyAlone {
 		c.change() // even a missing key then remembers the time, so no later command falls in the period before
 	}
@@ -225,7 +225,7 @@ func (a *account) save(rec *recorder, c *cell) {
 }
 
 // deleteBooks runs a KindDel with FlagBooks. Under an open advance a long key keeps empty books, since only those may have its name.
-func (e *evaluator) deleteBooks(op *command.Op, c *cell) {
+func (e *checker) deleteBooks(op *command.Op, c *cell) {
 	a := account{record: e.booksKeyOf(op)}
 	record := decodeRemembered(e.table.Get(a.record))
 	hadPeriod := record.deadline > c.now && len(record.contents(command.TypeBooks)) > 0
@@ -236,13 +236,13 @@ func (e *evaluator) deleteBooks(op *command.Op, c *cell) {
 		e.forget(a.record)
 		return
 	}
-	a.write(&e.recorder, nil, record.deadline)
+	a.write(e.keyspace, nil, record.deadline)
 	e.out = command.AppendInt(e.out, oneIf(hadPeriod))
 }
 
 // keepUntil sees that the record is there until a time, if only as empty books, which choose no calendar.
 // So a hold takes the room that its close will need. Of its contents only lent may change.
-func (a *account) keepUntil(rec *recorder, deadline command.Time) {
+func (a *account) keepUntil(rec *keyspace, deadline command.Time) {
 	if a.found >= deadline && !a.repaid {
 		return
 	}
@@ -260,7 +260,7 @@ func (a *account) keepUntil(rec *recorder, deadline command.Time) {
 }
 
 // write takes contents that lie at the start of a.encoded.
-func (a *account) write(rec *recorder, contents []byte, deadline command.Time) {
+func (a *account) write(rec *keyspace, contents []byte, deadline command.Time) {
 	a.encoded = command.AppendBytes(append(contents, byte(command.TypeBooks)), contents)
 	record := remembered{deadline: deadline, reply: a.encoded[len(contents):]}
 	rec.putRemembered(a.record, record)
@@ -283,7 +283,7 @@ func booksChangeBytes(op *command.Op) int {
 //
 // A full store must go on serving its customers, though their promotions have expired and their allowances need no
 // counter. So a missing key is small growth: only a debt or a hold makes it, or for a moment the start of a period.
-func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most need) found {
+func (ks *finder) findSource(op *command.Op, key *table.Key, f found, most need) found {
 	if op.N == 0 && !op.UsesBooks() { // it makes its key only to record the lapse of an advance
 		f = found{need: f.need, prepaidBytes: f.paidBytes, unnumbered: true}
 		if ks.advancesOn(op.Key) == 0 {

@@ -28,7 +28,7 @@ func TestEstimatesAreUpperBounds(t *testing.T) {
 				m.Sweep()
 				continue
 			}
-			need, records := m.Find(nil, e.command, e.stamp).greatest(), m.recordsFootprint()
+			need, records := m.finder.Find(nil, e.command, e.stamp).greatest(), m.recordsFootprint()
 			reply := e.applyTo(m)
 			if after, most := m.Footprint(), maxGrowth(e.command); !after.within(before.plus(most)) {
 				t.Fatalf("seed %d: %v grew %+v to %+v, by more than %+v", seed, e.command, before, after, most)
@@ -162,7 +162,7 @@ func TestCommandsAreFoundTogetherAsTheyAreAlone(t *testing.T) {
 		w.event().applyTo(m)
 	}
 	for _, c := range cmds {
-		alone = append(alone, m.Find(nil, c, at(w.nowMs)))
+		alone = append(alone, m.finder.Find(nil, c, at(w.nowMs)))
 	}
 	found := 0
 	m.FindEach(nil, cmds, at(w.nowMs), func(i int, f Finding) {

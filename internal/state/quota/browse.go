@@ -60,10 +60,8 @@ func (m *Machine) walk(cursor uint64, count int, visit func(space table.Space, n
 	const leastFromLargeTable = 256
 	count = max(count, 1, int(min(m.table.Records()/int64(m.config.Chunks), leastFromLargeTable)))
 	date, place := m.splitCursor(cursor)
-	next = m.table.Scan(place, func(space table.Space, name, b []byte) (enough bool) {
-		if m.shows(space, name) {
-			count -= visit(space, name, b)
-		}
+	next = m.scanPage(place, func(space table.Space, name, b []byte) (enough bool) {
+		count -= visit(space, name, b)
 		return count <= 0
 	})
 	if next == 0 {

@@ -202,7 +202,7 @@ func (bucketMeter) report(dst command.Reply, op *command.Op, c *cell, v verdict)
 
 // throttle is redis-cell's CL.THROTTLE, which cuts a token's worth to whole
 // nanoseconds and answers in seconds. Unlike that, it meets a changed rate as TH.TAKE does.
-func (e *evaluator) throttle(op *command.Op, c *cell) {
+func (e *checker) throttle(op *command.Op, c *cell) {
 	interval, limit := op.PeriodMs*int64(command.Millisecond)/op.Limit, op.Burst+1
 	b := bucket{ticksPerNs: 1, ticksPerToken: interval, capacity: product(limit, interval), burst: limit}
 	if !e.rules.throttleCarriesTime {

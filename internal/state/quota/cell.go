@@ -48,7 +48,7 @@ func (ks *keyspace) load(c *cell, key *table.Key) {
 }
 
 // fetch is load for the command in hand.
-func (e *evaluator) fetch(c *cell, key *table.Key) {
+func (e *txn) fetch(c *cell, key *table.Key) {
 	e.load(c, key)
 	c.now = max(e.stamp, c.now)
 }
@@ -56,7 +56,7 @@ func (e *evaluator) fetch(c *cell, key *table.Key) {
 // look fetches a value for a read or an add, as it stands at the key's own
 // time. It reports false if the value ends between then and the command's
 // time: acting on that would need a write, to make every later command agree.
-func (e *evaluator) look(c *cell, key *table.Key) (steady bool) {
+func (e *txn) look(c *cell, key *table.Key) (steady bool) {
 	e.fetch(c, key)
 	if deadline := c.deadline(); deadline <= e.clock {
 		c.value = value{}
@@ -68,7 +68,7 @@ func (e *evaluator) look(c *cell, key *table.Key) (steady bool) {
 
 // open fetches a value that is about to be stored. What ended by the agreed
 // clock is forgotten altogether, as if it had been swept.
-func (e *evaluator) open(c *cell, key *table.Key) {
+func (e *txn) open(c *cell, key *table.Key) {
 	e.fetch(c, key)
 	e.forgetIfEnded(c)
 }
@@ -81,7 +81,7 @@ func (ks *keyspace) forgetIfEnded(c *cell) {
 }
 
 // openForWrite also brings the value up to the command's time.
-func (e *evaluator) openForWrite(c *cell, key *table.Key) {
+func (e *txn) openForWrite(c *cell, key *table.Key) {
 	e.open(c, key)
 	if !c.exists() && c.last == 0 {
 		return // a write that leaves a missing key missing must not take room
@@ -103,7 +103,7 @@ func (e *evaluator) openForWrite(c *cell, key *table.Key) {
 }
 
 // clear removes the value and its holds, and keeps the key's time.
-func (e *evaluator) clear(c *cell) {
+func (e *txn) clear(c *cell) {
 	if c.exists() {
 		e.dropHolds(c)
 		e.dropDraws(c)
@@ -126,7 +126,7 @@ func (c *cell) become(kind EntryKind) {
 }
 
 // store ends a command's work on a cell.
-func (rec *recorder) store(c *cell) {
+func (rec *keyspace) store(c *cell) {
 	if c.kind.IsOpaque() {
 		return // only putOpaque writes one
 	}

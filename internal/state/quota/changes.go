@@ -11,8 +11,9 @@ type Changes struct {
 	CheckedBlocks
 	bytes      int64
 	blockBytes int
-	// copied are not in the blocks yet.
-	copied copiedOutcomes
+	// copied are not in the blocks yet, and take at most copiedBytes. It is nil if there are none.
+	copied      deferred
+	copiedBytes int64
 }
 
 // CheckedBlocks hold changes that may wait in memory for many minutes.
@@ -43,18 +44,11 @@ func (c *Changes) Bytes() int64 { return c.bytes }
 type changeLog struct {
 	tape
 	blockPool
-	// sessions have changed, and are listed later, all at once. By then most of
-	// their new outcomes are acknowledged, and need not be saved.
-	sessions []*session
-	// sessionBytes is the most that listing them can take.
-	sessionBytes int64
 }
 
-// What is left for a cut takes under a millisecond.
-const mostUnlistedSessions, mostUnlistedBytes = 1024, 2 << 20
-
-func newChangeLog(config Config) (l changeLog) {
-	if l.blockBytes = 256; config.OffHeap {
+// newChangeLog returns an empty one. Its blocks are tiny unless it is large.
+func newChangeLog(large bool) (l changeLog) {
+	if l.blockBytes = 256; large {
 		l.blockBytes = MaxChangeOffset
 	}
 	return l
@@ -66,31 +60,55 @@ func (l *changeLog) begin(chunk, entryBytes int) []byte {
 	return l.tape.begin(chunk, entryBytes, &l.blockPool)
 }
 
-// ChangedBytes is at least the size of what TakeChanges would return.
-func (m *Machine) ChangedBytes() int64 {
-	l := &m.changes
-	return l.closedBytes + int64(len(l.open)) + l.sessionBytes
-}
+// bytes is the size of what take would return.
+func (l *changeLog) bytes() int64 { return l.closedBytes + int64(len(l.open)) }
 
-// TakeChanges returns what has changed since the last call, for another
-// goroutine to read. It copies only the last few changes to sessions, and the last block.
-func (m *Machine) TakeChanges() *Changes {
-	l, counted, copied := &m.changes, m.ChangedBytes(), copiedOutcomes{hashKey: m.hashKeys.outcomes}
-	m.listSessions(func(s *session, p *page, floor uint64) { m.copyOutcomes(&copied, s, p, floor) })
-	copied.mostBytes = min(copied.mostBytes, counted-m.ChangedBytes())
-	if m.feed != nil {
-		m.feed.SaveLoose(m.changedEvents)
-	}
+// take empties the log, and copies only its last block.
+func (l *changeLog) take(copied deferred, copiedBytes int64) *Changes {
 	l.closeBlock(&l.blockPool)
-	taken := &Changes{l.CheckedBlocks, l.closedBytes + copied.mostBytes, l.blockBytes, copied}
+	taken := &Changes{l.CheckedBlocks, l.closedBytes + copiedBytes, l.blockBytes, copied, copiedBytes}
 	l.tape = tape{}
 	return taken
 }
 
-// Recycle takes back the memory of changes that have been saved.
-func (m *Machine) Recycle(c *Changes) {
+// recycle takes back the memory of changes that have been saved.
+func (l *changeLog) recycle(c *Changes) {
 	for _, block := range c.Blocks {
-		m.changes.keepSpare(block)
+		l.keepSpare(block)
 	}
 	*c = Changes{}
 }
+
+// deferred is changes that a cut has only copied. Whoever reads the Changes makes entries of them.
+type deferred interface {
+	// listIn fails if the copies have been damaged.
+	listIn(l *changeLog, savedChunks int) (intact bool)
+}
+
+// listCopied adds the deferred changes to the blocks, and returns by how much Bytes has overrated them.
+func (c *Changes) listCopied(savedChunks int) (spareBytes int64, intact bool) {
+	l := changeLog{blockPool: blockPool{blockBytes: c.blockBytes}}
+	if c.copied != nil && !c.copied.listIn(&l, savedChunks) {
+		return 0, false
+	}
+	l.closeBlock(&l.blockPool)
+	c.Blocks, c.checks = append(c.Blocks, l.Blocks...), append(c.checks, l.checks...)
+	spareBytes, c.copied, c.copiedBytes = c.copiedBytes-l.closedBytes, nil, 0
+	return spareBytes, true
+}
+
+// ChangedBytes is at least the size of what TakeChanges would return.
+func (m *Machine) ChangedBytes() int64 { return m.changes.bytes() + m.sessions.unlistedBytes }
+
+// TakeChanges returns what has changed since the last call, for another
+// goroutine to read. It copies only the last few changes to sessions, and the last block.
+func (m *Machine) TakeChanges() *Changes {
+	copied, copiedBytes := m.sessions.cut(m.hashKeys.outcomes)
+	if m.feed != nil {
+		m.feed.SaveLoose(m.changedEvents)
+	}
+	return m.changes.take(copied, copiedBytes)
+}
+
+// Recycle takes back the memory of changes that have been saved.
+func (m *Machine) Recycle(c *Changes) { m.changes.recycle(c) }

@@ -49,7 +49,7 @@ func (b *Bands) Dealt() bool { return b.tapes == nil }
 
 // Deal goes through about so many bytes of the changes. It says how many, and how many of those it has left out.
 func (b *Bands) Deal(aboutBytes int64) (readBytes, replacedBytes int64, intact bool) {
-	if b.from.copied.pages != nil {
+	if b.from.copied != nil {
 		spareBytes, intact := b.from.listCopied(b.chunks)
 		if !intact {
 			return 0, 0, false

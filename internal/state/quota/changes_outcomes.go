@@ -33,13 +33,13 @@ func (c *copiedOutcomes) checkOfOwner(p *copiedPage) uint64 {
 }
 
 // copyOutcomes takes the place of listOutcomes.
-func (m *Machine) copyOutcomes(to *copiedOutcomes, s *session, p *page, floor uint64) {
+func (all *sessions) copyOutcomes(to *copiedOutcomes, s *session, p *page, floor uint64) {
 	if p.verify(); p.unlisted == 0 || len(p.log) > mostCopiedLogBytes {
-		m.listOutcomes(s, p, floor)
+		all.listOutcomes(s, p, floor)
 		return
 	}
 	if len(to.room) < len(p.log) {
-		to.room = make([]byte, max(len(p.log), m.changes.blockBytes))
+		to.room = make([]byte, max(len(p.log), all.changes.blockBytes))
 	}
 	copied := copiedPage{page: *p, session: s.id, floor: floor}
 	copied.log, to.room = to.room[:copy(to.room, p.log)], to.room[len(p.log):]
@@ -49,10 +49,8 @@ func (m *Machine) copyOutcomes(to *copiedOutcomes, s *session, p *page, floor ui
 	p.seal()
 }
 
-// listCopied adds the copied outcomes to the blocks, and returns by how much Bytes has overrated them.
-func (c *Changes) listCopied(savedChunks int) (spareBytes int64, intact bool) {
-	var t tape
-	pool, all := blockPool{blockBytes: c.blockBytes}, &c.copied
+// listIn implements deferred.
+func (all *copiedOutcomes) listIn(l *changeLog, savedChunks int) (intact bool) {
 	damage := table.Catch(func() {
 		for i := range all.pages {
 			p := &all.pages[i]
@@ -62,16 +60,10 @@ func (c *Changes) listCopied(savedChunks int) (spareBytes int64, intact bool) {
 			for o := range p.outcomesFrom(len(p.log) - int(p.unlisted)) {
 				if o.number > p.floor {
 					chunk := outcomeChunk(all.hashKey, savedChunks/2, &p.session, o.number, o.fingerprint)
-					t.open = appendOutcomeEntry(t.begin(chunk, int(o.chunkBytes()), &pool), &p.session, o.verified())
+					l.open = appendOutcomeEntry(l.begin(chunk, int(o.chunkBytes())), &p.session, o.verified())
 				}
 			}
 		}
 	})
-	if damage != nil {
-		return 0, false
-	}
-	t.closeBlock(&pool)
-	c.Blocks, c.checks = append(c.Blocks, t.Blocks...), append(c.checks, t.checks...)
-	spareBytes, c.copied = all.mostBytes-t.closedBytes, copiedOutcomes{}
-	return spareBytes, true
+	return damage == nil
 }

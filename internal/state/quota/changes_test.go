@@ -62,7 +62,7 @@ func TestSpareBlocksDoNotGrowWithTheCuts(t *testing.T) {
 				apply(m, numbered(parse(fmt.Sprintf("incrby k%0100d 1", number%1000)), session, number, number-1), epoch)
 			}
 			changes := m.TakeChanges()
-			if len(changes.copied.pages) == 0 {
+			if changes.copied == nil {
 				t.Fatal("the cut has copied no outcome")
 			}
 			bands := changes.Bands(m.config.SavedChunks())

@@ -25,7 +25,7 @@ func (v verdict) charges(op *command.Op, granted bool) bool {
 }
 
 // check runs a check that stands alone.
-func (e *evaluator) check(op *command.Op, c *cell) {
+func (e *checker) check(op *command.Op, c *cell) {
 	if op.HasLapsed(c.now) {
 		e.out = append(e.out, command.Lapsed...)
 		return
@@ -60,7 +60,7 @@ func adoptRate(op *command.Op, c *cell) {
 	}
 }
 
-func (e *evaluator) judge(op *command.Op, c *cell) verdict {
+func (e *checker) judge(op *command.Op, c *cell) verdict {
 	if op.Kind == command.KindReserve {
 		return e.judgeReserve(op, c)
 	}
@@ -86,7 +86,7 @@ func balanceAfter(op *command.Op, c *cell, charged bool) Int128 {
 	return c.balance.minus(wide(spent(op)))
 }
 
-func (e *evaluator) charge(op *command.Op, c *cell) {
+func (e *checker) charge(op *command.Op, c *cell) {
 	chargeValue(op, c)
 	if op.Kind == command.KindReserve {
 		e.openHold(op, c)
@@ -96,7 +96,7 @@ func (e *evaluator) charge(op *command.Op, c *cell) {
 // chargeValue is the part of a charge that changes nothing but the cell.
 func chargeValue(op *command.Op, c *cell) { meters[op.Kind].charge(op, c, spent(op)) }
 
-func (e *evaluator) report(op *command.Op, c *cell, v verdict) {
+func (e *checker) report(op *command.Op, c *cell, v verdict) {
 	if op.Flags.Any(command.FlagForce) && op.Kind.IsLimit() && !e.rules.waitLeavesOutForcedCharge {
 		v.waitAfter = meters[op.Kind].wait(op, c)
 	}

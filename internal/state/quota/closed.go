@@ -41,7 +41,7 @@ func appendClosedHold(dst []byte) command.Reply {
 
 // findSettle is for a Finding. A tombstone without a hold needs room, and leaves the margin for small growth to others.
 // Where there is none the settle is refused, since its reply would say that the name is closed.
-func (ks *keyspace) findSettle(op *command.Op, most need) found {
+func (ks *finder) findSettle(op *command.Op, most need) found {
 	record := ks.holdKeyOf(op)
 	if b := ks.table.Get(record); ks.rules.leavesUnknownHoldsOpen || b != nil && ks.takesRoom(op.Key, decodeHold(b)) {
 		return found{prepaidBytes: int32(opGrowth(op).MemoryBytes), unnumbered: true}
@@ -50,7 +50,7 @@ func (ks *keyspace) findSettle(op *command.Op, most need) found {
 }
 
 // takesRoom reports that no replica can have swept a hold's record.
-func (ks *keyspace) takesRoom(key []byte, h hold) bool {
+func (ks *finder) takesRoom(key []byte, h hold) bool {
 	owner := ks.valueOf(key)
 	return h.isClosed(ks.clock) || owner.owns(h, ks.clock)
 }

@@ -55,7 +55,7 @@ func TestConditionsNumberTheRecordsAsFormat8Did(t *testing.T) {
 func TestASettleNeedsNoRunnerAndIsNotOvertaken(t *testing.T) {
 	m := NewMachine(worldConfig)
 	for _, line := range []string{"settle k h 1", "multi incrby k 1; settle k h 1"} {
-		if c := parse(line); m.Find(nil, c, epoch).hasRepeat() || c.MayBeOvertaken() {
+		if c := parse(line); m.finder.Find(nil, c, epoch).hasRepeat() || c.MayBeOvertaken() {
 			t.Errorf("%s may be overtaken: %v", line, c.MayBeOvertaken())
 		}
 	}

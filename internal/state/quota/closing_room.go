@@ -28,7 +28,7 @@ func prepayBudgets(f Finding, body command.Parts) {
 
 // payForHeldLimits amends the Finding of a raise or a close, which makes no limit of which it holds enough. The
 // command must stand alone, or an earlier part could replace the hold. Its conditions see to it that no other command has.
-func (ks *keyspace) payForHeldLimits(f Finding, p command.Parts, now command.Time) {
+func (ks *finder) payForHeldLimits(f Finding, p command.Parts, now command.Time) {
 	held := decodeRemembered(ks.table.Get(ks.keyOf(&p[0].Op)))
 	if ks.format < format.Nine || !ks.findOpenHold(held, p[1].Bytes, now) {
 		return
@@ -36,7 +36,7 @@ func (ks *keyspace) payForHeldLimits(f Finding, p command.Parts, now command.Tim
 	ops := slices.Collect(p[1].Bytes.Ops())
 	var order drawOrder
 	var draws [command.MaxChecks]draw
-	order.arrange(ks, ops)
+	order.arrange(ks.keyspace, ops)
 	order.decode(draws[:], held, ops)
 	for i := range ops {
 		if !mayCreate(&ops[i]) {

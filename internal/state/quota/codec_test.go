@@ -39,7 +39,7 @@ func FuzzCommand(f *testing.F) {
 			w.event().applyTo(m)
 		}
 		before := digests(t, snapshot(m))
-		m.Find(nil, c, epoch)
+		m.finder.Find(nil, c, epoch)
 		if reply := apply(m, c, command.Time(stamp)); !reply.Valid() || reply.IsAgain() && c.Mode() == command.ModeWrite {
 			t.Fatalf("%v replied %v", c, reply)
 		}

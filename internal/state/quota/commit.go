@@ -9,7 +9,9 @@ import (
 
 // committer applies the commits that runners make, if what they have read still holds.
 type committer struct {
-	evaluator
+	*keyspace
+	*txn
+	*evaluator
 	contests Contests
 	glances  []awaitedGlance
 }
@@ -111,7 +113,7 @@ func (cm *committer) recordDeadlines(key *table.Key) {
 }
 
 // peek fetches a value as a write would find it, but changes nothing outside the cell.
-func (e *evaluator) peek(c *cell, key *table.Key) {
+func (e *txn) peek(c *cell, key *table.Key) {
 	if e.fetch(c, key); c.deadline() <= c.now {
 		c.value = value{last: c.last}
 	}

@@ -27,9 +27,9 @@ func drafted(d *Draft, c command.Command) (command.Command, command.Reply) {
 
 func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *Draft {
 	d := NewDraft()
-	d.Begin(m, stamp)
+	d.Begin(m.Store(), stamp)
 	for _, c := range commands {
-		d.Load(m, ReadsOf(c), 0)
+		d.Load(m.Store(), ReadsOf(c), 0)
 	}
 	return d
 }
@@ -277,7 +277,7 @@ func TestOnlyValuesThatGrowNeedRoom(t *testing.T) {
 	m := NewMachine(Config{Chunks: 1})
 	apply(m, putting(m, epoch, "k", make([]byte, 100), 0), epoch)
 	for size, want := range map[int]need{1: needNothing, 101: needNothing, 200: needSmallGrowth, 300: needLargeGrowth} {
-		if got := m.Find(nil, putting(m, epoch, "k", make([]byte, size), 0), epoch).greatest(); got != want {
+		if got := m.finder.Find(nil, putting(m, epoch, "k", make([]byte, size), 0), epoch).greatest(); got != want {
 			t.Errorf("a value of %d bytes has need %d", size, got)
 		}
 	}

@@ -11,7 +11,8 @@ import (
 // go on. Whatever they change meanwhile may be copied in any state or not at all,
 // so the copy is true only with the Changes since its start laid over it.
 type Copier struct {
-	m        *Machine
+	m        *keyspace
+	all      *sessions
 	chunk    int
 	position table.Position
 	walked   bool
@@ -55,11 +56,6 @@ func (c *pageCursor) next() (p *page) {
 	return p
 }
 
-// Copy starts to read a chunk of the saved state.
-func (m *Machine) Copy(chunk int) *Copier {
-	return &Copier{m: m, chunk: chunk, position: table.ChunkStart(chunk % m.config.Chunks)}
-}
-
 // Step appends a few hundred entries, and reports whether they were the last.
 func (c *Copier) Step(dst []byte) (entries []byte, done bool) {
 	m, owners := c.m, c.chunk < c.m.config.Chunks
@@ -67,10 +63,10 @@ func (c *Copier) Step(dst []byte) (entries []byte, done bool) {
 	case !c.walked:
 		return c.walk(dst, owners), false
 	case owners:
-		for _, s := range m.sessions.byChunk[c.chunk] {
-			dst = m.appendSessionEntry(dst, s)
+		for _, s := range c.all.byChunk[c.chunk] {
+			dst = c.all.appendSessionEntry(dst, s)
 		}
-		return m.claims.appendChunk(m.appendEventsOfChunk(dst, c.chunk), m.config, c.chunk), true
+		return m.claims.appendChunk(m.appendEventsOfChunk(dst, c.chunk, c.all.era), m.config, c.chunk), true
 	}
 	const stepPages = 256 // a session or a chunk of them counts as one too
 	for range stepPages {
@@ -80,7 +76,7 @@ func (c *Copier) Step(dst []byte) (entries []byte, done bool) {
 		case len(c.sessions) > 0:
 			c.pages, c.sessions = c.sessions[0].pageCursor(), c.sessions[1:]
 		case c.sessionChunk < m.config.Chunks:
-			c.sessions = slices.Clone(m.sessions.byChunk[c.sessionChunk]) // the sweeper changes that list's order
+			c.sessions = slices.Clone(c.all.byChunk[c.sessionChunk]) // the sweeper changes that list's order
 			c.sessionChunk++
 		default:
 			return dst, true
@@ -161,4 +157,9 @@ func (m *Machine) SavedBytes() SavedBytes {
 		Owners:     keys.NameBytes + keys.ValueBytes + ids.NameBytes + ids.ValueBytes + (keys.Records+ids.Records)*longerAsEntry + sessions + m.claims.SnapshotBytes + m.savedFeedBytes(),
 		Dependents: holds.NameBytes + holds.ValueBytes + holds.Records*(holdEntryBytes-holdBytes) + sessions,
 	}
+}
+
+// newCopier starts at the beginning of a chunk.
+func newCopier(ks *keyspace, all *sessions, chunk int) *Copier {
+	return &Copier{m: ks, all: all, chunk: chunk, position: table.ChunkStart(chunk % ks.config.Chunks)}
 }

@@ -93,7 +93,7 @@ func (cs *census) chunkRefuses(chunk int, n need, name []byte) bool {
 	return cs.partsOf(chunk)[cs.ledger.tenantOf(name)] >= largePart*cs.crowds.eighthBytes
 }
 
-func (ks *keyspace) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
+func (ks *finder) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
 	if op.Kind == command.KindReserve && ks.table.AnyCrowded() {
 		holdKey := ks.holdKeyOf(op)
 		if n = ks.orCrowded(n, holdKey, op.Key, holdBytes); ks.table.Get(key) != nil {

@@ -7,7 +7,7 @@ type advancesSeen struct{ last, now command.Time }
 
 // summarizeAdvances ends a Load. The records that were copied have entered their own amounts. For all
 // others, one node stands for those that have lapsed by the first command's time, and one for the rest.
-func (d *Draft) summarizeAdvances(from *Machine, reads Reads) {
+func (d *Draft) summarizeAdvances(from *keyspace, reads Reads) {
 	for i := range reads {
 		if name := reads[i].Key; reads[i].Kind == command.KindExpectKey && from.advancesOn(name) != 0 {
 			key := advanceKeyOf(name)
@@ -24,7 +24,7 @@ func (d *Draft) summarizeAdvances(from *Machine, reads Reads) {
 
 // standInForAdvances adds, with that end, whatever the draft lacks of those that are open at a time.
 // That is negative if a record has been copied since a node came to stand for it.
-func (d *Draft) standInForAdvances(from *Machine, key advanceKey, at, end command.Time) {
+func (d *Draft) standInForAdvances(from *keyspace, key advanceKey, at, end command.Time) {
 	root := d.m.advances.roots[key]
 	lacking := from.deadlines.sumAfter(from.advances.roots[key], at).minus(d.m.deadlines.sumAfter(root, at))
 	if lacking != (Int128{}) {

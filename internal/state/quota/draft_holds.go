@@ -15,7 +15,7 @@ type standIns struct {
 
 // summarizeHolds gives a value that was copied a tree of the draft's own. One node stands
 // for all the holds that have ended by the command's time, and one for those that have not.
-func (d *Draft) summarizeHolds(from *Machine, key []byte, v *value) {
+func (d *Draft) summarizeHolds(from *keyspace, key []byte, v *value) {
 	past := from.deadlines.sumUpTo(v.holds.root, from.clock)
 	ending := from.deadlines.sumUpTo(v.holds.root, d.loadedAt).minus(past)
 	open, root := from.deadlines.countAfter(v.holds.root, d.loadedAt), nodeID(0)
@@ -31,7 +31,7 @@ func (d *Draft) summarizeHolds(from *Machine, key []byte, v *value) {
 
 // singleOut takes one of a counter's holds out of the node that stands for it, and gives it its own.
 // No node stands for a stray, which the draft then adopts where the machine would.
-func (d *Draft) singleOut(from *Machine, c *cell, h hold) {
+func (d *Draft) singleOut(from *keyspace, c *cell, h hold) {
 	standIn := d.standIns.endingAt[string(c.key.Name)]
 	if h.deadline > standIn {
 		standIn = command.Never
@@ -45,7 +45,7 @@ func (d *Draft) singleOut(from *Machine, c *cell, h hold) {
 }
 
 // loadHold copies a tombstone, or an open hold.
-func (d *Draft) loadHold(from *Machine, op *command.Op) {
+func (d *Draft) loadHold(from *keyspace, op *command.Op) {
 	var c cell
 	d.m.fetch(&c, d.key(op.Key))
 	source, key := from.holdKey(op.Key, op.Hold), d.m.holdKey(op.Key, op.Hold)
@@ -60,7 +60,7 @@ func (d *Draft) loadHold(from *Machine, op *command.Op) {
 }
 
 // loadDraws singles out what the record of an id holds of the counters that have been copied.
-func (d *Draft) loadDraws(from *Machine, id []byte, record remembered) {
+func (d *Draft) loadDraws(from *keyspace, id []byte, record remembered) {
 	for b := range record.heldBudgets {
 		key := from.keyOfDraw(b)
 		part := [2]string{string(key), string(id)}

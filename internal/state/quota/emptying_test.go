@@ -62,7 +62,7 @@ func removals(m *Machine, w *world, history []command.Command, now command.Time)
 			l := command.Listing{Of: of, Count: 1 << 20}
 			for _, item := range allListed(m, l, now) {
 				removal := l.Removal(item)
-				if of == command.Holds && m.Find(nil, removal, now).Lacks() { // no settle finds it
+				if of == command.Holds && m.finder.Find(nil, removal, now).Lacks() { // no settle finds it
 					removal = command.ReleaseOf(item)
 				}
 				if !yield(removal) {
@@ -82,7 +82,7 @@ func removals(m *Machine, w *world, history []command.Command, now command.Time)
 
 func (m *Machine) hasOpenHold(hold command.Command, now command.Time) bool {
 	p := m.planAlone(hold).Parts
-	return m.findOpenHold(decodeRemembered(m.table.Get(m.keyOf(&p[0].Op))), p[1].Bytes, now)
+	return m.finder.findOpenHold(decodeRemembered(m.table.Get(m.keyOf(&p[0].Op))), p[1].Bytes, now)
 }
 
 func closeOf(hold command.Command) command.Command {

@@ -3,33 +3,13 @@ package quota
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // evaluator gives commands their meaning. It runs one at a time on the records, and knows nothing of sessions.
 type evaluator struct {
-	recorder
-	// draft is set in the machine of a Draft.
-	draft *Draft
-
-	// See format8_strays.go.
-	spoiled      spoiledSets
-	reportStrays func(key []byte)
-
-	// Of the command in hand.
-	writing          command.Parts // nil in a draft
-	stamp            command.Time
-	late             lateness
-	out              command.Reply
-	alone            cell // of an op that is in no group of checks
-	checks           *checks
-	jointHold        *jointHold
-	opened           []openedHold
-	drawn            []drawnLimit
-	disowned         [][]byte // the names of joint holds
-	usage            *usage.Sheet
-	sparesTombstones bool // its settles of unknown holds leave none
-	answers          bool // its reply is asked for
+	*keyspace
+	*txn
+	*checker
 }
 
 // write runs a command of the plan, as a write.
@@ -184,6 +164,8 @@ const (
 	textWrongType  = "Operation against a key holding the wrong kind of value"
 	textNotInteger = "value is not an integer or out of range"
 	textOverflow   = "increment or decrement would overflow"
+
+	_ = uint(opReplyBytes - (3 + len(textWrongType)))
 )
 
 func appendWrongType(dst []byte) command.Reply {

@@ -14,7 +14,7 @@ import (
 // A budget has run out when it would have nothing even if all its holds came back. So an estimate raises no alarm.
 
 // noteRefusal is for a check that had no room.
-func (e *evaluator) noteRefusal(op *command.Op, now command.Time, balance Int128, otherKeys ...[]byte) {
+func (e *txn) noteRefusal(op *command.Op, now command.Time, balance Int128, otherKeys ...[]byte) {
 	if !e.hasFeed() || op.N == 0 || !asksForQuota(op) {
 		return
 	}
@@ -26,7 +26,7 @@ func (e *evaluator) noteRefusal(op *command.Op, now command.Time, balance Int128
 }
 
 // noteRefusals blames only the keys that had no room.
-func (e *evaluator) noteRefusals(all *checks) {
+func (e *checker) noteRefusals(all *checks) {
 	for i := range all.ops {
 		switch op, c := &all.ops[i], &all.cells[all.cellOf[i]]; {
 		case all.verdicts[i].room():
@@ -135,7 +135,7 @@ func (ks *keyspace) noteBlindAdd(op *command.Op, last command.Time, left int64) 
 }
 
 // notePlainAdd is for the short cut, which also takes an add that runs as a write.
-func (e *evaluator) notePlainAdd(op *command.Op, mode command.Mode, last command.Time, left int64) {
+func (e *txn) notePlainAdd(op *command.Op, mode command.Mode, last command.Time, left int64) {
 	if mode == command.ModeAdd {
 		e.noteBlindAdd(op, last, left)
 	} else if left <= 0 && left-op.N > 0 {
@@ -208,22 +208,22 @@ func (m *Machine) changedEvents(name, value []byte) {
 	}
 }
 
-func (m *Machine) appendEventsOfChunk(dst []byte, chunk int) []byte {
+func (m *keyspace) appendEventsOfChunk(dst []byte, chunk int, era uint64) []byte {
 	if m.feed == nil {
 		return dst
 	}
-	if sound := m.feed.Copy(uint32(chunk), uint32(m.config.Chunks), func(name, value []byte) { dst = appendEventsEntry(dst, name, value, m.sessions.era) }); !sound {
+	if sound := m.feed.Copy(uint32(chunk), uint32(m.config.Chunks), func(name, value []byte) { dst = appendEventsEntry(dst, name, value, era) }); !sound {
 		panic(table.Damage(events.ErrDamaged.Error()))
 	}
 	return dst
 }
 
-func (m *Machine) loadEvents(chunk int, e *Entry) error {
+func (m *loader) loadEvents(chunk int, e *Entry) error {
 	if m.ChunkOf(e) != chunk {
 		return errMisplaced(e)
 	}
-	m.loader.Lock()
-	defer m.loader.Unlock()
+	m.Lock()
+	defer m.Unlock()
 	if m.feed != nil {
 		m.feed.Load(e.Key, e.Data)
 	}
@@ -244,7 +244,7 @@ func (ks *keyspace) grownFeed() Footprint {
 func (m *Machine) resizeFeed(bytes int64) {
 	before := m.grownFeed()
 	m.feed.Resize(min(bytes, mostFeedBytes))
-	m.sweeper.records.pace.waive(m.grownFeed().minus(before))
+	m.sweeper.waive(m.grownFeed().minus(before))
 }
 
 func (ks *keyspace) feedSize() (size events.Size) {

@@ -21,7 +21,7 @@ var feedConfig = Config{Chunks: 4, FeedBytes: 1 << 20}
 // feedEntryBytes is exactly what the feed takes of a saved state.
 func feedEntryBytes(m *Machine) (bytes int64) {
 	for chunk := range m.config.Chunks {
-		bytes += int64(len(m.appendEventsOfChunk(nil, chunk)))
+		bytes += int64(len(m.appendEventsOfChunk(nil, chunk, m.sessions.era)))
 	}
 	return bytes
 }

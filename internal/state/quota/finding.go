@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -54,12 +55,12 @@ type found struct {
 func (f Finding) Bytes() int { return cap(f) * int(unsafe.Sizeof(found{})) }
 
 // Find appends a command's Finding to dst. The command must have no call in it.
-func (ks *keyspace) Find(dst Finding, c command.Command, stamp command.Time) Finding {
+func (ks *finder) Find(dst Finding, c command.Command, stamp command.Time) Finding {
 	return ks.find(dst, ks.planAlone(c).Parts, stamp, needNew)
 }
 
 // FindEach is Find for several commands, whose misses of the cache then overlap. It passes over those with a call.
-func (m *Machine) FindEach(dst Finding, cmds []command.Command, stamp command.Time, each func(i int, f Finding)) Finding {
+func (m *finder) FindEach(dst Finding, cmds []command.Command, stamp command.Time, each func(i int, f Finding)) Finding {
 	for next := 0; next < len(cmds); {
 		m.plan.reset()
 		m.sought = m.sought[:0]
@@ -83,7 +84,7 @@ func (m *Machine) FindEach(dst Finding, cmds []command.Command, stamp command.Ti
 }
 
 // find appends no need greater than most, but for needCrowded.
-func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
+func (ks *finder) find(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
 	from := len(dst)
 	dst = ks.findPart(dst, p, stamp, most)
 	if p[0].Kind == command.KindOnce {
@@ -92,7 +93,7 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 	return dst
 }
 
-func (ks *keyspace) findPart(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
+func (ks *finder) findPart(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
 	switch op := &p[0].Op; {
 	case op.Kind == command.KindOnce:
 		ofID, ofBody := ks.findID(p, max(ks.clock, stamp), most)
@@ -117,7 +118,7 @@ func (ks *keyspace) findPart(dst Finding, p command.Parts, stamp command.Time, m
 }
 
 // findOp appends what is found of an op's key, unless it can make no record.
-func (ks *keyspace) findOp(dst Finding, op *command.Op, most need) Finding {
+func (ks *finder) findOp(dst Finding, op *command.Op, most need) Finding {
 	switch {
 	case op.Kind == command.KindSettle:
 		dst = append(dst, ks.findSettle(op, most))
@@ -143,7 +144,7 @@ func (ks *keyspace) findOp(dst Finding, op *command.Op, most need) Finding {
 }
 
 // findID looks for the id of a TH.ONCE. It also returns the most that the command behind that can need.
-func (ks *keyspace) findID(p command.Parts, now command.Time, most need) (f found, ofBody need) {
+func (ks *finder) findID(p command.Parts, now command.Time, most need) (f found, ofBody need) {
 	if p[1].Kind == command.KindClose && p[2].Releases() {
 		return found{paidBytes: int32(onceGrowth(p).MemoryBytes)}, needNothing
 	}
@@ -189,7 +190,7 @@ func (f *Finding) next() found {
 }
 
 // needOf looks for the key even if it finds the hold, whose record may outlive its key's.
-func (ks *keyspace) needOf(op *command.Op, key *table.Key) found {
+func (ks *finder) needOf(op *command.Op, key *table.Key) found {
 	b := ks.table.Get(key)
 	if b == nil {
 		return found{need: needNew}
@@ -217,7 +218,7 @@ func (ks *keyspace) needOf(op *command.Op, key *table.Key) found {
 }
 
 // growthOf is needOf for a KindPut that makes a value longer.
-func (ks *keyspace) growthOf(put *command.Op, v *value, live bool) found {
+func (ks *finder) growthOf(put *command.Op, v *value, live bool) found {
 	f := found{need: needLargeGrowth}
 	if len(put.Hold) <= ks.config.smallValueBytes() {
 		f.need = needSmallGrowth
@@ -231,4 +232,29 @@ func (ks *keyspace) growthOf(put *command.Op, v *value, live bool) found {
 	}
 	f.paidBytes = int32(paid.MemoryBytes)
 	return f
+}
+
+// finder looks at a machine for an Admission, on the machine's goroutine.
+type finder struct {
+	*keyspace
+	sessions *sessions
+
+	// Scratch space.
+	finding Finding
+	sought  []command.Parts
+}
+
+// newFinder looks at a store and its sessions.
+func newFinder(ks *keyspace, all *sessions) *finder { return &finder{keyspace: ks, sessions: all} }
+
+// hasPaid reports whether a command's records have paid what its conditions rely on, at its time.
+func (m *finder) hasPaid(conditions *claim.Conditions, parts command.Parts, now command.Time) bool {
+	m.finding = m.find(m.finding[:0], parts, now, needNothing) // a need would be granted room in a crowded chunk
+	m.finding = slices.DeleteFunc(m.finding, func(f found) bool { return f.unnumbered })
+	for record, paidBytes := range conditions.Paid() {
+		if record >= len(m.finding) || uint64(m.finding[record].paidBytes) < paidBytes {
+			return false
+		}
+	}
+	return true
 }

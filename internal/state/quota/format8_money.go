@@ -11,7 +11,7 @@ func (first remembered) isOfFormat8() bool {
 }
 
 // dropBorrowedHolds is for a SET. Such holds would give the new balance what it never had.
-func (e *evaluator) dropBorrowedHolds(c *cell) {
+func (e *txn) dropBorrowedHolds(c *cell) {
 	if expiresMs := c.expiresMs; c.holds.borrowed && c.balance.less(Int128{}) {
 		e.clear(c)
 		c.expiresMs = expiresMs

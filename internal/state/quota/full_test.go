@@ -27,7 +27,7 @@ func commitList(t *testing.T, m *Machine, d *Draft, key []byte, list *collection
 	t.Helper()
 	d.PutCollection(key, EntryList, list.Pages(), 0)
 	commit, fits := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
-	needed := m.Find(nil, commit, epoch).greatest()
+	needed := m.finder.Find(nil, commit, epoch).greatest()
 	if !fits || apply(m, commit, epoch).NeedsRunner() {
 		t.Fatalf("a commit of %d bytes failed", len(commit))
 	}

@@ -16,8 +16,8 @@ func TestAGlanceShowsItsOwnPlaceAndLeavesNoTrace(t *testing.T) {
 	glance := Glance(1, later, reads, 1)
 	m.AwaitGlance(glance, func(stamp command.Time) {
 		seen++
-		draft.Begin(m, stamp)
-		draft.Load(m, reads, 0)
+		draft.Begin(m.Store(), stamp)
+		draft.Load(m.Store(), reads, 0)
 	})
 	m.Apply([]command.Command{parse("add n 1"), glance, parse("add n 100")}, epoch, func(int, command.Reply) {})
 	draft.Start(reads, 0)

@@ -69,7 +69,7 @@ type vitals struct {
 }
 
 func (m *Machine) vitals() vitals {
-	return vitals{m.Moment(), m.sessions.horizon, m.format, m.hashKeys, m.table.HashKeys()}
+	return vitals{m.Moment(), m.sessions.horizon, m.format, m.hashKeys, m.positionKeys()}
 }
 
 func (m *Machine) checkVitals() {

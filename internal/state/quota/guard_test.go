@@ -109,8 +109,8 @@ func TestTheEndOfALongValueIsCheckedByWhateverReadsIt(t *testing.T) {
 	for name, read := range map[string]func(m *Machine){
 		"a draft": func(m *Machine) {
 			d := NewDraft()
-			d.Begin(m, epoch)
-			d.Load(m, ReadsOf(parse("get k")), 0)
+			d.Begin(m.Store(), epoch)
+			d.Load(m.Store(), ReadsOf(parse("get k")), 0)
 		},
 		"a commit": func(m *Machine) { m.spellFacts(nil, &command.Op{Kind: command.KindExpectKey, Key: []byte("k")}) },
 		"a copy":   func(m *Machine) { stateOf(m) },
@@ -168,7 +168,7 @@ func TestOutcomesThatACutHasCopiedAreChecked(t *testing.T) {
 		m := NewMachine(Config{Chunks: 2})
 		apply(m, parse("0#1/0 debit k 1"), epoch)
 		changes := m.TakeChanges()
-		harm(&changes.copied)
+		harm(changes.copied.(*copiedOutcomes))
 		readBytes, _, intact := changes.Bands(m.config.SavedChunks()).Deal(changes.Bytes())
 		if intact != (name == "nothing") || intact && readBytes != changes.Bytes() {
 			t.Errorf("with harm to %s, intact is %t after %d of %d bytes", name, intact, readBytes, changes.Bytes())

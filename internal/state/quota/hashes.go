@@ -22,6 +22,12 @@ type hashKeys struct {
 
 // SetSecrets must precede any Apply or Load. Only Commands may be given later, before any Apply.
 func (m *Machine) SetSecrets(s keyed.Secrets) {
+	h := hashKeysOf(s)
+	m.setHashKeys(&h)
+	m.spareVitals.hashKeys, m.spareVitals.tableKeys = h, h.positions
+}
+
+func hashKeysOf(s keyed.Secrets) hashKeys {
 	h := hashKeys{
 		outcomes: s.Entries.Derive("outcomes"), deadlines: s.Entries.Derive("deadlines"),
 		fingerprints: s.Commands.Derive("fingerprints"), facts: s.Commands.Derive("facts"),
@@ -30,13 +36,12 @@ func (m *Machine) SetSecrets(s keyed.Secrets) {
 	for space := range h.positions {
 		h.positions[space] = s.Entries.Derive(fmt.Sprint("positions ", space))
 	}
-	m.setHashKeys(&h)
+	return h
 }
 
-func (m *Machine) setHashKeys(h *hashKeys) {
+func (m *keyspace) setHashKeys(h *hashKeys) {
 	m.table.SetHashKeys(h.positions)
 	m.hashKeys, m.deadlines.key = *h, h.deadlines
-	m.spareVitals.hashKeys, m.spareVitals.tableKeys = *h, h.positions
 }
 
 // formerBit marks a fingerprint that was made before format 6, with the former hash.
@@ -95,3 +100,6 @@ func (d Digester) State(sum uint64, clock command.Time) uint64 {
 	}
 	return d.Key.Derive("whole").Sum(le.AppendUint64(le.AppendUint64(nil, sum), uint64(clock)))
 }
+
+// positionKeys are those that the table has.
+func (ks *keyspace) positionKeys() [table.Spaces]keyed.Key { return ks.table.HashKeys() }

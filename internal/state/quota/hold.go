@@ -69,7 +69,7 @@ func (ks *keyspace) putHold(key *table.Key, h hold) {
 }
 
 // writeHold is putHold for a command, whose changes a checkpoint must hear of.
-func (rec *recorder) writeHold(key *table.Key, h hold) {
+func (rec *keyspace) writeHold(key *table.Key, h hold) {
 	rec.putHold(key, h)
 	rec.changedHold(key, h)
 }
@@ -126,7 +126,7 @@ func (ks *keyspace) countOpenHolds(c *cell) uint32 {
 	return ks.deadlines.countAfter(c.holds.root, c.now)
 }
 
-func (e *evaluator) judgeReserve(op *command.Op, c *cell) verdict {
+func (e *checker) judgeReserve(op *command.Op, c *cell) verdict {
 	key := e.holdKeyOf(op)
 	switch h, open := e.findHold(key, c); {
 	case open:
@@ -142,7 +142,7 @@ func (e *evaluator) judgeReserve(op *command.Op, c *cell) verdict {
 }
 
 // judgeRepeat judges a reserve under a name that holds so much already. It never changes the hold.
-func (e *evaluator) judgeRepeat(op *command.Op, held int64) verdict {
+func (e *checker) judgeRepeat(op *command.Op, held int64) verdict {
 	if op.N > held && !e.rules.grantsAnyRepeat {
 		return verdict{wait: command.Never}
 	}
@@ -150,14 +150,14 @@ func (e *evaluator) judgeRepeat(op *command.Op, held int64) verdict {
 }
 
 // openHold remembers an amount that has just been debited.
-func (e *evaluator) openHold(op *command.Op, c *cell) {
+func (e *checker) openHold(op *command.Op, c *cell) {
 	key, h := e.holdKeyOf(op), e.addHold(c, openedHold{key: op.Key, name: op.Hold}, c.now.PlusMs(op.TTLMs), op.N)
 	e.writeHold(key, h)
 	e.noteEnd(key.Position(), min(h.deadline, c.deadline()))
 }
 
 // addHold puts a hold in its counter's set.
-func (e *evaluator) addHold(c *cell, names openedHold, deadline command.Time, amount int64) hold {
+func (e *txn) addHold(c *cell, names openedHold, deadline command.Time, amount int64) hold {
 	if c.holds.root == 0 {
 		c.holds.generation = e.generationAt(c.now)
 		e.noteNewSet(c)
@@ -168,7 +168,7 @@ func (e *evaluator) addHold(c *cell, names openedHold, deadline command.Time, am
 	return h
 }
 
-func (e *evaluator) settle(op *command.Op, c *cell) {
+func (e *checker) settle(op *command.Op, c *cell) {
 	key := e.holdKeyOf(op)
 	h, open := e.findHold(key, c)
 	balance := c.balance
@@ -191,7 +191,7 @@ func (e *evaluator) settle(op *command.Op, c *cell) {
 	e.out = command.AppendInts(e.out, oneIf(open), int64(balance.lo))
 }
 
-func (rec *recorder) closeHold(key *table.Key, now command.Time) {
+func (rec *keyspace) closeHold(key *table.Key, now command.Time) {
 	if rec.rules.forgetsSettledHolds {
 		rec.remove(spaceHolds, key)
 	} else {
@@ -236,7 +236,7 @@ func (ks *keyspace) meetsEndOfHold(c *cell) bool {
 // dropHolds forgets all holds, and gives nothing back. Their records stay for a while, and
 // no later set gets their generation: see removalStep. But this very command could open one
 // that does, so the holds that it has opened itself, and not settled, are removed at once.
-func (e *evaluator) dropHolds(c *cell) {
+func (e *txn) dropHolds(c *cell) {
 	if c.holds.root == 0 {
 		return
 	}

@@ -125,7 +125,7 @@ func TestTheCommitOfARepeatedAllNeedsNoRoom(t *testing.T) {
 	m.Barrier(at(1000))
 	m.SweepAll() // the window and the bucket are gone
 	commit, reply := drafted(draftOf(m, at(1000), c), c)
-	if need := m.Find(nil, commit, at(1000)).greatest(); need != needNothing || reply.String() != "[1 [1 40] [1 5 0 10] [1 5 0 0]]" {
+	if need := m.finder.Find(nil, commit, at(1000)).greatest(); need != needNothing || reply.String() != "[1 [1 40] [1 5 0 10] [1 5 0 0]]" {
 		t.Errorf("it needs %d, and answers %v", need, reply)
 	}
 }

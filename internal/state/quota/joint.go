@@ -31,7 +31,7 @@ const _ = uint(groupReplyBytes + partReplyBytes - 3 - max(len(textNameTaken), le
 
 // jointHold is the working space of the joint command in hand.
 type jointHold struct {
-	e *evaluator
+	e *checker
 	// Each check has a cell of its own, at the same index.
 	checks
 	record *table.Key
@@ -47,7 +47,7 @@ type jointHold struct {
 }
 
 // joint runs a TH.HOLD or a TH.CLOSE that is not held up.
-func (e *evaluator) joint(p command.Parts) {
+func (e *checker) joint(p command.Parts) {
 	if e.jointHold == nil {
 		e.jointHold = &jointHold{e: e}
 	}
@@ -85,7 +85,7 @@ func (j *jointHold) run(group command.Parts, held remembered, arrival command.Ti
 	e, body := j.e, group[0].Bytes
 	e.openChecks(&j.checks, group)
 	j.now = max(e.stamp, e.clock)
-	j.order.arrange(&e.keyspace, j.ops)
+	j.order.arrange(e.keyspace, j.ops)
 	stored := e.ownRecord(j.record)
 	sameKeys := held.reply == nil && !stored.pins(e.clock) || j.order.fits(stored, j.ops)
 	if !sameKeys {
@@ -405,12 +405,12 @@ func (j *jointHold) closeBudget(i int) {
 
 // findOpenHold is for a Finding. It reports that a joint command's name has an open or lapsed hold on the
 // same keys. Its record cannot grow, so a full store still takes a raise or a close.
-func (ks *keyspace) findOpenHold(held remembered, body command.Command, now command.Time) (found bool) {
+func (ks *finder) findOpenHold(held remembered, body command.Command, now command.Time) (found bool) {
 	if !body.Kind().IsJoint() || !held.isOpenHold() || held.deadline <= now {
 		return false
 	}
 	ops := slices.Collect(body.Ops())
 	var order drawOrder
-	order.arrange(ks, ops)
+	order.arrange(ks.keyspace, ops)
 	return order.fits(held, ops)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// keyspace is the records in memory: keys, holds, TH.ONCE ids and claims. It says what
-// they hold at the agreed clock, and how much room they take. It runs no command.
+// keyspace is the records in memory: keys, holds, TH.ONCE ids and claims. It says what they hold
+// at the agreed clock and how much room they take, and lists their changes. It runs no command.
 type keyspace struct {
 	config   Config
 	fixed    Footprint // the config's
@@ -23,6 +23,10 @@ type keyspace struct {
 	claims   claimBoard
 	feed     *events.Feed // nil without Config.FeedBytes
 	place    place
+
+	// changes lists what commands have changed, for a checkpoint.
+	changes changeLog
+	writes  writeSums
 
 	// Derived, and different from replica to replica.
 	deadlines             deadlineTrees
@@ -45,14 +49,19 @@ type keyspace struct {
 	encoded           []byte
 }
 
-func newKeyspace(config Config) keyspace {
+// newKeyspace returns an empty one, in the newest format.
+func newKeyspace(config Config) *keyspace {
 	records := table.New(config.table())
-	return keyspace{
+	ks := &keyspace{
 		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
 		expiries: expiries{byTick: map[int64]*[]table.Position{}}, outlook: newOutlook(config, records), planSum: new(atomic.Uint64),
-		advances: newAdvances(),
+		advances: newAdvances(), changes: newChangeLog(config.OffHeap),
 	}
+	if config.FeedBytes > 0 {
+		ks.feed = events.NewFeed(config.FeedBytes)
+	}
+	return ks
 }
 
 // discard deletes the record of a hold or an id.
@@ -64,3 +73,26 @@ func (ks *keyspace) discard(space table.Space, key *table.Key) {
 	}
 	ks.table.Delete(key)
 }
+
+// setFormat says which format is in force from now on.
+func (ks *keyspace) setFormat(f format.Number) {
+	ks.format, ks.rules = f, rulesOf(f)
+	if ks.feed != nil {
+		ks.feed.InFormat8, ks.feed.AlertsShareRoom = ks.rules.hasEventsOfFormat8, ks.rules.alertsShareRoom
+	}
+}
+
+// follow empties a draft's store, and puts it where another stands.
+func (ks *keyspace) follow(from *keyspace) {
+	ks.table.Clear()
+	ks.changes.recycle(ks.changes.take(nil, 0))
+	ks.deadlines = deadlineTrees{nodePool: nodePool{table: ks.table}}
+	clear(ks.advances.roots)
+	clear(ks.advances.counters)
+	ks.setHashKeys(&from.hashKeys)
+	ks.setFormat(from.format)
+	ks.clock, ks.place.kept = from.clock, from.place.kept
+}
+
+// free gives its memory back.
+func (ks *keyspace) free() { ks.table.Close() }

@@ -11,6 +11,10 @@ import (
 
 // loader is the state of filling an empty machine from a saved state.
 type loader struct {
+	*keyspace
+	sessions *sessions
+	sweeper  *sweeper
+
 	// The lock covers all of the machine that Table.Fill does not.
 	sync.Mutex
 	spareBatches []*table.Batch
@@ -18,27 +22,31 @@ type loader struct {
 	bareSets int
 	// missingPages counts those that heads list, and that have not come yet.
 	missingPages int
-	// jointHolds has the names of the open ones, each behind its length. Their counters may come later.
-	jointHolds []byte
+	// jointNames has the names of the open ones, each behind its length. Their counters may come later.
+	jointNames []byte
 	holds      gatheredHolds
 }
 
-// Resume sets the moment of a machine that has applied nothing, and is about to be loaded.
-func (m *Machine) Resume(at Moment) {
-	m.clock, m.sessions.era, m.spareVitals.moment = at.Clock, at.Era, at
-	m.place.kept = parseKept(at.Kept)
+// newLoader is for an empty store, with its sessions and its sweeper.
+func newLoader(ks *keyspace, all *sessions, s *sweeper) *loader {
+	return &loader{keyspace: ks, sessions: all, sweeper: s}
+}
+
+// resume sets the moment of the state that is about to come in.
+func (m *loader) resume(at Moment) {
+	m.clock, m.sessions.era, m.place.kept = at.Clock, at.Era, parseKept(at.Kept)
 }
 
 // Load adds one chunk of a saved state, which has been through a Filter at the
 // machine's moment and names nothing twice. The first half of the chunks must be
 // in before the second begins. Within a half they may come in any order, and
 // from several goroutines. After an error the machine is fit only for Close.
-func (m *Machine) Load(chunk int, entries []byte) (err error) {
+func (m *loader) Load(chunk int, entries []byte) (err error) {
 	if chunk < m.config.Chunks {
 		err = m.loadOwners(chunk, entries)
 	} else {
-		m.loader.Lock()
-		defer m.loader.Unlock()
+		m.Lock()
+		defer m.Unlock()
 		m.gatherEndings()
 		err = ReadEntries(entries, func(e *Entry) error { return m.loadDependent(chunk, e) })
 	}
@@ -49,36 +57,36 @@ func (m *Machine) Load(chunk int, entries []byte) (err error) {
 }
 
 // Loaded checks that the chunks made a whole.
-func (m *Machine) Loaded() error {
+func (m *loader) Loaded() error {
 	m.finishLoad()
-	if m.loader.bareSets != 0 {
-		return fmt.Errorf("the holds of %d counters are missing", m.loader.bareSets)
+	if m.bareSets != 0 {
+		return fmt.Errorf("the holds of %d counters are missing", m.bareSets)
 	}
-	if m.loader.missingPages != 0 {
-		return fmt.Errorf("%d pages of large collections are missing", m.loader.missingPages)
+	if m.missingPages != 0 {
+		return fmt.Errorf("%d pages of large collections are missing", m.missingPages)
 	}
 	return nil
 }
 
-func (m *Machine) finishLoad() {
-	unnamed := m.locateCounters(m.loader.jointHolds)
-	for names := command.NewReader(m.loader.jointHolds); !names.Done(); {
+func (m *loader) finishLoad() {
+	unnamed := m.locateCounters(m.jointNames)
+	for names := command.NewReader(m.jointNames); !names.Done(); {
 		m.loadJointHold(names.Bytes())
 	}
-	m.loader.jointHolds = nil
+	m.jointNames = nil
 	m.enterGathered()
 	m.saveAgain(unnamed)
 	if m.feed != nil {
 		m.feed.Loaded(m.clock)
 	}
 	// The filter has left nothing to sweep.
-	m.sweeper.records.pace.paid, m.sweeper.sessions.paid = m.recordsFootprint(), m.sessions.Footprint
-	m.loader.spareBatches = nil
+	m.sweeper.records.pace.paid, m.sweeper.sessionsPace.paid = m.recordsFootprint(), m.sessions.Footprint
+	m.spareBatches = nil
 }
 
 // saveAgain lists some keys among the changes. Version 0.3 loaded a counter without the holds
 // that its books did not lead to, and may then have saved too early an end for its last hold.
-func (m *Machine) saveAgain(keys [][]byte) {
+func (m *loader) saveAgain(keys [][]byte) {
 	for _, key := range keys {
 		var c cell
 		m.table.Hash(&m.partKey, spaceKeys, key)
@@ -91,13 +99,13 @@ func errMisplaced(e *Entry) error {
 	return fmt.Errorf("%v %q belongs in another chunk, so the state is not this cluster's", e.Kind, e.Key)
 }
 
-func (m *Machine) loadOwners(chunk int, entries []byte) error {
-	l, batch := &m.loader, new(table.Batch)
-	l.Lock()
-	if last := len(l.spareBatches) - 1; last >= 0 {
-		batch, l.spareBatches = l.spareBatches[last], l.spareBatches[:last]
+func (m *loader) loadOwners(chunk int, entries []byte) error {
+	batch := new(table.Batch)
+	m.Lock()
+	if last := len(m.spareBatches) - 1; last >= 0 {
+		batch, m.spareBatches = m.spareBatches[last], m.spareBatches[:last]
 	}
-	l.Unlock()
+	m.Unlock()
 
 	var key table.Key
 	var sessions []Entry
@@ -163,32 +171,32 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	}
 	m.table.Fill(chunk, batch)
 
-	l.Lock()
-	defer l.Unlock()
-	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
-	l.missingPages += pages
+	m.Lock()
+	defer m.Unlock()
+	m.spareBatches, m.bareSets, m.removedKeys = append(m.spareBatches, batch), m.bareSets+sets, m.removedKeys+int64(removed)
+	m.missingPages += pages
 	m.datedBuckets += datedBuckets
 	m.expiries.leaveOut(0, lastID.Plus(idGrace), m.clock)
 	m.opaque, m.turnovers, m.slidings = m.opaque.plus(opaque), m.turnovers+turnovers, m.slidings+slidings
-	l.jointHolds, m.budgetDraws = append(l.jointHolds, jointHolds...), m.budgetDraws+budgetDraws
+	m.jointNames, m.budgetDraws = append(m.jointNames, jointHolds...), m.budgetDraws+budgetDraws
 	for i, room := range ledger.used {
 		m.ledger.add(i, room)
 	}
 	for _, e := range sessions {
-		m.loadSession(&e)
+		m.sessions.loadSession(&e)
 	}
 	return nil
 }
 
-func (m *Machine) loadSession(e *Entry) *session {
-	s := m.newSession(e.Session)
-	s.lastActive, s.acked, s.floor = max(s.lastActive, e.Deadline-m.sessions.horizon), e.Number, e.Floor
+func (all *sessions) loadSession(e *Entry) *session {
+	s := all.newSession(e.Session)
+	s.lastActive, s.acked, s.floor = max(s.lastActive, e.Deadline-all.horizon), e.Number, e.Floor
 	s.seal()
 	return s
 }
 
 // loadDependent leaves out a hold or an outcome that its owner is done with.
-func (m *Machine) loadDependent(chunk int, e *Entry) error {
+func (m *loader) loadDependent(chunk int, e *Entry) error {
 	if m.ChunkOf(e) != chunk { // so it is of a kind that belongs in this half
 		return errMisplaced(e)
 	}
@@ -206,10 +214,10 @@ func (m *Machine) loadDependent(chunk int, e *Entry) error {
 	return nil
 }
 
-func (m *Machine) loadHold(e *Entry) {
+func (m *loader) loadHold(e *Entry) {
 	var c cell
 	m.table.Hash(&m.partKey, spaceKeys, e.Key)
-	m.fetch(&c, &m.partKey)
+	m.load(&c, &m.partKey)
 	h := e.hold()
 	if !c.owns(h, m.clock) {
 		return
@@ -219,7 +227,7 @@ func (m *Machine) loadHold(e *Entry) {
 	m.reenter(&c, h)
 }
 
-func (m *Machine) loadJointHold(id []byte) {
+func (m *loader) loadJointHold(id []byte) {
 	var name table.Key
 	m.table.Hash(&name, spaceOnce, id)
 	record := decodeRemembered(bytes.Clone(m.table.Get(&name)))
@@ -235,12 +243,12 @@ func (m *Machine) loadJointHold(id []byte) {
 }
 
 // reenter takes one of a counter's holds off its balance again.
-func (m *Machine) reenter(c *cell, h hold) {
+func (m *loader) reenter(c *cell, h hold) {
 	if h.deadline <= c.last {
 		return // it has lapsed by its key's own time, though not yet by the agreed clock
 	}
 	if c.holds.root == 0 {
-		m.loader.bareSets--
+		m.bareSets--
 	}
 	m.enterLoaded(c, h)
 	c.balance = c.balance.minus(wide(h.amount))

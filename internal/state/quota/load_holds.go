@@ -44,27 +44,27 @@ func (g *gatheredHolds) add(key []byte, h hold) {
 }
 
 // enterLoaded puts a hold in its counter's tree, now or in enterGathered.
-func (m *Machine) enterLoaded(c *cell, h hold) {
+func (m *loader) enterLoaded(c *cell, h hold) {
 	if m.deadlines.count(c.holds.root) < smallTree {
 		m.deadlines.enter(&c.holds, h)
 	} else {
-		m.loader.holds.add(c.key.Name, h)
+		m.holds.add(c.key.Name, h)
 	}
 }
 
 // gatherEndings lasts until enterGathered.
-func (m *Machine) gatherEndings() { m.openHolds.gathering, m.jointHolds.gathering = true, true }
+func (m *loader) gatherEndings() { m.openHolds.gathering, m.jointHolds.gathering = true, true }
 
 // enterGathered ends a load.
-func (m *Machine) enterGathered() {
+func (m *loader) enterGathered() {
 	m.openHolds.sortGathered()
 	m.jointHolds.sortGathered()
-	counters := m.loader.holds.counters
-	m.loader.holds = gatheredHolds{}
+	counters := m.holds.counters
+	m.holds = gatheredHolds{}
 	for i, counter := range counters {
 		var c cell
 		m.table.Hash(&m.partKey, spaceKeys, []byte(counter.key))
-		m.fetch(&c, &m.partKey)
+		m.load(&c, &m.partKey)
 		slices.SortFunc(counter.holds, func(a, b gatheredHold) int { return cmp.Compare(a.deadline, b.deadline) })
 		for _, h := range counter.holds {
 			m.deadlines.enter(&c.holds, hold{deadline: h.deadline, amount: h.amount})

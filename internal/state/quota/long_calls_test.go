@@ -66,7 +66,7 @@ func TestAHoldIsRefusedUnlessAllItsRaisesFit(t *testing.T) {
 				m, list := NewMachine(worldConfig), strings.Join(all, ", ")
 				hold := parse("hold h 9000 " + list)
 				var order drawOrder
-				order.arrange(&m.keyspace, slices.Collect(hold.Ops()))
+				order.arrange(m.keyspace, slices.Collect(hold.Ops()))
 				want := windows == 0 || checks <= 16
 				if admits(m, hold) != want || admits(m, groupOf(command.KindMulti, parse("get k"), hold)) != want || want && windows > 0 && order.raisesBytes < len(raises{}) {
 					t.Errorf("%d checks with %d sliding windows have %d bytes for raises; admitted: %v", checks, windows, order.raisesBytes, admits(m, hold))

@@ -6,7 +6,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -40,32 +39,25 @@ func (c Config) table() table.Config {
 	return table.Config{Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes}
 }
 
-// Machine is the replicated state: keys, holds, TH.ONCE ids and client
-// sessions. It is for one goroutine, except that calls of Load may overlap.
-//
-// It is built in layers. Each embeds the one before it, and cannot reach those after it:
-//
-//	census     the room that records take, by tenant and by chunk
-//	keyspace   the records, as they stand at the agreed clock
-//	recorder   changes them, and lists that for checkpoints
-//	evaluator  what each command means
-//	committer  what the commits of scripts mean
-//	Machine    batches, sessions, barriers, sweeping and loading
+// Machine is the replicated state: keys, holds, TH.ONCE ids and client sessions. It joins the
+// parts that doc.go lists. It is for one goroutine, except that calls of Load may overlap.
 type Machine struct {
-	committer
-	sessions sessions
-	sweeper  sweeper
-	loader   loader
+	*keyspace
+	*txn
+	*evaluator
+	*committer
+	sessions *sessions
+	sweeper  *sweeper
+	loader   *loader
+	finder   *finder
 
 	// spareVitals is what those should be, and damage is why the machine may not be used any more. See Guard.
 	spareVitals vitals
 	damage      error
 
 	// Scratch space for the commands in hand.
-	jobs    []job
-	burst   prefetch.Burst
-	finding Finding
-	sought  []command.Parts
+	jobs  []job
+	burst prefetch.Burst
 }
 
 // NewMachine returns an empty machine, in the newest format.
@@ -73,29 +65,27 @@ func NewMachine(config Config) *Machine {
 	if config.SessionHorizon <= 0 {
 		config.SessionHorizon = command.DefaultSessionHorizon
 	}
-	m := &Machine{sessions: newSessions(config)}
-	m.keyspace, m.changes = newKeyspace(config), newChangeLog(config)
-	m.sweeper.records = collector{keyspace: &m.keyspace, pace: sweepPace{paid: m.fixed}}
-	if config.FeedBytes > 0 {
-		m.feed = events.NewFeed(config.FeedBytes)
-	}
+	e := newEngine(config)
+	m := &Machine{keyspace: e.keyspace, txn: e.txn, evaluator: e.evaluator, committer: e.committer}
+	m.sessions = newSessions(config, m.keyspace, &m.changes)
+	m.sweeper = newSweeper(m.keyspace, m.sessions)
+	m.loader = newLoader(m.keyspace, m.sessions, m.sweeper)
+	m.finder = newFinder(m.keyspace, m.sessions)
 	m.spareVitals = m.vitals()
 	m.Confine(config.Room())
 	return m
 }
 
 // Close frees the machine's memory.
-func (m *Machine) Close() { m.table.Close() }
+func (m *Machine) Close() { m.free() }
 
 // SetFormat says which format is in force for the commands that follow. It changes only at a barrier.
 func (m *Machine) SetFormat(f format.Number) {
 	if f >= format.Nine {
 		m.rebuildSpoiledSets()
 	}
-	m.format, m.spareVitals.format, m.rules = f, f, rulesOf(f)
-	if m.feed != nil {
-		m.feed.InFormat8, m.feed.AlertsShareRoom = m.rules.hasEventsOfFormat8, m.rules.alertsShareRoom
-	}
+	m.setFormat(f)
+	m.spareVitals.format = f
 }
 
 // Format is that of the machine which the draft follows.

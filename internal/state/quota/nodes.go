@@ -220,3 +220,9 @@ func (p *nodePool) moveDown(id nodeID) nodeID {
 	p.putBack(id)
 	return moved
 }
+
+// The prices of holds cover their nodes and endings, or this does not compile.
+const (
+	_ = uint(deadlineMemoryBytes - (nodeBytes + endingBytes))
+	_ = uint(budgetDrawMemoryBytes - (holdSetBytes + filterBytesPerHoldSet + nodeBytes + endingBytes))
+)

@@ -63,14 +63,14 @@ const clockAge = command.Second
 func idKept(deadline, at command.Time) bool { return deadline.Plus(idGrace) > at }
 
 // arrivalOf trusts no date beyond the stamp, since a client may have made it up.
-func (e *evaluator) arrivalOf(once command.Command) (earliest, latest command.Time) {
+func (e *txn) arrivalOf(once command.Command) (earliest, latest command.Time) {
 	latest = min(cmp.Or(once.Arrival(), e.stamp), e.stamp)
 	return latest - command.Time(once.Doubt()), latest
 }
 
 // isHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace, or cannot be judged. A late
 // TH.RESERVE would open again a hold that its retry has opened and settled.
-func (e *evaluator) isHeldUp(part command.Command) bool {
+func (e *txn) isHeldUp(part command.Command) bool {
 	kind := part.Kind()
 	if (kind == command.KindAll || kind == command.KindReserve) && !idKept(e.proposedAt(), max(e.stamp, e.clock.Plus(clockAge))) && part.MayReserve() {
 		return true
@@ -86,7 +86,7 @@ func (e *evaluator) isHeldUp(part command.Command) bool {
 }
 
 // idEndedBetween reports that the id of a TH.ONCE was alive at one time, and not at the other.
-func (ks *keyspace) idEndedBetween(once command.Command, earliest, latest command.Time) bool {
+func (ks *txn) idEndedBetween(once command.Command, earliest, latest command.Time) bool {
 	r := command.NewReader(once)
 	id, _ := r.Once()
 	var key table.Key
@@ -96,7 +96,7 @@ func (ks *keyspace) idEndedBetween(once command.Command, earliest, latest comman
 }
 
 // hasHeldUpPart lets a transaction be refused as a whole.
-func (e *evaluator) hasHeldUpPart(p command.Parts) bool {
+func (e *txn) hasHeldUpPart(p command.Parts) bool {
 	if p[0].Kind != command.KindMulti {
 		return e.isHeldUp(p[0].Bytes)
 	}
@@ -138,7 +138,7 @@ const (
 )
 
 // forget runs TH.FORGET.
-func (e *evaluator) forget(key *table.Key) {
+func (e *txn) forget(key *table.Key) {
 	first := e.ownRecord(key)
 	if first.pins(e.clock) && e.format >= format.Nine && e.holdsElsewhere(first) {
 		e.out = command.AppendError(e.out, command.CodeErr, textFrozen)

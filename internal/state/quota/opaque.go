@@ -100,9 +100,9 @@ func (e *evaluator) putOpaque(op *command.Op, key *table.Key) {
 }
 
 // contents is an opaque value's bytes, which a draft keeps outside its table.
-func (e *evaluator) contents(v *value) []byte {
-	if e.draft != nil {
-		return e.draft.contentsOf(v)
+func (e *txn) contents(v *value) []byte {
+	if e.draftValues != nil {
+		return e.draftValues.contentsOf(v)
 	}
 	return v.data
 }

@@ -48,7 +48,7 @@ func TestALapSkipsRecordsThatLast(t *testing.T) {
 
 func goRound(m *Machine) {
 	m.sweeper.records.pace.owedLaps = 1
-	m.sweepWhatIsOwed()
+	m.sweeper.sweepWhatIsOwed()
 }
 
 func TestTheHoldsOfADeletedKeyAreSweptInShortSteps(t *testing.T) {
@@ -77,7 +77,7 @@ func TestGarbageWaitsForCommandsUnlessItsRoomIsWanted(t *testing.T) {
 	hurried := 0
 	for range 2000 {
 		apply(m, parse("add other 1"), at(1))
-		if more := m.Sweep(); more && !m.isNearlyFull() {
+		if more := m.Sweep(); more && !m.sweeper.isNearlyFull() {
 			t.Fatalf("among commands, a store that is %.2f full asks for another step at once", m.Fullness())
 		} else if more {
 			hurried++

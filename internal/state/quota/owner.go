@@ -50,7 +50,9 @@ func (m *Machine) SetOwnership(o *slot.Ownership) {
 func (m *Machine) DraftedForgets() uint64 { return m.place.draftedForgets.Load() }
 
 // Shedding reports whether keys that another group has taken over may still take memory here.
-func (m *Machine) Shedding() bool { return m.place.sheddingLaps > 0 }
+func (m *Machine) Shedding() bool { return m.place.sheds() }
+
+func (p *place) sheds() bool { return p.sheddingLaps > 0 }
 
 // serves reports whether a key is this group's.
 func (ks *keyspace) serves(key []byte) bool {
@@ -119,7 +121,7 @@ func (m *Machine) RememberedOr(cmd command.Command, refusal command.Reply) comma
 	if body.HasCall() {
 		identity = m.identityOfCall(body)
 	}
-	s := m.findSurely(n.Session)
+	s := m.sessions.findSurely(n.Session)
 	switch first := s.replyTo(n.Number, identity); {
 	case first != nil:
 		return bytes.Clone(first)

@@ -172,7 +172,7 @@ func (e *evaluator) putPage(op *command.Op, key *table.Key) {
 }
 
 // findPage is a Finding's element for a KindPut of a page.
-func (ks *keyspace) findPage(op *command.Op, key *table.Key) found {
+func (ks *finder) findPage(op *command.Op, key *table.Key) found {
 	page, n := ks.pageKey(op.Key, slotOf(op)), needLargeGrowth
 	switch {
 	case ks.table.Get(key) == nil:
@@ -195,14 +195,14 @@ func (e *Entry) decodePage(name, value *command.Reader) bool {
 	return command.ValidName(e.Key) && e.Number < collection.Slots && len(e.Data) > 0 && len(e.Data) <= command.MaxValueBytes
 }
 
-func (m *Machine) loadPage(e *Entry) error {
+func (m *loader) loadPage(e *Entry) error {
 	if len(e.Data) > m.config.maxValueBytes() {
 		return ErrEntry
 	}
 	if m.table.Hash(&m.partKey, spaceKeys, e.Key); m.listsPage(&m.partKey, collection.Slot(e.Number)) {
 		page := m.pageKey(e.Key, collection.Slot(e.Number))
 		m.storePage(&page, e.Time, e.Data)
-		m.loader.missingPages--
+		m.missingPages--
 	}
 	return nil
 }
@@ -215,19 +215,19 @@ func (e *Entry) slots(yield func(collection.Slot) bool) {
 }
 
 // shownKind is what a client is told that a key holds.
-func (e *evaluator) shownKind(c *cell) EntryKind {
+func (e *txn) shownKind(c *cell) EntryKind {
 	switch {
 	case c.kind != EntryPaged:
 		return c.kind
-	case e.draft != nil:
-		return EntryKind(e.draft.headOf(&c.value).Type())
+	case e.draftValues != nil:
+		return EntryKind(e.draftValues.headOf(&c.value).Type())
 	}
 	e.table.CheckWhole(c.key)
 	return EntryKind(collection.Head(c.data).Type())
 }
 
 // shownBytes is the size of an opaque value. Pages count as full.
-func (e *evaluator) shownBytes(c *cell) int {
+func (e *txn) shownBytes(c *cell) int {
 	if c.kind == EntryPaged && e.format >= format.Nine {
 		e.table.CheckWhole(c.key)
 		return collection.Head(e.contents(&c.value)).Records() * collection.PageBytes

@@ -19,8 +19,8 @@ func listIn(d *Draft, key []byte) (list *collection.Collection, expiresMs int64)
 
 func startOn(d *Draft, m *Machine, stamp command.Time, key []byte) *Draft {
 	reads := Reads{{Kind: command.KindExpectKey, Key: key}}
-	d.Begin(m, stamp)
-	d.Load(m, reads, 0)
+	d.Begin(m.Store(), stamp)
+	d.Load(m.Store(), reads, 0)
 	d.Start(reads, 0)
 	return d
 }

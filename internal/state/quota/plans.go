@@ -86,7 +86,7 @@ func planFootprint(set *command.Op) Footprint {
 }
 
 // findPlan is for a Finding. A full store still lets its plans be changed, and a full group takes those that group 0 has admitted.
-func (ks *keyspace) findPlan(set *command.Op) found {
+func (ks *finder) findPlan(set *command.Op) found {
 	need := needNew
 	if set.CopiesPlan() || ks.loadPlan(new(command.Plan), set.Key) {
 		need = needSmallGrowth

@@ -14,8 +14,10 @@ const (
 	onceMemoryBytes       = 107
 	slidingMemoryBytes    = 212 // on top of its key
 	budgetDrawMemoryBytes = 140
+)
 
-	// The longest replies.
+// The longest replies. They set the prices of ids, and so are a part of the format too.
+const (
 	opReplyBytes    = 58           // also covers five integers, and a 128-bit number
 	partReplyBytes  = 46           // of a check in TH.ALL, or a key in MGET
 	groupReplyBytes = opReplyBytes // beyond its parts
@@ -25,11 +27,8 @@ const (
 const (
 	_ = uint(keyMemoryBytes - (table.SmallRecordOverheadBytes + maxValueBytes + table.IndexBytesPerRecord))
 	_ = uint(holdMemoryBytes - (table.LargeRecordOverheadBytes + holdBytes + holdSetBytes + table.IndexBytesPerRecord + filterBytesPerHoldSet))
-	_ = uint(deadlineMemoryBytes - (nodeBytes + endingBytes))
 	_ = uint(onceMemoryBytes - (table.LargeRecordOverheadBytes + rememberedBytes + table.IndexBytesPerRecord))
 	_ = uint(slidingMemoryBytes - (slidingDataBytes + table.LargeRecordOverheadBytes - table.SmallRecordOverheadBytes))
-	_ = uint(budgetDrawMemoryBytes - (holdSetBytes + filterBytesPerHoldSet + nodeBytes + endingBytes))
-	_ = uint(opReplyBytes - (3 + len(textWrongType)))
 	_ = uint(partReplyBytes - (2 + 4*11))
 )
 

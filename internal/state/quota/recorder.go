@@ -7,14 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// recorder changes records for commands, and lists each change for a checkpoint.
-type recorder struct {
-	keyspace
-	changes changeLog
-	writes  writeSums
-}
-
-func (rec *recorder) changedKey(key *table.Key, v *value) {
+func (rec *keyspace) changedKey(key *table.Key, v *value) {
 	if !SavesChanges {
 		return
 	}
@@ -23,7 +16,7 @@ func (rec *recorder) changedKey(key *table.Key, v *value) {
 }
 
 // changedPlainCounter is a short cut to changedKey.
-func (rec *recorder) changedPlainCounter(key *table.Key, last command.Time, balance int64) {
+func (rec *keyspace) changedPlainCounter(key *table.Key, last command.Time, balance int64) {
 	if !SavesChanges {
 		return
 	}
@@ -39,7 +32,7 @@ func (rec *recorder) changedPlainCounter(key *table.Key, last command.Time, bala
 }
 
 // changedPlainLimit is a short cut to changedKey. It takes the bytes that the table has.
-func (rec *recorder) changedPlainLimit(key *table.Key, b []byte) {
+func (rec *keyspace) changedPlainLimit(key *table.Key, b []byte) {
 	if !SavesChanges {
 		return
 	}
@@ -54,14 +47,14 @@ func (rec *recorder) changedPlainLimit(key *table.Key, b []byte) {
 	rec.addToWriteSum(key, uint64(limit.amount))
 }
 
-func (rec *recorder) changedHold(key *table.Key, h hold) {
+func (rec *keyspace) changedHold(key *table.Key, h hold) {
 	if !SavesChanges {
 		return
 	}
 	rec.changes.open = appendHoldEntry(rec.changes.begin(rec.holdChunk(key), len(key.Name)+holdEntryBytes), key.Name, h)
 }
 
-func (rec *recorder) changedOnce(key *table.Key, first remembered) {
+func (rec *keyspace) changedOnce(key *table.Key, first remembered) {
 	if !SavesChanges {
 		return
 	}
@@ -69,7 +62,7 @@ func (rec *recorder) changedOnce(key *table.Key, first remembered) {
 }
 
 // remove deletes a hold or an id for a command.
-func (rec *recorder) remove(space table.Space, key *table.Key) {
+func (rec *keyspace) remove(space table.Space, key *table.Key) {
 	chunk := key.Chunk()
 	if space == spaceHolds {
 		chunk = rec.holdChunk(key)

@@ -11,7 +11,7 @@ import (
 // The ways in which a joint hold loses one key while it stays open.
 
 // release gives back what a hold has of one budget, as if it had never drawn on it. It is for TH.PURGE.
-func (e *evaluator) release(name *table.Key, op *command.Op) {
+func (e *checker) release(name *table.Key, op *command.Op) {
 	record, b := e.copyOfDraw(name, op.Key)
 	if b == nil {
 		e.out = command.AppendInts(e.out, oneIf(e.releaseGone(name, op.Key)))
@@ -37,7 +37,7 @@ func (e *evaluator) release(name *table.Key, op *command.Op) {
 
 // disown is for a counter that is dropped by the very command that drew on it: see dropHolds.
 // A command may drop many, so it lists the record among the changes only at its end.
-func (e *evaluator) disown(h openedHold) {
+func (e *txn) disown(h openedHold) {
 	var name table.Key
 	e.table.Hash(&name, spaceOnce, h.name)
 	record, b := e.copyOfDraw(&name, h.key)
@@ -48,7 +48,7 @@ func (e *evaluator) disown(h openedHold) {
 	e.putDisowned(&name, record)
 }
 
-func (e *evaluator) putDisowned(name *table.Key, record remembered) {
+func (e *txn) putDisowned(name *table.Key, record remembered) {
 	e.putRemembered(name, record)
 	if !slices.ContainsFunc(e.disowned, func(other []byte) bool { return bytes.Equal(other, name.Name) }) {
 		e.disowned = append(e.disowned, name.Name)
@@ -62,7 +62,7 @@ type drawnLimit struct {
 }
 
 // dropDraws is disown for a limit. One that is made again at this very time would pass for the same.
-func (e *evaluator) dropDraws(c *cell) {
+func (e *txn) dropDraws(c *cell) {
 	for _, d := range e.drawn {
 		if !bytes.Equal(d.key, c.key.Name) {
 			continue
@@ -79,7 +79,7 @@ func (e *evaluator) dropDraws(c *cell) {
 func (l limitDraw) giveUpRefund() { le.PutUint64(l[8:], 0) }
 
 // endHolds follows a whole command.
-func (e *evaluator) endHolds() {
+func (e *txn) endHolds() {
 	for _, id := range e.disowned {
 		e.table.Hash(&e.partKey, spaceOnce, id)
 		if b := e.table.Get(&e.partKey); b != nil {

@@ -34,7 +34,7 @@ func (ks *keyspace) appendProofOfLoss(dst []byte, b budgetDraw) []byte {
 }
 
 // releaseGone reports whether a key was a stand-in. The draw keeps its amount, which the counter has paid, so a close charges as it would have.
-func (e *evaluator) releaseGone(name *table.Key, key []byte) (found bool) {
+func (e *checker) releaseGone(name *table.Key, key []byte) (found bool) {
 	record := decodeRemembered(bytes.Clone(e.table.Get(name)))
 	if e.format < format.Nine || !record.pins(max(e.stamp, e.clock)) {
 		return false

@@ -174,7 +174,7 @@ func (w *world) perhapsConditional(m *Machine, c command.Command, stamp command.
 		return c
 	}
 	var conditions claim.Conditions
-	records := slices.DeleteFunc(m.Find(nil, c, stamp), func(f found) bool { return f.unnumbered })
+	records := slices.DeleteFunc(m.finder.Find(nil, c, stamp), func(f found) bool { return f.unnumbered })
 	for i, f := range records {
 		conditions.Rely(i, int64(f.paidBytes)+oneIf(w.IntN(4*len(records)) == 0))
 	}

@@ -22,7 +22,7 @@ func (k *streak) hasRunAll(follower uint64, after command.Predecessors) bool {
 
 // identityUnder spares a chained command the hash, which is a fifth of a session's work on a long one. If a faulty
 // client gives one number to two of them, they conflict, and the second gets the first one's reply on every replica.
-func (m *Machine) identityUnder(n *command.Numbering, body command.Command) uint64 {
+func (m *keyspace) identityUnder(n *command.Numbering, body command.Command) uint64 {
 	if n.Chained {
 		return 0
 	}
@@ -48,7 +48,7 @@ func (p *page) outcomeOf(number uint64) command.Reply {
 func (o outcome) hasRun() bool { return o.reply.Code().IsOutcome() }
 
 func (m *Machine) withdraw(s *session, number uint64) {
-	p := m.pageFor(s, number)
+	p := m.sessions.pageFor(s, number)
 	if reply := p.outcomeOf(number); reply != nil {
 		m.out = append(m.out, reply...)
 		return

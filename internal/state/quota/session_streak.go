@@ -13,44 +13,44 @@ type streak struct {
 }
 
 // sessionFor is openSession, and also takes the command's acknowledgement.
-func (m *Machine) sessionFor(n *command.Numbering) (s *session, refusal string) {
-	k := &m.sessions.streak
-	if s = k.session; s != nil && s.id == n.Session && k.stamp == m.stamp && n.Acked <= s.acked && n.Number > s.floor {
+func (all *sessions) sessionFor(n *command.Numbering, stamp, clock command.Time) (s *session, refusal string) {
+	k := &all.streak
+	if s = k.session; s != nil && s.id == n.Session && k.stamp == stamp && n.Acked <= s.acked && n.Number > s.floor {
 		return s, ""
 	}
-	m.endStreak()
-	if s, refusal = m.openSession(n); s != nil {
-		m.sessions.acknowledge(s, n.Acked)
-		m.changedSession(s)
-		k.session, k.stamp = s, m.stamp
+	all.endStreak()
+	if s, refusal = all.openSession(n, stamp, clock); s != nil {
+		all.acknowledge(s, n.Acked)
+		all.changedSession(s)
+		k.session, k.stamp = s, stamp
 	}
 	return s, refusal
 }
 
 // pageFor makes a number's page that of the streak. Any outcome of that number is then in the page itself.
-func (m *Machine) pageFor(s *session, number uint64) *page {
-	k := &m.sessions.streak
+func (all *sessions) pageFor(s *session, number uint64) *page {
+	k := &all.streak
 	if k.page == nil || k.page.index != number/pageNumbers || k.seen&bitOf(number) != 0 {
-		m.leavePage()
-		k.begin(s, m.sessions.page(s, number))
+		all.leavePage()
+		k.begin(s, all.page(s, number))
 	}
 	return k.page
 }
 
-func (m *Machine) leavePage() {
-	a := &m.sessions.streak.addition
+func (all *sessions) leavePage() {
+	a := &all.streak.addition
 	if a.page != nil && a.count > 0 {
 		a.page.verify()
-		m.sessions.record(a)
-		m.changedOutcomes(a)
+		all.record(a)
+		all.changedOutcomes(a)
 	}
 	a.page = nil
 }
 
-func (m *Machine) endStreak() {
+func (all *sessions) endStreak() {
 	const keptBytes = 64 << 10
-	m.leavePage()
-	k := &m.sessions.streak
+	all.leavePage()
+	k := &all.streak
 	if k.session = nil; cap(k.log) > keptBytes {
 		k.log = nil
 	}

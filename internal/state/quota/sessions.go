@@ -24,6 +24,13 @@ type sessions struct {
 	recent  *session // commands come in runs from one client
 	streak  streak
 
+	places  places
+	changes *changeLog
+	// unlisted have changed, and are listed among the changes later, all at once. By then most of their
+	// new outcomes are acknowledged, and need not be saved. unlistedBytes is the most that this can take.
+	unlisted      []*session
+	unlistedBytes int64
+
 	spareLogs    [][]byte
 	maxSpareLogs int
 }
@@ -34,9 +41,18 @@ var (
 	emptyPage    = Footprint{MemoryBytes: pageBytes + pageLogBytes}
 )
 
-func newSessions(config Config) sessions {
+// places says in which chunks sessions and their outcomes are saved.
+type places interface {
+	sessionChunk(id command.SessionID) int
+	outcomeChunk(id *command.SessionID, number, fingerprint uint64) int
+}
+
+// newSessions returns none. They will list their changes in that log.
+func newSessions(config Config, in places, log *changeLog) *sessions {
 	const mostSpareLogs = 1 << 17 // two million numbers between barriers
-	return sessions{
+	return &sessions{
+		places:       in,
+		changes:      log,
 		byOwner:      make(map[command.Owner]*Footprint),
 		horizon:      command.Time(config.SessionHorizon),
 		byID:         make(map[command.SessionID]*session),
@@ -58,7 +74,7 @@ const (
 
 // runNumbered runs a command unless its session has done so before.
 func (m *Machine) runNumbered(j *job) {
-	s, refusal := m.sessionFor(&j.Numbering)
+	s, refusal := m.sessions.sessionFor(&j.Numbering, m.stamp, m.clock)
 	if s == nil {
 		m.out = command.AppendError(m.out, command.CodeSessionExpired, refusal)
 		return
@@ -82,7 +98,7 @@ func (m *Machine) runNumbered(j *job) {
 
 func (m *Machine) runOnce(s *session, j *job) {
 	number, fingerprint := j.Numbering.Number, m.identityUnder(&j.Numbering, j.Body())
-	if first := m.pageFor(s, number).find(number, fingerprint); first != nil {
+	if first := m.sessions.pageFor(s, number).find(number, fingerprint); first != nil {
 		m.out = append(m.out, first...)
 		return
 	}
@@ -107,24 +123,24 @@ func (m *Machine) runOnce(s *session, j *job) {
 }
 
 // openSession returns the session, ready to be changed, or why the number is refused.
-func (m *Machine) openSession(n *command.Numbering) (s *session, refusal string) {
-	all, birth := &m.sessions, n.Session.Birth()
-	if birth > max(m.stamp, m.clock).Plus(all.horizon) {
+func (all *sessions) openSession(n *command.Numbering, stamp, clock command.Time) (s *session, refusal string) {
+	birth := n.Session.Birth()
+	if birth > max(stamp, clock).Plus(all.horizon) {
 		// It would never grow idle. Known sessions are not spared, because
 		// whether one is known depends on the order of its commands.
 		return nil, textSessionEarly
 	}
-	s = m.findSurely(n.Session)
+	s = all.findSurely(n.Session)
 	switch {
-	case s == nil && all.ended(birth, m.clock), s != nil && all.ended(s.lastActive, m.clock):
+	case s == nil && all.ended(birth, clock), s != nil && all.ended(s.lastActive, clock):
 		// A session is never less recent than its birth, so once it has ended it
 		// is refused the same way before and after it is swept.
 		return nil, textSessionEnded
 	case s == nil:
-		s = m.newSession(n.Session)
+		s = all.newSession(n.Session)
 	}
 	if s.era != all.era {
-		m.refreshSession(s)
+		all.refreshSession(s)
 	}
 	if n.Number <= s.floor {
 		return nil, textAcknowledged
@@ -148,26 +164,25 @@ func (all *sessions) find(id command.SessionID) *session {
 
 // findSurely takes a second way before it says that there is no such session. Go's maps have
 // no checks, and one that had lost a session would let its commands run again.
-func (m *Machine) findSurely(id command.SessionID) *session {
-	s := m.sessions.find(id)
+func (all *sessions) findSurely(id command.SessionID) *session {
+	s := all.find(id)
 	if s != nil && s.id == id {
 		return s
 	}
-	if s != nil || slices.ContainsFunc(m.sessions.byChunk[m.sessionChunk(id)], func(s *session) bool { return s.id == id }) {
+	if s != nil || slices.ContainsFunc(all.byChunk[all.places.sessionChunk(id)], func(s *session) bool { return s.id == id }) {
 		panic(table.Damage("the way to a client session"))
 	}
 	return nil
 }
 
-func (m *Machine) sessionChunk(id command.SessionID) int {
+func (m *keyspace) sessionChunk(id command.SessionID) int {
 	var key table.Key
 	m.table.Hash(&key, spaceSessions, id[:])
 	return key.Chunk()
 }
 
-func (m *Machine) newSession(id command.SessionID) *session {
-	all := &m.sessions
-	s := &session{id: id, lastActive: id.Birth(), era: all.era, chunk: m.sessionChunk(id)}
+func (all *sessions) newSession(id command.SessionID) *session {
+	s := &session{id: id, lastActive: id.Birth(), era: all.era, chunk: all.places.sessionChunk(id)}
 	s.seal()
 	all.byID[id], all.byChunk[s.chunk] = s, append(all.byChunk[s.chunk], s)
 	if s.owner = all.byOwner[id.Owner()]; s.owner == nil {
@@ -180,13 +195,13 @@ func (m *Machine) newSession(id command.SessionID) *session {
 
 // refreshSession must precede any change. It does what the barriers since the
 // last change have left undone.
-func (m *Machine) refreshSession(s *session) {
+func (all *sessions) refreshSession(s *session) {
 	s.verify()
-	if all := &m.sessions; s.era != all.era {
+	if s.era != all.era {
 		s.era, s.floor = all.era, s.acked
 		all.dropPages(s, len(s.pages)-len(s.unacked()))
 		all.dropLatePages(s)
-		m.trimFirstPage(s)
+		all.trimFirstPage(s)
 		all.grow(s, Footprint{SnapshotBytes: -s.ackedBytes})
 		s.ackedBytes = 0
 		s.seal()
@@ -195,11 +210,11 @@ func (m *Machine) refreshSession(s *session) {
 
 // trimFirstPage frees the replies that the floor has passed in a page that stays.
 // Most sessions are idle or slow, and keep only their last reply.
-func (m *Machine) trimFirstPage(s *session) {
+func (all *sessions) trimFirstPage(s *session) {
 	if len(s.pages) == 0 || s.ackedBytes == 0 {
 		return
 	}
-	m.listOutcomes(s, &s.pages[0], s.floor)
+	all.listOutcomes(s, &s.pages[0], s.floor)
 	old := s.pages[0]
 	// An outcome is shorter in a log than in a chunk, so this is large enough.
 	kept := newPage(old.index, make([]byte, 0, min(int(old.liveBytes), cap(old.log))))
@@ -212,8 +227,8 @@ func (m *Machine) trimFirstPage(s *session) {
 	}
 	a.moveToPage()
 	s.pages[0] = kept
-	m.sessions.overfullPages += kept.overfull() - old.overfull()
-	m.sessions.grow(s, Footprint{MemoryBytes: int64(cap(kept.log) - cap(old.log))})
+	all.overfullPages += kept.overfull() - old.overfull()
+	all.grow(s, Footprint{MemoryBytes: int64(cap(kept.log) - cap(old.log))})
 }
 
 // acknowledge frees nothing yet: until a barrier, a copy must still find its reply.

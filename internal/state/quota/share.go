@@ -190,9 +190,9 @@ func (a *Admission) assumeTheWorst(r *openRun) {
 }
 
 func (a *Admission) lookUp(r *openRun) {
-	all := &a.m.sessions
+	all := a.m.sessions
 	if r.session = all.find(r.page.session); r.session != nil {
-		a.m.refreshSession(r.session) // frees what the last barrier allows
+		a.m.sessions.refreshSession(r.session) // frees what the last barrier allows
 		a.summary.sessions, r.entry = all.Footprint, emptyPage
 		if bytes := r.session.liveBytes; r.page.session.IsLodging() {
 			r.lodged = Footprint{int64(withSlack(int(bytes))), bytes}

@@ -23,7 +23,7 @@ func (v *value) isDatedBucket() bool { return v.since != 0 && v.kind == EntryBuc
 func isDatedBucket(b []byte) bool { return b[0]&(tagKindMask|tagSince) == byte(EntryBucket)|tagSince }
 
 // mayDateBucket reports that a check of an open hold meets a bucket that was made since, and has not paid for that.
-func (ks *keyspace) mayDateBucket(op *command.Op, key *table.Key) bool {
+func (ks *finder) mayDateBucket(op *command.Op, key *table.Key) bool {
 	b := ks.table.Get(key)
 	return op.Kind == command.KindTake && !op.Flags.Any(command.FlagActual) && !ks.rules.holdsInBalance && b != nil && !isDatedBucket(b)
 }

@@ -13,7 +13,7 @@ import (
 // SpanningHolds is Scan for the names of the joint holds that have not been closed, and may have keys in several slots.
 func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (next uint64, names [][]byte) {
 	var noLimits drawOrder
-	noLimits.arrange(&m.keyspace, nil)
+	noLimits.arrange(m.keyspace, nil)
 	next = m.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
 		if space != spaceOnce {
 			return 0
@@ -29,7 +29,7 @@ func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (ne
 	return next, names
 }
 
-func (ks *keyspace) budgetsShareASlot(record remembered, store *slot.Store) bool {
+func (ks *Machine) budgetsShareASlot(record remembered, store *slot.Store) bool {
 	found := slot.Any
 	var b budgetDraw
 	for left, rest := record.draws(); left > 0; left-- {

@@ -22,7 +22,7 @@ const _ = uint(partReplyBytes - spendReplyBytes)
 
 // spending is the working space of the SPENDs among some checks.
 type spending struct {
-	e   *evaluator
+	e   *checker
 	all *checks
 	// sources go by check, and accounts by cell.
 	sources  []source
@@ -60,7 +60,7 @@ type source struct {
 }
 
 // openSpends reads the plans and books that the checks name. draws is nil unless they are a joint command's.
-func (e *evaluator) openSpends(all *checks, draws []draw, ofFormat8 bool) error {
+func (e *checker) openSpends(all *checks, draws []draw, ofFormat8 bool) error {
 	if !all.hasSpend {
 		return nil
 	}
@@ -104,7 +104,7 @@ func (s *spending) open(first int) error {
 			return err
 		}
 		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.cellOf[i]]; src.account.record == nil {
-			if err := src.account.load(&s.e.keyspace, &ops[i], s.cell(i), &plan); err != nil {
+			if err := src.account.load(s.e.keyspace, &ops[i], s.cell(i), &plan); err != nil {
 				return err
 			}
 		}
@@ -382,7 +382,7 @@ func (s *spending) save() {
 	s.noteUse()
 	for i := range s.all.cells {
 		if a := &s.accounts[i]; a.record != nil {
-			a.save(&s.e.recorder, &s.all.cells[i])
+			a.save(s.e.keyspace, &s.all.cells[i])
 		}
 	}
 }
@@ -391,7 +391,7 @@ func (s *spending) save() {
 func (s *spending) keepBooksUntil(deadline command.Time) {
 	for i := range s.all.cells {
 		if a := &s.accounts[i]; a.record != nil && !a.changed {
-			a.keepUntil(&s.e.recorder, deadline)
+			a.keepUntil(s.e.keyspace, deadline)
 		}
 	}
 }

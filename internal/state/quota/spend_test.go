@@ -296,12 +296,12 @@ func TestAnOpenCallUnderAPlanNeedsNoMarginForGrowth(t *testing.T) {
 	m.Barrier(at(1))
 	sweepAll(m)
 	for _, head := range []string{"hold %s 999 ", "close %s 30000 "} {
-		if need := m.Find(nil, parse(fmt.Sprintf(head, "h")+"spend 9 missing=p"), at(2)).greatest(); need >= needSmallGrowth {
+		if need := m.finder.Find(nil, parse(fmt.Sprintf(head, "h")+"spend 9 missing=p"), at(2)).greatest(); need >= needSmallGrowth {
 			t.Errorf("%son a key with only an allowance has need %d", head, need)
 		}
 		c := parse(fmt.Sprintf(head, "g") + "spend 9 k=p")
 		unpaid := recordsGrowth(c.Decoded().Parts).MemoryBytes
-		for _, f := range m.Find(nil, c, at(2)) {
+		for _, f := range m.finder.Find(nil, c, at(2)) {
 			unpaid -= int64(f.paidBytes + f.prepaidBytes)
 		}
 		before := m.Footprint()

@@ -58,10 +58,15 @@ func (m *Machine) Summary() (s Summary) {
 
 // Summarize is Summary in the memory of an earlier one, of which no copy may be in use.
 func (m *Machine) Summarize(s *Summary) {
+	m.finder.summarize(s)
+	s.Contests, s.ChangedBytes, s.SessionsFullness, s.WantsBarrier = m.contests, m.ChangedBytes(), m.SessionsFullness(), m.WantsBarrier()
+}
+
+// summarize fills in all that the records and the sessions show by themselves.
+func (m *finder) summarize(s *Summary) {
 	m.ledger.copyTo(&s.ledger)
 	*s = Summary{
-		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
-		Plans: m.planSum.Load(), Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(), Shedding: m.Shedding(),
+		Format: m.format, Writes: m.writes.atBarrier, Clock: m.clock, Keys: m.Keys(), Plans: m.planSum.Load(), Feed: m.feedSize(), Shedding: m.place.sheds(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(), fingerprints: m.hashKeys.fingerprints,
 		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes)-m.unpaidNodeBytes()-m.openHolds.bytes(), 0),

@@ -12,7 +12,7 @@ import (
 // whole cluster, however often it was sent.
 
 // tallies reports whether the command in hand is counted.
-func (e *evaluator) tallies() bool { return e.usage != nil && e.answers }
+func (e *txn) tallies() bool { return e.usage != nil && e.answers }
 
 // asksForQuota leaves out looks, probes and refunds.
 func asksForQuota(op *command.Op) bool {
@@ -21,7 +21,7 @@ func asksForQuota(op *command.Op) bool {
 }
 
 // tally counts a check that stands alone.
-func (e *evaluator) tally(op *command.Op, granted bool) {
+func (e *txn) tally(op *command.Op, granted bool) {
 	if asksForQuota(op) {
 		account := e.usage.Of(op.Key)
 		if account.CountVerdict(granted); !granted {
@@ -31,7 +31,7 @@ func (e *evaluator) tally(op *command.Op, granted bool) {
 }
 
 // tallyAll counts a TH.ALL once for each tenant in it, and blames only the keys that had no room.
-func (e *evaluator) tallyAll(all *checks, granted bool) {
+func (e *checker) tallyAll(all *checks, granted bool) {
 	counted := make([]*usage.Account, 0, command.MaxChecks)
 	for i := range all.ops {
 		op := &all.ops[i]
@@ -46,7 +46,7 @@ func (e *evaluator) tallyAll(all *checks, granted bool) {
 }
 
 // tallyGranted is tallyAll for the short cut.
-func (e *evaluator) tallyGranted(checks command.Parts) {
+func (e *txn) tallyGranted(checks command.Parts) {
 	counted := make([]*usage.Account, 0, command.MaxChecks)
 	for i := range checks {
 		counted = countOnce(counted, e.usage.Of(checks[i].Key), true)

@@ -23,7 +23,7 @@ const (
 // latestTime leaves a year for steps beyond the latest stamp, and still a century for what follows.
 const latestTime = command.LatestStamp + 365*24*3600*command.Second
 
-func (ks *keyspace) stepOf(op *command.Op) command.Time {
+func (ks *txn) stepOf(op *command.Op) command.Time {
 	if op.Kind == command.KindSet && !ks.setsWithoutStep() {
 		return removalStep
 	}
@@ -47,15 +47,15 @@ func stepInAnyFormat(op *command.Op) command.Time {
 }
 
 // timeOfJob is the time of a command that is no commit. For one op without a step it leaves the key's time to fetch.
-func (e *evaluator) timeOfJob(j *job) command.Time {
-	if op := &j.Parts[0].Op; op.Kind == command.KindCommit || op.Kind.IsOp() && e.stepOf(op) == 0 {
+func (e *txn) timeOfJob(p command.Parts) command.Time {
+	if op := &p[0].Op; op.Kind == command.KindCommit || op.Kind.IsOp() && e.stepOf(op) == 0 {
 		return e.stamp
 	}
-	return e.timeOf(j.Parts, 0)
+	return e.timeOf(p, 0)
 }
 
 // timeOf is the time of a command that takes at least that step.
-func (e *evaluator) timeOf(p command.Parts, step command.Time) command.Time {
+func (e *txn) timeOf(p command.Parts, step command.Time) command.Time {
 	latest := e.clock
 	for op := range p.Ops {
 		if !op.Kind.NamesID() {

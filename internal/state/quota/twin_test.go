@@ -100,7 +100,7 @@ func TestAfterAnyHistoryOfFormat8ALoadedMachineAnswersAsTheLiveOne(t *testing.T)
 		apply(m, parse("plan set b 8 2 100"), epoch)
 		for range 30 {
 			if e := w.event(); e.applyTo(m) != nil {
-				draftOf(m, e.stamp, e.command).m.Close()
+				draftOf(m, e.stamp, e.command).m.free()
 			}
 		}
 		m.Barrier(0)

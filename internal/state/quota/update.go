@@ -2,8 +2,6 @@ package quota
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,10 +25,11 @@ import (
 type ChunkSource func(chunk int) (entries []byte, err error)
 
 type update struct {
-	*Machine
+	*keyspace
+	*loader
 	to     Moment
 	source ChunkSource
-	check  func(*Machine) error
+	check  func() error
 	// feedEntries are by name. The feed is small, and is loaded anew.
 	feedEntries map[string][]byte
 }
@@ -42,20 +41,14 @@ type change struct {
 	*Entry
 }
 
-// Update takes changes that begin no later than the machine's state, which must be a prefix of the new one's history. The
-// format, the secrets and the slots must be the same in both. It calls check after each chunk. After an error the machine is fit only for Close.
-func (m *Machine) Update(to Moment, source ChunkSource, check func(*Machine) error) (err error) {
-	if len(m.spoiled) > 0 {
-		return errors.New("a counter has strays, which only a load would find")
-	}
-	u := update{m, to, source, check, map[string][]byte{}}
-	failure := m.Guard(func() { err = u.run() })
-	return cmp.Or(failure, err)
+// update calls check after each chunk. The store's list of changes must be empty.
+func (m *loader) update(to Moment, source ChunkSource, check func() error) error {
+	u := update{m.keyspace, m, to, source, check, map[string][]byte{}}
+	return u.run()
 }
 
 func (u *update) run() error {
-	u.Recycle(u.TakeChanges())
-	u.writes, u.contests, u.glances = writeSums{}, Contests{}, nil
+	u.writes = writeSums{}
 	// First, since taking out an id may take the way to a long key with it.
 	if err := u.pass(u.config.Chunks, u.releaseJointHold); err != nil {
 		return err
@@ -67,7 +60,7 @@ func (u *update) run() error {
 	if err := u.pass(u.config.Chunks, u.replaceOwner); err != nil {
 		return err
 	}
-	u.SweepAll()
+	u.sweeper.SweepAll()
 	u.gatherEndings()
 	if err := u.pass(u.config.SavedChunks(), u.putIn); err != nil {
 		return err
@@ -79,7 +72,7 @@ func (u *update) run() error {
 		}
 	}
 	u.finishLoad()
-	u.loader.bareSets = 0
+	u.bareSets = 0
 	return u.auditHolds()
 }
 
@@ -101,7 +94,7 @@ func (u *update) pass(chunks int, apply func(change)) error {
 				return fmt.Errorf("chunk %d: %w", chunk, ErrEntry)
 			}
 		}
-		if err := u.check(u.Machine); err != nil {
+		if err := u.check(); err != nil {
 			return err
 		}
 	}
@@ -178,16 +171,16 @@ func (u *update) reroot(s *holdSet, root nodeID) {
 func (u *update) moveClock() {
 	to, filter := u.to, FilterForChunks(u.to)
 	for chunk := range u.config.Chunks {
-		for entries := u.appendEventsOfChunk(nil, chunk); len(entries) > 0; {
+		for entries := u.appendEventsOfChunk(nil, chunk, u.sessions.era); len(entries) > 0; {
 			name, value, rest := CutEntry(entries)
 			u.feedEntries[string(name[1:])], entries = filter.Append(nil, name, value), rest
 		}
 	}
 	if u.feed != nil {
 		u.feed = events.NewFeed(u.config.FeedBytes)
-		u.SetFormat(u.format)
+		u.setFormat(u.format)
 	}
-	u.Resume(to)
+	u.resume(to)
 	u.openHolds.dropThrough(to.Clock)
 	u.jointHolds.dropThrough(to.Clock)
 	u.claims.endBy(to.Clock)
@@ -198,7 +191,7 @@ func (u *update) replaceOwner(c change) {
 	if c.space == spaceKeys && u.has(c) {
 		u.putKey(c)
 	} else if c.space == spaceSessions && c.Entry != nil {
-		u.putSession(c.Entry)
+		u.sessions.putSession(c.Entry)
 	}
 }
 
@@ -239,7 +232,7 @@ func (u *update) putIn(c change) {
 	case c.Kind == EntryClaims:
 		u.claims.put(c.claims())
 	case c.Kind == EntryOutcome:
-		u.putOutcome(c.Entry)
+		u.sessions.putOutcome(c.Entry)
 	case u.has(c): // the second stage has seen to it
 	case c.space == spaceKeys:
 		u.putKey(c)
@@ -273,13 +266,13 @@ func (u *update) putID(e *Entry) {
 	record.encode(b)
 	u.table.Put(&u.partKey, b)
 	u.countDraws(&u.partKey, record.countBudgets())
-	u.loader.jointHolds = command.AppendBytes(u.loader.jointHolds, e.Key)
+	u.jointNames = command.AppendBytes(u.jointNames, e.Key)
 }
 
 // putSession builds one anew, with those of its outcomes that are beyond its new floor.
-func (u *update) putSession(e *Entry) {
+func (all *sessions) putSession(e *Entry) {
 	var kept []outcome
-	if old := u.sessions.find(e.Session); old != nil {
+	if old := all.find(e.Session); old != nil {
 		pages := old.pageCursor()
 		for p := pages.next(); p != nil; p = pages.next() {
 			for o := range p.outcomes {
@@ -288,23 +281,23 @@ func (u *update) putSession(e *Entry) {
 				}
 			}
 		}
-		u.sessions.removeSession(old.chunk, slices.Index(u.sessions.byChunk[old.chunk], old))
+		all.removeSession(old.chunk, slices.Index(all.byChunk[old.chunk], old))
 	}
-	s := u.loadSession(e)
+	s := all.loadSession(e)
 	for _, o := range kept {
-		u.sessions.restore(s, o)
+		all.restore(s, o)
 	}
 }
 
-func (u *update) putOutcome(e *Entry) {
-	s := u.sessions.find(e.Session)
+func (all *sessions) putOutcome(e *Entry) {
+	s := all.find(e.Session)
 	if s == nil || e.Number <= s.floor {
 		return
 	}
-	for o := range u.sessions.page(s, e.Number).outcomes { // find would take the number's withdrawal for this outcome
+	for o := range all.page(s, e.Number).outcomes { // find would take the number's withdrawal for this outcome
 		if o.number == e.Number && o.fingerprint == e.Fingerprint {
 			return
 		}
 	}
-	u.sessions.restore(s, outcome{e.Number, e.Fingerprint, e.Reply})
+	all.restore(s, outcome{e.Number, e.Fingerprint, e.Reply})
 }

@@ -104,7 +104,7 @@ func entriesBeyond(s, other state) []string {
 func (w *world) listCommit(m *Machine, stamp command.Time) command.Command {
 	key := []byte(pick(w, "a", "b"))
 	d := startOn(NewDraft(), m, stamp, key)
-	defer d.m.Close()
+	defer d.m.free()
 	for range 1 + w.IntN(4) {
 		w.editList(d, key)
 	}

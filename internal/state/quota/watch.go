@@ -61,7 +61,7 @@ func (c *cell) markMissing() {
 }
 
 // version is that of a key at the command's time. It changes nothing.
-func (e *evaluator) version(key *table.Key) command.Version {
+func (e *txn) version(key *table.Key) command.Version {
 	var c cell
 	e.fetch(&c, key)
 	version := e.versionOfValue(&c)
@@ -71,7 +71,7 @@ func (e *evaluator) version(key *table.Key) command.Version {
 	return version
 }
 
-func (e *evaluator) versionOfValue(c *cell) command.Version {
+func (e *txn) versionOfValue(c *cell) command.Version {
 	switch deadline := c.deadline(); {
 	case deadline <= e.clock:
 		return command.Version{Time: e.clock}

@@ -190,7 +190,7 @@ func TestAWatchThatFindsNoRoomGoesOnWithout(t *testing.T) {
 	a := m.NewAdmission(0, 1)
 	a.Begin(new(Allotment), epoch, m.Summary())
 	a.refused = needNew
-	a.Consult(m)
+	a.Consult(m.Finder())
 	d := a.Admit(parse("0#1/0 multi watch k 1").Decoded())
 	if d.Refusal != nil || d.Propose == nil {
 		t.Fatalf("it was refused with %v", d.Refusal)

@@ -25,7 +25,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // sumWrite leaves out a key's times, and whether it has holds. Those also
 // depend on what has been swept, which each replica does when it likes.
-func (rec *recorder) sumWrite(key *table.Key, v *value) {
+func (rec *keyspace) sumWrite(key *table.Key, v *value) {
 	if v.kind == EntryNothing {
 		return
 	}
@@ -37,7 +37,7 @@ func (rec *recorder) sumWrite(key *table.Key, v *value) {
 }
 
 // addToWriteSum multiplies by an odd number, so that a difference in the value always makes one in the sum.
-func (rec *recorder) addToWriteSum(key *table.Key, value uint64) {
+func (rec *keyspace) addToWriteSum(key *table.Key, value uint64) {
 	if !rec.writes.ordered {
 		return
 	}

@@ -59,7 +59,7 @@ func (j *job) glances() bool { return j.tasks[0].overtaken }
 func (j *job) runnable(m *quota.Machine, stamp command.Time) int {
 	steps := 0
 	for i, t := range j.tasks {
-		if steps += t.ticks; i > 0 && j.glances() && m.HoldEndsWithin(t.reads, stamp, steps) {
+		if steps += t.ticks; i > 0 && j.glances() && m.Committer().HoldEndsWithin(t.reads, stamp, steps) {
 			return i
 		}
 		steps++
@@ -111,7 +111,7 @@ func (r *Runner) proposeGlance(g *glance) {
 	}
 	// The machine does its work in order, so it awaits the commit before it can be given it.
 	r.host.Read(func(m *quota.Machine) {
-		m.AwaitGlance(g.commit, func(stamp command.Time) { g.load(g.draft, m, stamp) })
+		m.Committer().AwaitGlance(g.commit, func(stamp command.Time) { g.load(g.draft, m, stamp) })
 	}, func() {})
 	terms := submit.Terms{User: g.user.name, Timeout: max(deadline-r.now, timeouts.LeastCommitWait)}
 	r.queue.Submit(r.now, &g.user.source, submit.Pack(nil).Append(tag, g.commit), terms)
@@ -122,7 +122,7 @@ func (r *Runner) glanced(g *glance, reply command.Reply) {
 	if reply.Code() != 0 {
 		g.refusal = slices.Clone(reply)
 	}
-	r.host.Read(func(m *quota.Machine) { m.ForgetGlance(g.commit) }, func() { r.glances.seen = append(r.glances.seen, g) })
+	r.host.Read(func(m *quota.Machine) { m.Committer().ForgetGlance(g.commit) }, func() { r.glances.seen = append(r.glances.seen, g) })
 }
 
 func (r *Runner) runGlance(g *glance, worker int) {

@@ -124,9 +124,9 @@ const (
 
 // load needs the machine.
 func (j *job) load(d *quota.Draft, m *quota.Machine, stamp command.Time) {
-	d.Begin(m, stamp)
+	d.Begin(m.Store(), stamp)
 	for n := j.runnable(m, stamp); j.loaded < n && !d.HasCopiedEnough(); j.loaded++ {
-		if j.tooMany = d.Load(m, j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
+		if j.tooMany = d.Load(m.Store(), j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
 			break
 		}
 	}

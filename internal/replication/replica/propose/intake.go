@@ -382,7 +382,7 @@ func (in *intake) guarded(decide func() quota.Decision) (d quota.Decision) {
 func (in *intake) consult() bool {
 	m := in.executor.Borrow()
 	if m != nil {
-		in.admission.Consult(m)
+		in.admission.Consult(m.Finder())
 	}
 	return m != nil
 }
