@@ -8,16 +8,19 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // leastConfig is about what the least bounds of a replica leave to the machine.
-var leastConfig = Config{Chunks: 4, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 5 << 20}
+var leastConfig = capacity.Config{Chunks: 4, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 5 << 20}
 
 // lanes is five proposers that see one state, and none of each other's commands in flight.
 type lanes struct {
 	m          *Machine
 	now        command.Time
-	admissions []*Admission
+	admissions []*room.Admission
 	flying     []proposed
 	// position is that of the last batch in any lane.
 	position uint64
@@ -29,11 +32,11 @@ type proposed struct {
 	lane      int
 	command   command.Command
 	stamp     command.Time
-	allotment *Allotment
+	allotment *room.Allotment
 	position  uint64
 }
 
-func newLanes(config Config) *lanes {
+func newLanes(config capacity.Config) *lanes {
 	l := &lanes{m: NewMachine(config), now: epoch}
 	for lane := range 5 {
 		l.admissions = append(l.admissions, l.m.NewAdmission(lane, 5))
@@ -41,18 +44,18 @@ func newLanes(config Config) *lanes {
 	return l
 }
 
-func (l *lanes) offer(lane int, c command.Command) Decision {
+func (l *lanes) offer(lane int, c command.Command) room.Decision {
 	if _, err := c.ValidTouches(nil); err != nil {
 		panic(err)
 	}
-	a, allotment := l.admissions[lane], new(Allotment)
+	a, allotment := l.admissions[lane], new(room.Allotment)
 	d := decide(a, l.m, c, allotment, l.now)
 	l.send(lane, d.Propose, allotment)
 	return d
 }
 
 // send proposes a command, unless it is nil, in a batch of its own.
-func (l *lanes) send(lane int, c command.Command, allotment *Allotment) {
+func (l *lanes) send(lane int, c command.Command, allotment *room.Allotment) {
 	if c != nil {
 		l.position++
 		l.flying = append(l.flying, proposed{lane, slices.Clone(c), l.now, allotment, l.position})
@@ -61,8 +64,8 @@ func (l *lanes) send(lane int, c command.Command, allotment *Allotment) {
 }
 
 // offerAgain is for a command whose wait is over.
-func (l *lanes) offerAgain(lane int, c command.Command, ticket Ticket) Decision {
-	a, allotment := l.admissions[lane], new(Allotment)
+func (l *lanes) offerAgain(lane int, c command.Command, ticket room.Ticket) room.Decision {
+	a, allotment := l.admissions[lane], new(room.Allotment)
 	a.Begin(allotment, l.now, l.m.Summary())
 	d := a.AdmitFound(c.Decoded(), l.m.finder.Find(nil, c, l.now), ticket)
 	a.End()
@@ -72,7 +75,7 @@ func (l *lanes) offerAgain(lane int, c command.Command, ticket Ticket) Decision 
 }
 
 // offerPatiently lets a command wait for a claim. All that is in flight lands meanwhile.
-func (l *lanes) offerPatiently(lane int, c command.Command) Decision {
+func (l *lanes) offerPatiently(lane int, c command.Command) room.Decision {
 	d := l.offer(lane, c)
 	if !d.NeedsClaim {
 		return d
@@ -81,7 +84,7 @@ func (l *lanes) offerPatiently(lane int, c command.Command) Decision {
 	for rounds := 0; rounds < 5 && !l.book(lane).IsOver(wait); rounds++ {
 		l.land()
 	}
-	return l.offerAgain(lane, c, Ticket{Wait: wait})
+	return l.offerAgain(lane, c, room.Ticket{Wait: wait})
 }
 
 func (l *lanes) book(lane int) *claim.Book {
@@ -106,7 +109,7 @@ func (l *lanes) settleClaims() {
 		if list := l.book(lane).Plan(0); list != nil {
 			l.position++
 			a.Accounts().Proposed(l.position)
-			l.settle(proposed{lane, list.Command(), l.now, new(Allotment), l.position})
+			l.settle(proposed{lane, list.Command(), l.now, new(room.Allotment), l.position})
 			l.now += 100 * command.Millisecond / 1000
 		}
 	}
@@ -152,11 +155,11 @@ func (l *lanes) do(c command.Command) command.Reply {
 }
 
 func admits(m *Machine, c command.Command) bool {
-	return decide(m.NewAdmission(0, 1), m, c, new(Allotment), m.stamp).Refusal == nil
+	return decide(m.NewAdmission(0, 1), m, c, new(room.Allotment), m.txn.Stamp).Refusal == nil
 }
 
 // decide consults the machine only if it must, as a replica does.
-func decide(a *Admission, m *Machine, c command.Command, allotment *Allotment, stamp command.Time) Decision {
+func decide(a *room.Admission, m *Machine, c command.Command, allotment *room.Allotment, stamp command.Time) room.Decision {
 	a.Begin(allotment, stamp, m.Summary())
 	defer a.End()
 	decoded := c.Decoded()
@@ -224,29 +227,29 @@ func TestHostileOwnersLeaveRoomForOthers(t *testing.T) {
 					}
 				}
 				l.land()
-				if taken := l.m.sessions.byOwner[owner]; taken != nil && taken.partOf(l.m.limits.sessions) > 0.5 {
-					t.Fatalf("one owner takes %+v of %+v", taken, l.m.limits.sessions)
+				if taken := l.m.sessions.ByOwner[owner]; taken != nil && taken.PartOf(l.m.store.Limits.Sessions) > 0.5 {
+					t.Fatalf("one owner takes %+v of %+v", taken, l.m.store.Limits.Sessions)
 				}
 				newcomer := numbered(parse("add k 1"), command.OwnerOf(fmt.Sprint("new", hostile)).NewSessionID(epoch, 1), 1, 0)
 				if reply := l.do(newcomer); reply.String() != "OK" || l.refusesNewSessions() {
 					t.Fatalf("after %d hostile owners, a newcomer gets %v", hostile+1, reply)
 				}
 			}
-			for _, s := range l.m.sessions.byID {
-				for _, p := range s.pages {
-					if p.count > 5*maxPageOutcomes {
-						t.Fatalf("a page has %d outcomes", p.count)
+			for _, s := range l.m.sessions.ByID {
+				for _, p := range s.Pages {
+					if p.Count > 5*room.MaxPageOutcomes {
+						t.Fatalf("a page has %d outcomes", p.Count)
 					}
 				}
 			}
-			if bytes := snapshotBytes(l.m); bytes > l.m.limits.sessions.SnapshotBytes {
+			if bytes := snapshotBytes(l.m); bytes > l.m.store.Limits.Sessions.SnapshotBytes {
 				t.Errorf("the snapshot has %d bytes", bytes)
 			}
 			l.m.Barrier(epoch + 2*command.Time(command.DefaultSessionHorizon))
-			if sweepAll(l.m); l.m.sessions.Footprint != (Footprint{}) || len(l.m.sessions.byOwner) > 0 {
+			if sweepAll(l.m); l.m.sessions.Footprint != (price.Footprint{}) || len(l.m.sessions.ByOwner) > 0 {
 				t.Errorf("ended sessions still take %+v", l.m.sessions.Footprint)
 			}
-			if a := l.admissions[0]; a.records.plus(a.sessions) != (Footprint{}) || len(a.byOwner)+len(a.byPage) > 0 {
+			if a := l.admissions[0]; a.Records.Plus(a.Sessions) != (price.Footprint{}) || len(a.ByOwner)+len(a.ByPage) > 0 {
 				t.Errorf("with nothing in flight, %+v", a)
 			}
 		})
@@ -307,8 +310,8 @@ func TestNoCommandGrowsTheMachineByMoreThanItsDecisionSays(t *testing.T) {
 		said, before := 0, l.m.Footprint()
 		for i := range uint64(200) {
 			said += l.offer(0, attack(command.Owner(1), 1+i)).GrowthBytes
-			if l.land(); !l.m.Footprint().minus(before).within(Footprint{int64(said), int64(said)}) {
-				t.Fatalf("%s: it grew by %+v, and not by %d", name, l.m.Footprint().minus(before), said)
+			if l.land(); !l.m.Footprint().Minus(before).Within(price.Footprint{MemoryBytes: int64(said), SnapshotBytes: int64(said)}) {
+				t.Fatalf("%s: it grew by %+v, and not by %d", name, l.m.Footprint().Minus(before), said)
 			}
 		}
 	}
@@ -357,7 +360,7 @@ func TestAnAcknowledgementAloneFreesALongReply(t *testing.T) {
 	l.do(command.Acknowledgement(id, 1))
 	l.m.Barrier(epoch)
 	for range leastConfig.Chunks {
-		l.m.sweeper.sweepSessions()
+		l.m.sweeper.SweepSessions()
 	}
 	if freed := before - l.m.Footprint().MemoryBytes; reply.Code() != 0 || freed < int64(len(reply)) {
 		t.Errorf("%d bytes were freed, of a reply of %d", freed, len(reply))
@@ -436,7 +439,7 @@ func TestAnIDThatEndsInFlightCannotPassTheBound(t *testing.T) {
 		l.m.Barrier(l.now + command.Millisecond)
 		l.land()
 	}
-	if records := l.m.recordsFootprint(); !records.plus(l.m.limits.sessions).within(Footprint{leastConfig.MaxMemoryBytes, leastConfig.MaxSnapshotBytes}) {
+	if records := l.m.store.RecordsFootprint(); !records.Plus(l.m.store.Limits.Sessions).Within(price.Footprint{MemoryBytes: leastConfig.MaxMemoryBytes, SnapshotBytes: leastConfig.MaxSnapshotBytes}) {
 		t.Errorf("the records take %+v", records)
 	}
 	if reply := l.do(parse("debit budget 1")); reply.Code() != 0 {
@@ -467,12 +470,12 @@ func TestACommandTooLargeForItsLaneMakesNothingNew(t *testing.T) {
 
 // BenchmarkAdmit is a proposer's work for an edge's debit.
 func BenchmarkAdmit(b *testing.B) {
-	m, id := NewMachine(Config{Chunks: 1, MaxMemoryBytes: 1 << 30}), command.OwnerOf("edge").NewSessionID(epoch, 1)
+	m, id := NewMachine(capacity.Config{Chunks: 1, MaxMemoryBytes: 1 << 30}), command.OwnerOf("edge").NewSessionID(epoch, 1)
 	a, batch := m.NewAdmission(0, 5), make([]command.Command, 64)
 	for i := range batch {
 		batch[i] = numbered(command.Op{Kind: command.KindDebit, Key: benchKey(i), N: 1}.Append(nil), id, uint64(1e6+i), 1e6-1)
 	}
-	var allotment Allotment
+	var allotment room.Allotment
 	for i := 0; i < b.N; i += len(batch) {
 		a.Begin(&allotment, epoch, m.Summary())
 		for _, c := range batch {

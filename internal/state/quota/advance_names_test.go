@@ -8,6 +8,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // Each history leaves 50 of the counter K on hold beside an advance, and in format 9 leaves K without books after 40 seconds.
@@ -25,7 +27,7 @@ func afterEachHoldWithoutBooks(t *testing.T, test func(t *testing.T, m *Machine,
 	for f := format.Nine; f <= format.Supported.Newest; f++ {
 		for _, history := range holdsWithoutBooks {
 			t.Run(fmt.Sprintf("%s in format %d", history.name, f), func(t *testing.T) {
-				key, m := strings.Repeat("k", history.keyBytes), NewMachine(Config{Chunks: 1})
+				key, m := strings.Repeat("k", history.keyBytes), NewMachine(capacity.Config{Chunks: 1})
 				m.SetFormat(f)
 				for _, line := range history.lines {
 					apply(m, parse(strings.ReplaceAll(line, "K", key)), epoch)
@@ -46,7 +48,7 @@ func TestALoadFindsTheCounterOfAHoldOnALongKey(t *testing.T) {
 				t.Errorf("after %d ms the balance is %s, want %s", ms, got, want)
 			}
 		}
-		if err := errors.Join(m.auditHolds(), twin.auditHolds()); err != nil {
+		if err := errors.Join(m.store.AuditHolds(), twin.store.AuditHolds()); err != nil {
 			t.Error(err)
 		}
 	})
@@ -57,13 +59,13 @@ func TestFromFormat10BooksNameALongKeyWhileItHasAnAdvance(t *testing.T) {
 	afterEachHoldWithoutBooks(t, func(t *testing.T, m *Machine, key string) {
 		named := false
 		for _, chunk := range stateOf(m).chunks {
-			_ = ReadEntries(chunk, func(e *Entry) error {
+			_ = entry.Read(chunk, func(e *entry.Entry) error {
 				owner, isBooks := command.BooksOf(e.Key)
 				named = named || isBooks && string(owner) == key && e.Deadline > at(600_000)
 				return nil
 			})
 		}
-		if named != (m.format >= format.Ten) {
+		if named != (m.store.Format >= format.Ten) {
 			t.Errorf("that the key has books is %v", named)
 		}
 	})
@@ -72,12 +74,12 @@ func TestFromFormat10BooksNameALongKeyWhileItHasAnAdvance(t *testing.T) {
 // Version 0.3 lost such a hold in a restart, and then saved the counter with the end of its other hold.
 func TestALoadSavesTheLastEndOfACounterWhoseHoldWasLost(t *testing.T) {
 	afterEachHoldWithoutBooks(t, func(t *testing.T, m *Machine, key string) {
-		if m.format >= format.Ten {
+		if m.store.Format >= format.Ten {
 			return
 		}
 		var end command.Time
 		for _, chunk := range changesOf(twinOf(t, m)) {
-			_ = ReadEntries(chunk, func(e *Entry) error {
+			_ = entry.Read(chunk, func(e *entry.Entry) error {
 				end = e.Deadline
 				return nil
 			})

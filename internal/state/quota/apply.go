@@ -5,11 +5,11 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
-
-// A group ends with so many commands or parts. Its plan and its records then still fit in the nearest cache.
-const groupCommands, groupParts = 32, 64
 
 // job is a command that is about to run.
 type job struct {
@@ -23,13 +23,13 @@ type job struct {
 // during the call, and it must not use the machine.
 type Batch struct {
 	Commands []command.Command
-	Timing
+	txn.Timing
 	Reply func(i int, r command.Reply)
 }
 
 // Apply is ApplyBatches for one.
 func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i int, r command.Reply)) {
-	m.ApplyBatches([]Batch{{Commands: cmds, Timing: Timing{Stamp: stamp}, Reply: reply}})
+	m.ApplyBatches([]Batch{{Commands: cmds, Timing: txn.Timing{Stamp: stamp}, Reply: reply}})
 }
 
 // ApplyBatches runs commands in order. It also reclaims what has ended, as fast as
@@ -38,8 +38,8 @@ func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i
 // A lookup among millions of keys misses the cache twice, which takes longer than all
 // the rest. So commands go in groups whose misses overlap, however short the batches are.
 func (m *Machine) ApplyBatches(batches []Batch) {
-	m.usage, m.jobs = m.config.Usage.Sheet(), m.jobs[:0]
-	m.plan.reset()
+	m.txn.Usage, m.jobs = m.store.Config.Usage.Sheet(), m.jobs[:0]
+	m.store.Lookahead.Reset()
 	fetched := 0
 	for b := range batches {
 		batch := &batches[b]
@@ -50,7 +50,7 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 			if c.Kind().IsUpkeep() {
 				m.runGroup(batches) // so that replies keep their order
 				m.applyUpkeep(batch, i)
-			} else if m.prepare(batch, b, i); len(m.jobs) == groupCommands || len(m.plan.parts) >= groupParts {
+			} else if m.prepare(batch, b, i); len(m.jobs) == store.GroupCommands || len(m.store.Lookahead.Parts) >= store.GroupParts {
 				m.runGroup(batches)
 			}
 		}
@@ -60,7 +60,7 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 
 // fetchCommands asks for the bytes of some commands, from the i-th of the first batch on. Another core read them last.
 func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
-	const most = 2 * groupCommands
+	const most = 2 * store.GroupCommands
 	for b := 0; b < len(batches) && fetched < most; b, i = b+1, 0 {
 		commands := batches[b].Commands[i:]
 		for _, c := range commands[:min(len(commands), most-fetched)] {
@@ -68,39 +68,39 @@ func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
 			fetched++
 		}
 	}
-	m.sessions.expectLogs(&m.burst, fetched)
+	m.sessions.ExpectLogs(&m.burst, fetched)
 	m.burst.Fetch()
 	return fetched
 }
 
 // runGroup runs the jobs that have been prepared.
 func (m *Machine) runGroup(batches []Batch) {
-	m.table.FetchExpected()
-	m.expectHolds()
+	m.store.FetchExpected()
+	m.store.ExpectHolds()
 	for i := range m.jobs {
 		j := &m.jobs[i]
 		batch := &batches[j.batch]
-		m.stamp, m.out = min(batch.Stamp+batch.Delay, command.LatestStamp), m.out[:0]
-		m.late = lateness{by: batch.Delay, datedHere: !j.Numbered}
-		m.answers, m.writes.ordered = batch.Reply != nil, j.Mode == command.ModeWrite
-		if batch.Perishable && m.clock > m.proposedAt()+perishSpan {
-			m.out = append(m.out, command.TenantHurried...)
+		m.txn.Stamp, m.txn.Out = min(batch.Stamp+batch.Delay, command.LatestStamp), m.txn.Out[:0]
+		m.txn.Late = txn.Lateness{By: batch.Delay, DatedHere: !j.Numbered}
+		m.txn.Answers, m.store.Writes.Ordered = batch.Reply != nil, j.Mode == command.ModeWrite
+		if batch.Perishable && m.store.Clock > m.txn.ProposedAt()+txn.PerishSpan {
+			m.txn.Out = append(m.txn.Out, command.TenantHurried...)
 		} else if j.conditional && !m.meetsConditions(batch.Commands[j.index], j) {
-			m.out = append(m.out, command.TenantHurried...)
+			m.txn.Out = append(m.txn.Out, command.TenantHurried...)
 		} else {
 			m.run(j)
 		}
-		if m.answers {
-			batch.Reply(j.index, m.out)
+		if m.txn.Answers {
+			batch.Reply(j.index, m.txn.Out)
 		}
-		if len(m.descents.open) > 0 {
-			m.descents.step(&m.deadlines.nodePool)
+		if len(m.store.Descents.Open) > 0 {
+			m.store.Descents.Step(&m.store.Deadlines.NodePool)
 		}
 	}
-	m.sessions.endStreak()
+	m.sessions.EndStreak()
 	m.jobs = m.jobs[:0]
-	m.plan.reset()
-	m.sweeper.keepPace()
+	m.store.Lookahead.Reset()
+	m.sweeper.KeepPace()
 }
 
 // prepare makes a job of the i-th command of the b-th batch.
@@ -112,25 +112,25 @@ func (m *Machine) prepare(batch *Batch, b, i int) {
 		conditions, c = claim.Unwrap(c)
 	}
 	// A read changes nothing, so only the replica that answers it runs it.
-	if m.addToPlan(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
+	if m.store.Decode(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
 		return
 	}
 	j.closesNames = conditions.ClosesNames
-	m.hashNames(j.Parts)
+	m.store.HashNames(j.Parts)
 	m.jobs = jobs
 }
 
 func (m *Machine) run(j *job) {
 	switch {
-	case m.place.judges && m.misplacement(j) != nil:
+	case m.store.Place.Judges && m.misplacement(j) != nil:
 		m.runMisplaced(j)
 	case j.Mode == command.ModeRead && !j.Numbered:
 		m.runRead(j)
-	case j.Mode == command.ModeAdd && m.meetsDeadline(m.keyOf(&j.Parts[0].Op)):
+	case j.Mode == command.ModeAdd && m.meetsDeadline(m.store.KeyOf(&j.Parts[0].Op)):
 		// This comes before the check for duplicates. Two copies of one add may
 		// carry stamps on either side of a deadline, and each must get the same
 		// reply whichever runs first.
-		m.out = command.AppendAgain(m.out)
+		m.txn.Out = command.AppendAgain(m.txn.Out)
 	case j.Numbered:
 		m.runNumbered(j)
 	default:
@@ -139,49 +139,71 @@ func (m *Machine) run(j *job) {
 }
 
 func (m *Machine) runRead(j *job) {
-	stamp := m.stamp
-	if m.stamp = m.timeOfJob(j.Parts); m.needsRunner(j.Parts) {
-		m.out = command.AppendNeedsRunner(m.out)
-	} else if !m.read(j.Parts) {
-		m.out = command.AppendAgain(m.out[:0])
+	stamp := m.txn.Stamp
+	if m.txn.Stamp = m.txn.TimeOfJob(j.Parts); m.evaluator.NeedsRunner(j.Parts) {
+		m.txn.Out = command.AppendNeedsRunner(m.txn.Out)
+	} else if !m.evaluator.Read(j.Parts) {
+		m.txn.Out = command.AppendAgain(m.txn.Out[:0])
 	}
-	m.stamp = stamp
+	m.txn.Stamp = stamp
 }
 
 func (m *Machine) meetsDeadline(key *table.Key) bool {
-	if isPlainCounter(m.table.Get(key)) {
+	if record.IsPlainCounter(m.store.Get(key)) {
 		return false
 	}
-	var c cell
-	return !m.look(&c, key)
+	var c record.Cell
+	return !m.txn.Look(&c, key)
 }
 
 // change runs an add or a write.
 func (m *Machine) change(j *job) {
 	switch {
-	case j.Mode == command.ModeAdd && m.changePlainCounter(&j.Parts[0].Op, j.Mode):
-	case j.Mode != command.ModeAdd && m.writePlainly(j.Parts):
+	case j.Mode == command.ModeAdd && m.evaluator.ChangePlainCounter(&j.Parts[0].Op, j.Mode):
+	case j.Mode != command.ModeAdd && m.evaluator.WritePlainly(j.Parts):
 	case j.Mode == command.ModeAdd:
-		m.blindAdd(&j.Parts[0].Op)
-	case m.hasHeldUpPart(j.Parts):
-		m.out = append(m.out, command.HeldUp...)
+		m.evaluator.BlindAdd(&j.Parts[0].Op)
+	case m.txn.HasHeldUpPart(j.Parts):
+		m.txn.Out = append(m.txn.Out, command.HeldUp...)
 	default:
 		m.runWrite(j)
 	}
 }
 
 func (m *Machine) runWrite(j *job) {
-	stamp := m.stamp
-	m.sparesTombstones = !j.closesNames && m.rules.leavesNamesOpen(j.Parts)
-	m.writing = j.Parts
-	switch m.stamp = m.timeOfJob(j.Parts); {
-	case m.needsRunner(j.Parts):
-		m.out = command.AppendNeedsRunner(m.out)
+	stamp := m.txn.Stamp
+	m.txn.SparesTombstones = !j.closesNames && m.store.Rules.LeavesNamesOpen(j.Parts)
+	m.txn.Writing = j.Parts
+	switch m.txn.Stamp = m.txn.TimeOfJob(j.Parts); {
+	case m.evaluator.NeedsRunner(j.Parts):
+		m.txn.Out = command.AppendNeedsRunner(m.txn.Out)
 	case j.Kind() == command.KindCommit:
-		m.commit(j.Parts)
+		m.committer.Commit(j.Parts)
 	default:
-		m.write(j.Parts)
+		m.evaluator.Write(j.Parts)
 	}
-	m.stamp = stamp
-	m.endHolds()
+	m.txn.Stamp = stamp
+	m.txn.EndHolds()
+}
+
+// applyUpkeep runs a batch's i-th command, which is a valid one of a kind that IsUpkeep.
+func (m *Machine) applyUpkeep(batch *Batch, i int) {
+	if c := batch.Commands[i]; c.Kind() == command.KindClaims {
+		m.store.ApplyClaims(c)
+	} else if bytes, _ := c.FeedBytes(); m.store.HasFeed() {
+		m.resizeFeed(bytes)
+	}
+	if batch.Reply != nil {
+		batch.Reply(i, command.AppendOK(m.txn.Out[:0]))
+	}
+}
+
+// meetsConditions reports whether a command of KindConditional may run. That depends only on the agreed
+// clock and on the records that it writes, so commands that commute without their conditions still do.
+func (m *Machine) meetsConditions(wrapped command.Command, j *job) bool {
+	conditions, _ := claim.Unwrap(wrapped)
+	if conditions.Before != 0 && m.store.Clock >= conditions.Before {
+		return false
+	}
+	return !conditions.Relies() || m.finder.HasPaid(&conditions, j.Parts, m.txn.TimeOfJob(j.Parts))
 }

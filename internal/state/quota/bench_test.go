@@ -7,13 +7,15 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 var benchKeys = flag.Int("keys", 1_000_000, "keys in the benchmarks' machine")
 
 const benchBatch = 256
 
-var benchConfig = Config{Chunks: 1024, OffHeap: true, MaxMemoryBytes: 3 << 30}
+var benchConfig = capacity.Config{Chunks: 1024, OffHeap: true, MaxMemoryBytes: 3 << 30}
 
 func benchKey(i int) []byte { return fmt.Appendf(nil, "budget:%017d", i) }
 
@@ -131,7 +133,7 @@ func BenchmarkValidate(b *testing.B) {
 
 func BenchmarkNewMachine(b *testing.B) {
 	for b.Loop() {
-		NewMachine(Config{Chunks: 4})
+		NewMachine(capacity.Config{Chunks: 4})
 	}
 }
 
@@ -150,7 +152,7 @@ func BenchmarkLoad(b *testing.B) {
 	keys := float64(m.Keys())
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/keys, "ns/key")
 	b.ReportMetric(float64(size(saved.chunks))/keys, "saved-B/key")
-	b.ReportMetric(float64(m.table.ResidentBytes())/keys, "memory-B/key")
+	b.ReportMetric(float64(m.store.Table.ResidentBytes())/keys, "memory-B/key")
 }
 
 // BenchmarkGroups runs commands of three debits each.
@@ -173,7 +175,7 @@ func BenchmarkChurn(b *testing.B) {
 	const memoryBytes, barrierCommands = 512 << 20, 1 << 12
 	for _, lasting := range []command.Op{{Kind: command.KindSet, N: 1}, {Kind: command.KindReserve, Hold: []byte("h"), TTLMs: 1e9}} {
 		for _, percent := range []int{5, 50, 95, 99} {
-			m := NewMachine(Config{Chunks: 1024, OffHeap: true, MaxMemoryBytes: memoryBytes})
+			m := NewMachine(capacity.Config{Chunks: 1024, OffHeap: true, MaxMemoryBytes: memoryBytes})
 			for i := 0; m.Fullness() < float64(percent)/100; i++ {
 				lasting.Key = benchKey(i)
 				m.Apply([]command.Command{lasting.Append(nil)}, epoch, nil)
@@ -187,7 +189,7 @@ func BenchmarkChurn(b *testing.B) {
 				for i := 0; i < b.N; i += benchBatch {
 					for j := range batch {
 						serial++
-						key = le.AppendUint64(append(key[:0], "rate:0123456789:"...), serial)
+						key = record.Le.AppendUint64(append(key[:0], "rate:0123456789:"...), serial)
 						batch[j] = command.Op{Kind: command.KindWindow, Key: key, N: 1, Limit: 9, PeriodMs: 1}.Append(batch[j][:0])
 					}
 					if m.Apply(batch, now, nil); serial%barrierCommands == 0 {

@@ -2,13 +2,13 @@ package quota
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
 )
 
 // The key has used 90 in a period that ended before that of its last plan began.
@@ -119,7 +119,7 @@ func TestAThirdMoveToShorterPeriodsWaitsForAnEarlierOneToLapse(t *testing.T) {
 		y.setPlan("p", 100, command.Calendar{Unit: unit})
 		y.expect(fmt.Sprint("01-1", 2*i, " 12"), "spend 1 b=p", "[1 ")
 	}
-	y.setPlan("p", 100, command.Calendar{Unit: command.Fixed, LengthMs: hourMs})
+	y.setPlan("p", 100, command.Calendar{Unit: command.Fixed, LengthMs: books.HourMs})
 	before := listedPeriods(y.m)
 	y.expect("01-14 12", "spend 1 b=p", "ERR the key has had three longer periods; it can take shorter ones from 2031-01-16T03:00:00Z")
 	if after := listedPeriods(y.m); fmt.Sprint(after) != fmt.Sprint(before) {
@@ -139,13 +139,13 @@ func TestNoChangesOfCalendarGainAllowances(t *testing.T) {
 			y.setPlan(fmt.Sprint("m", i), month, command.Calendar{From: int64(1 + i)})
 			y.setPlan(fmt.Sprint("w", i), week, command.Calendar{Unit: command.Weekly, From: int64(1 + i%7)})
 			y.setPlan(fmt.Sprint("d", i), perDay, command.Calendar{Unit: command.Daily, Zone: monthsAt(i - 14).Zone})
-			y.setPlan(fmt.Sprint("h", i), 1, command.Calendar{Unit: command.Fixed, LengthMs: hourMs})
+			y.setPlan(fmt.Sprint("h", i), 1, command.Calendar{Unit: command.Fixed, LengthMs: books.HourMs})
 		}
 		lengths, got := []string{"m", "mw", "md", "wd", "mwd", "mwdh", "d", "w"}[seed%8], map[byte]int64{}
 		for hour := 0; hour < 24*days; hour += 1 + w.IntN(pick(w, 3, 20)) {
 			length := lengths[w.IntN(len(lengths))]
 			line := fmt.Sprintf("spend %d k=%c%d upto", int64(month), length, w.IntN(28))
-			spent, _ := apply(y.m, parse(line), epoch.PlusMs(int64(hour)*hourMs)).Spent()
+			spent, _ := apply(y.m, parse(line), epoch.PlusMs(int64(hour)*books.HourMs)).Spent()
 			got[length] += spent.Amount
 		}
 		for length, allowed := range map[byte]float64{'m': month * (days/30.43 + 2), 'w': week * (days/7 + 3), 'd': perDay * (days + 3)} {
@@ -153,21 +153,6 @@ func TestNoChangesOfCalendarGainAllowances(t *testing.T) {
 				t.Errorf("seed %d: among %s, the plans %c gave %.3f times their due", seed, lengths, length, float64(got[length])/allowed)
 			}
 		}
-	}
-}
-
-func TestTheLargestBooksFitTheirPrice(t *testing.T) {
-	const most, yearMs = math.MaxInt64, 366 * 24 * hourMs
-	now := int64(1)<<42 - 9*yearMs
-	b := books{carried: most, longestMs: yearMs, lent: most, ahead: wholePeriod/2 - 1, unalerted: 100}
-	b.aside = asidePeriods{{now + 3*yearMs, now + 2*yearMs, most}, {now, now - yearMs, most}}
-	for range 1 + keptPeriods {
-		b.closeOpen(period{now, now + 2*yearMs, most, most, most})
-	}
-	var read books
-	encoded := b.append(nil)
-	if read.decode(encoded); markedHeadBytes+len(encoded) > maxBooksBytes || fmt.Sprint(read) != fmt.Sprint(b) {
-		t.Errorf("%v take %d bytes, and are read as %v", b, len(encoded), read)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // spendDaysTwice uses up a daily allowance on some days in a row, goes back to four days before
@@ -31,7 +33,7 @@ func spendDaysTwice(t *testing.T, days command.Time) error {
 }
 
 func TestPeriodsThatLieAheadAreKeptUntilTheyComeRound(t *testing.T) {
-	if err := spendDaysTwice(t, 1+keptPeriods); err != nil {
+	if err := spendDaysTwice(t, 1+books.KeptPeriods); err != nil {
 		t.Error(err)
 	}
 }
@@ -48,7 +50,7 @@ func TestBooksTellOfEachPeriodThatTheyMayLack(t *testing.T) {
 		m.Barrier(at(2) + (days-1)*day)
 		now, told := m.Clock()-back*day, false
 		for _, chunk := range stateOf(m).chunks {
-			_ = ReadEntries(chunk, func(e *Entry) error {
+			_ = entry.Read(chunk, func(e *entry.Entry) error {
 				told = told || string(e.MayLackPeriodAfter(now)) == "k"
 				return nil
 			})

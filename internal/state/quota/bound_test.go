@@ -10,6 +10,10 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 func snapshotBytes(m *Machine) int64 { return size(snapshot(m).chunks) }
@@ -28,22 +32,22 @@ func TestEstimatesAreUpperBounds(t *testing.T) {
 				m.Sweep()
 				continue
 			}
-			need, records := m.finder.Find(nil, e.command, e.stamp).greatest(), m.recordsFootprint()
+			need, records := m.finder.Find(nil, e.command, e.stamp).Greatest(), m.store.RecordsFootprint()
 			reply := e.applyTo(m)
-			if after, most := m.Footprint(), maxGrowth(e.command); !after.within(before.plus(most)) {
+			if after, most := m.Footprint(), maxGrowth(e.command); !after.Within(before.Plus(most)) {
 				t.Fatalf("seed %d: %v grew %+v to %+v, by more than %+v", seed, e.command, before, after, most)
 			}
-			if need <= needRenewal && m.recordsFootprint().SnapshotBytes > records.SnapshotBytes {
+			if need <= store.NeedRenewal && m.store.RecordsFootprint().SnapshotBytes > records.SnapshotBytes {
 				t.Fatalf("seed %d: %v took room that it was said not to need", seed, e.command)
 			}
-			if reply.Code() != command.CodeSessionExpired && len(reply) > maxReplyBytes(unnumbered(e.command).Decoded().Parts) {
+			if reply.Code() != command.CodeSessionExpired && len(reply) > price.MaxReplyBytes(unnumbered(e.command).Decoded().Parts) {
 				t.Fatalf("seed %d: %v has a reply of %d bytes", seed, e.command, len(reply))
 			}
 		}
 	}
 }
 
-var smallConfig = Config{Chunks: 4, MaxMemoryBytes: 1 << 20, MaxSnapshotBytes: 256 << 10}
+var smallConfig = capacity.Config{Chunks: 4, MaxMemoryBytes: 1 << 20, MaxSnapshotBytes: 256 << 10}
 
 // fill makes counters until the machine refuses, and returns how many.
 func fill(m *Machine) (keys int) {
@@ -90,7 +94,7 @@ func TestScanAndConcurrentLoad(t *testing.T) {
 	source := NewMachine(smallConfig)
 	keys := fill(source)
 	apply(source, parse(fmt.Sprintf("multi reserve %s h 1 50; del %s; once id 9 get k", benchKey(1), benchKey(0))), epoch)
-	m := NewMachine(Config{Chunks: smallConfig.Chunks, OffHeap: true})
+	m := NewMachine(capacity.Config{Chunks: smallConfig.Chunks, OffHeap: true})
 	defer m.Close()
 	saved := snapshot(source)
 	m.Resume(saved.at)
@@ -128,7 +132,7 @@ func TestLoadRefusesAnotherClustersChunks(t *testing.T) {
 }
 
 func TestApplyDoesNotAllocate(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1, OffHeap: true}) // for its large blocks of changes
+	m := NewMachine(capacity.Config{Chunks: 1, OffHeap: true}) // for its large blocks of changes
 	defer m.Close()
 	var batch []command.Command
 	for line := range strings.SplitSeq("add k 5|get k|debit k 1|take b 1 5 10|window w 1 5 10|reserve k h 1 9|settle k h 1|"+
@@ -146,17 +150,17 @@ func TestApplyDoesNotAllocate(t *testing.T) {
 	}
 }
 
-func maxGrowth(c command.Command) Footprint {
+func maxGrowth(c command.Command) price.Footprint {
 	_, inner, numbered := c.Numbering()
 	if !numbered {
-		return recordsGrowth(c.Decoded().Parts)
+		return price.RecordsGrowth(c.Decoded().Parts)
 	}
-	return recordsGrowth(inner.Decoded().Parts).plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner.Decoded().Parts)))
+	return price.RecordsGrowth(inner.Decoded().Parts).Plus(price.EmptySession).Plus(price.EmptyPage).Plus(price.OutcomeGrowth(price.MaxReplyBytes(inner.Decoded().Parts)))
 }
 
 func TestCommandsAreFoundTogetherAsTheyAreAlone(t *testing.T) {
 	w, m := newWorld(3), NewMachine(worldConfig)
-	cmds, alone := make([]command.Command, 300), []Finding(nil)
+	cmds, alone := make([]command.Command, 300), []room.Finding(nil)
 	for i := range cmds {
 		cmds[i] = w.command()
 		w.event().applyTo(m)
@@ -165,7 +169,7 @@ func TestCommandsAreFoundTogetherAsTheyAreAlone(t *testing.T) {
 		alone = append(alone, m.finder.Find(nil, c, at(w.nowMs)))
 	}
 	found := 0
-	m.FindEach(nil, cmds, at(w.nowMs), func(i int, f Finding) {
+	m.FindEach(nil, cmds, at(w.nowMs), func(i int, f room.Finding) {
 		if found++; !slices.Equal(f, alone[i]) {
 			t.Errorf("%v has %v, and alone %v", cmds[i], f, alone[i])
 		}

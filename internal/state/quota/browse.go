@@ -3,12 +3,10 @@ package quota
 import (
 	"bytes"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
-
-// Keys counts the keys, including those that have expired and are not yet swept.
-func (ks *keyspace) Keys() int64 { return ks.table.Usage(spaceKeys).Records - ks.removedKeys }
 
 // CountKeys is Keys without those that have gone to another group. While there may be any, it takes several calls, as Scan does.
 func (m *Machine) CountKeys(cursor uint64, atOnce int) (next uint64, keys int64) {
@@ -21,14 +19,14 @@ func (m *Machine) CountKeys(cursor uint64, atOnce int) (next uint64, keys int64)
 
 // RecordsToCount is how many CountKeys must look at.
 func (m *Machine) RecordsToCount() int64 {
-	if !m.Shedding() && m.place.ownership.Stage() != slot.StageCeded {
+	if !m.Shedding() && m.store.Place.Ownership.Stage() != slot.StageCeded {
 		return 0
 	}
-	return m.table.Records()
+	return m.store.Records()
 }
 
 // Sessions counts the client sessions, including those that have ended and are not yet swept.
-func (m *Machine) Sessions() int { return len(m.sessions.byID) }
+func (m *Machine) Sessions() int { return len(m.sessions.ByID) }
 
 // Scan returns copies of about count keys from the cursor on; perhaps none,
 // since its work is bounded. Zero starts and ends. Cursors follow a hash,
@@ -39,14 +37,14 @@ func (m *Machine) Scan(cursor uint64, count int) (next uint64, keys [][]byte) {
 }
 
 func (m *Machine) walkKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
-	now := max(m.clock, m.stamp)
+	now := max(m.store.Clock, m.txn.Stamp)
 	return m.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
-		if space != spaceKeys {
+		if space != record.SpaceKeys {
 			return 0
 		}
-		var v value
-		v.decode(b)
-		if v.kind != EntryNothing && v.deadline() > now {
+		var v record.Value
+		v.Decode(b)
+		if v.Kind != record.KindNothing && v.Deadline() > now {
 			visit(name)
 			return 1
 		}
@@ -58,9 +56,9 @@ func (m *Machine) walkKeys(cursor uint64, count int, visit func(key []byte)) (ne
 func (m *Machine) walk(cursor uint64, count int, visit func(space table.Space, name, b []byte) (listed int)) (next uint64) {
 	// Every call reads a segment of many chunks, so a large table gives no tiny pages.
 	const leastFromLargeTable = 256
-	count = max(count, 1, int(min(m.table.Records()/int64(m.config.Chunks), leastFromLargeTable)))
+	count = max(count, 1, int(min(m.store.Records()/int64(m.store.Config.Chunks), leastFromLargeTable)))
 	date, place := m.splitCursor(cursor)
-	next = m.scanPage(place, func(space table.Space, name, b []byte) (enough bool) {
+	next = m.store.ScanPage(place, func(space table.Space, name, b []byte) (enough bool) {
 		count -= visit(space, name, b)
 		return count <= 0
 	})

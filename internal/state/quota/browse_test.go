@@ -6,13 +6,16 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // A chunk is merged and sent whole, so no client may learn which of its keys share one.
 // It may narrow that down to an eighth of them.
 func TestAScanDoesNotShowWhichKeysShareAChunk(t *testing.T) {
 	const keys, chunks = 20_000, 128
-	m := NewMachine(Config{Chunks: chunks})
+	m := NewMachine(capacity.Config{Chunks: chunks})
 	for i := range keys {
 		apply(m, parse(fmt.Sprint("set k", i, " 1")), epoch)
 	}
@@ -21,7 +24,7 @@ func TestAScanDoesNotShowWhichKeysShareAChunk(t *testing.T) {
 		var page [][]byte
 		cursor, page = m.Scan(cursor, 500)
 		for _, key := range page {
-			order = append(order, m.ChunkOf(&Entry{Kind: EntryCounter, Key: key}))
+			order = append(order, m.ChunkOf(&entry.Entry{Kind: record.KindCounter, Key: key}))
 		}
 	}
 	if len(order) != keys {
@@ -43,12 +46,12 @@ func TestAScanDoesNotShowWhichKeysShareAChunk(t *testing.T) {
 // by chunk, keys that go in one step would be of one chunk, and the client could collect those.
 func TestTheCountOfKeysDoesNotShowWhichShareAChunk(t *testing.T) {
 	const keys, chunks = 40_000, 256
-	m, chunkOf := NewMachine(Config{Chunks: chunks}), map[string]int{}
+	m, chunkOf := NewMachine(capacity.Config{Chunks: chunks}), map[string]int{}
 	for i := range keys {
 		key := fmt.Append(nil, "k", i)
 		op := command.Op{Kind: command.KindSet, Key: key}
 		if i%40 == 0 {
-			op.TTLMs, chunkOf[string(key)] = 1, m.ChunkOf(&Entry{Kind: EntryCounter, Key: key})
+			op.TTLMs, chunkOf[string(key)] = 1, m.ChunkOf(&entry.Entry{Kind: record.KindCounter, Key: key})
 		}
 		apply(m, op.Append(nil), epoch)
 	}
@@ -56,7 +59,7 @@ func TestTheCountOfKeysDoesNotShowWhichShareAChunk(t *testing.T) {
 		m.Sweep()
 		gone, goneChunks := 0, map[int]bool{}
 		for key, chunk := range chunkOf {
-			if m.table.Hash(&m.partKey, spaceKeys, []byte(key)); m.table.Get(&m.partKey) == nil {
+			if m.store.Hash(&m.store.PartKey, record.SpaceKeys, []byte(key)); m.store.Get(&m.store.PartKey) == nil {
 				gone, goneChunks[chunk] = gone+1, true
 				delete(chunkOf, key)
 			}

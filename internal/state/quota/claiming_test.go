@@ -7,6 +7,10 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // strand has a proposer admit a command, and then cuts it off.
@@ -39,8 +43,8 @@ func (l *lanes) passTime(span command.Time) {
 
 // restart loads the state from a snapshot, and gives one proposer a new admission.
 func (l *lanes) restart(t *testing.T, lane int) {
-	saved, tenants := snapshot(l.m), l.m.ledger.tenants
-	l.m = NewMachine(l.m.config)
+	saved, tenants := snapshot(l.m), l.m.store.Census.Ledger.Set
+	l.m = NewMachine(l.m.store.Config)
 	l.m.SetTenants(tenants)
 	load(t, l.m, saved)
 	l.admissions[lane] = l.m.NewAdmission(lane, len(l.admissions))
@@ -159,7 +163,7 @@ func TestClaimsAreSavedAndCopiedUntilTheyEnd(t *testing.T) {
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
 	l.strand(t, 3, manyKeys("a:late:", 400))
 	listed := func(entries []byte) (count int) {
-		if err := ReadEntries(entries, func(e *Entry) error { count += int(oneIf(e.Kind == EntryClaims)); return nil }); err != nil {
+		if err := entry.Read(entries, func(e *entry.Entry) error { count += int(record.OneIf(e.Kind == record.KindClaims)); return nil }); err != nil {
 			t.Fatal(err)
 		}
 		return count
@@ -167,23 +171,23 @@ func TestClaimsAreSavedAndCopiedUntilTheyEnd(t *testing.T) {
 	changed := 0
 	for _, block := range l.m.TakeChanges().Blocks {
 		for len(block) > 0 {
-			_, name, value, rest := CutChange(block)
-			changed, block = changed+listed(FilterForChanges(l.m.Moment()).Append(nil, name, value)), rest
+			_, name, value, rest := changes.Cut(block)
+			changed, block = changed+listed(entry.FilterForChanges(l.m.Moment()).Append(nil, name, value)), rest
 		}
 	}
-	before := l.m.claims
-	if l.restart(t, 0); changed != 1 || l.m.claims.checks != before.checks || l.m.claims.Footprint != before.Footprint {
-		t.Errorf("%d lists are among the changes, and %+v was loaded as %+v", changed, before, l.m.claims)
+	before := l.m.store.Claims
+	if l.restart(t, 0); changed != 1 || l.m.store.Claims.Checks != before.Checks || l.m.store.Claims.Footprint != before.Footprint {
+		t.Errorf("%d lists are among the changes, and %+v was loaded as %+v", changed, before, l.m.store.Claims)
 	}
-	if l.passTime(6 * command.Second); l.m.claims.lists != (claim.Board{}) || l.m.claims.Footprint != (Footprint{}) {
-		t.Errorf("%+v is left", l.m.claims)
+	if l.passTime(6 * command.Second); l.m.store.Claims.Lists != (claim.Board{}) || l.m.store.Claims.Footprint != (price.Footprint{}) {
+		t.Errorf("%+v is left", l.m.store.Claims)
 	}
 }
 
 func TestDamagedClaimsAreNoticed(t *testing.T) {
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
 	l.strand(t, 3, manyKeys("a:late:", 400))
-	l.m.claims.lists[3].Claims[9] ^= 1
+	l.m.store.Claims.Lists[3].Claims[9] ^= 1
 	if l.m.Guard(func() { l.m.Barrier(l.now) }) == nil {
 		t.Error("a barrier passes")
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // manySettlesOn settles h0, h1 and so on.
@@ -20,7 +22,7 @@ func manySettlesOn(key string, count int) command.Command {
 
 func TestTheSettlesOfALongTransactionCloseTheirNames(t *testing.T) {
 	for _, f := range []format.Number{format.Nine, format.Ten} {
-		inShare := newLanes(Config{Chunks: 4, MaxMemoryBytes: 4 << 30, MaxSnapshotBytes: 4 << 30})
+		inShare := newLanes(capacity.Config{Chunks: 4, MaxMemoryBytes: 4 << 30, MaxSnapshotBytes: 4 << 30})
 		inShare.m.SetTenants(sharing(1<<30, "a:"))
 		for where, l := range map[string]*lanes{"no share": newLanes(worldConfig), "a share": inShare} {
 			l.m.SetFormat(f)
@@ -39,7 +41,7 @@ func TestALongTransactionThatVersion3LoggedWithoutRoomLeavesItsNamesOpen(t *test
 	m := NewMachine(worldConfig)
 	m.SetFormat(format.Nine)
 	apply(m, parse("set k 64"), epoch)
-	apply(m, manySettlesOn("k", manySettles+1), epoch)
+	apply(m, manySettlesOn("k", store.ManySettles+1), epoch)
 	if err := errUnlessReplyBegins(m, "reserve k h0 5 1000", epoch, "[1 59]"); err != nil {
 		t.Error(err)
 	}
@@ -57,7 +59,7 @@ func TestALongTransactionOfSettlesIsRefusedWhereItsTombstonesHaveNoRoom(t *testi
 }
 
 func TestTheTombstonesOfLongTransactionsStayWithinTheBounds(t *testing.T) {
-	l, n := newLanes(Config{Chunks: 4, MaxMemoryBytes: 8 << 20, MaxSnapshotBytes: 8 << 20}), 0
+	l, n := newLanes(capacity.Config{Chunks: 4, MaxMemoryBytes: 8 << 20, MaxSnapshotBytes: 8 << 20}), 0
 	for refused := false; !refused; l.land() {
 		for lane := range 3 * len(l.admissions) {
 			if n++; n > 1000 {
@@ -66,13 +68,13 @@ func TestTheTombstonesOfLongTransactionsStayWithinTheBounds(t *testing.T) {
 			refused = l.offer(lane%len(l.admissions), manySettlesOn(fmt.Sprint("k", n), 200)).Refusal != nil || refused
 		}
 	}
-	if full := l.m.Footprint(); l.m.Fullness() < 1 || !full.within(l.m.limits.largeGrowth.plus(l.m.limits.inFlight)) {
+	if full := l.m.Footprint(); l.m.Fullness() < 1 || !full.Within(l.m.store.Limits.LargeGrowth.Plus(l.m.store.Limits.InFlight)) {
 		t.Errorf("the first refusal comes at %v", full)
 	}
 }
 
 func TestALongTransactionSettlesItsOpenHoldsInAFullShare(t *testing.T) {
-	const holds = manySettles + 1
+	const holds = store.ManySettles + 1
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
 	l.do(parse("set a:k 1000"))
 	for i := range holds {

@@ -8,6 +8,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 func TestASettleIsRefusedRatherThanLeaveItsNameOpen(t *testing.T) {
@@ -30,7 +32,7 @@ func TestASettleIsRefusedRatherThanLeaveItsNameOpen(t *testing.T) {
 					t.Errorf("format %d, in %s: %s needs no room, and gets %v", f, where, line, reply)
 				}
 			}
-			l.now += 2 * tombstoneLife
+			l.now += 2 * record.TombstoneLife
 			l.m.Barrier(l.now)
 			if l.m.SweepAll(); l.do(parse("settle a:k later 0")).String() != "[0 63]" {
 				t.Errorf("format %d: %s has no room once its tombstones have ended", f, where)
@@ -45,7 +47,7 @@ func TestConditionsNumberTheRecordsAsFormat8Did(t *testing.T) {
 	m.SetFormat(format.Eight)
 	apply(m, parse("set k 1"), epoch)
 	var conditions claim.Conditions
-	conditions.Rely(0, keyMemoryBytes)
+	conditions.Rely(0, price.KeyMemoryBytes)
 	if reply := apply(m, conditions.Wrap(nil, parse("multi settle j h 0; spend 0 i j; incrby k 1")), epoch); !strings.HasSuffix(reply.String(), " 2]") {
 		t.Errorf("got %v", reply)
 	}
@@ -55,7 +57,7 @@ func TestConditionsNumberTheRecordsAsFormat8Did(t *testing.T) {
 func TestASettleNeedsNoRunnerAndIsNotOvertaken(t *testing.T) {
 	m := NewMachine(worldConfig)
 	for _, line := range []string{"settle k h 1", "multi incrby k 1; settle k h 1"} {
-		if c := parse(line); m.finder.Find(nil, c, epoch).hasRepeat() || c.MayBeOvertaken() {
+		if c := parse(line); m.finder.Find(nil, c, epoch).HasRepeat() || c.MayBeOvertaken() {
 			t.Errorf("%s may be overtaken: %v", line, c.MayBeOvertaken())
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 func TestCallsOnMissingKeysAreClosedInAShareWithoutAnyMargin(t *testing.T) {
@@ -37,7 +38,7 @@ func TestCallsOnMissingKeysAreClosedInAShareWithoutAnyMargin(t *testing.T) {
 }
 
 func TestTheLargestPrepaidCloseTakesNoMoreMemoryThanItFrees(t *testing.T) {
-	const cost, most, century = mostPrepaidCost - 1, 1 << 62, command.MaxPeriodMs
+	const cost, most, century = room.MostPrepaidCost - 1, 1 << 62, command.MaxPeriodMs
 	m, key := NewMachine(worldConfig), strings.Repeat("k", 100)
 	for _, line := range []string{
 		fmt.Sprint("plan set slow ", most, " 0 2000"), fmt.Sprint("plan set fast ", most, " 0 1000"), fmt.Sprint("spend ", most/2, " ", key, "=slow"),

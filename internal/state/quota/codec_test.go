@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // FuzzCommand checks that Validate is total, and that whatever it accepts is
@@ -16,7 +18,7 @@ func FuzzCommand(f *testing.F) {
 	w := newWorld(1)
 	for i := range 60 {
 		f.Add([]byte(w.command()), uint64(i), int64(w.stamp()))
-		if c := w.command(); len(ReadsOf(c)) > 0 {
+		if c := w.command(); len(eval.ReadsOf(c)) > 0 {
 			commit, _ := drafted(draftOf(NewMachine(worldConfig), epoch, c), c)
 			f.Add([]byte(commit), uint64(i), int64(w.stamp()))
 		}
@@ -68,12 +70,12 @@ func FuzzChunk(f *testing.F) {
 	f.Fuzz(func(t *testing.T, owners, dependents []byte, clock int64, seed uint64) {
 		chunks := [][]byte{owners, dependents}
 		for i, chunk := range chunks {
-			if ReadEntries(chunk, func(*Entry) error { return nil }) != nil {
+			if entry.Read(chunk, func(*entry.Entry) error { return nil }) != nil {
 				return
 			}
 			chunks[i] = distinct(chunk)
 		}
-		w, m, s := newWorld(seed), NewMachine(config), sift(Moment{Clock: min(max(command.Time(clock), 0), command.LatestStamp)}, chunks)
+		w, m, s := newWorld(seed), NewMachine(config), sift(entry.Moment{Clock: min(max(command.Time(clock), 0), command.LatestStamp)}, chunks)
 		if m.Resume(s.at); m.Load(0, s.chunks[0]) != nil || m.Load(1, s.chunks[1]) != nil || m.Loaded() != nil {
 			return
 		}
@@ -88,7 +90,7 @@ func FuzzChunk(f *testing.F) {
 // distinct keeps the first entry of each name, as a fold does.
 func distinct(entries []byte) (kept []byte) {
 	for seen := map[string]bool{}; len(entries) > 0; {
-		name, _, rest := CutEntry(entries)
+		name, _, rest := entry.Cut(entries)
 		if !seen[string(name)] {
 			seen[string(name)], kept = true, append(kept, entries[:len(entries)-len(rest)]...)
 		}

@@ -8,17 +8,21 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // Nobody can find two commands with one fingerprint, so these tests plant one's in the other's place.
 
 func TestACommandWithTheFingerprintOfAnIDRunsNowhere(t *testing.T) {
-	m := keyedMachine(Config{Chunks: 1})
+	m := keyedMachine(capacity.Config{Chunks: 1})
 	apply(m, parse("once id 1000 incrby a 7"), epoch)
-	m.table.Hash(&m.partKey, spaceOnce, []byte("id"))
-	first := decodeRemembered(slices.Clone(m.table.Get(&m.partKey)))
-	first.fingerprint = m.fingerprint(parse("incrby b 1"))
-	m.putRemembered(&m.partKey, first)
+	m.store.Hash(&m.store.PartKey, record.SpaceOnce, []byte("id"))
+	first := record.DecodeRemembered(slices.Clone(m.store.Get(&m.store.PartKey)))
+	first.Fingerprint = m.store.Fingerprint(parse("incrby b 1"))
+	m.store.PutRemembered(&m.store.PartKey, first)
 
 	if reply := apply(m, parse("once id 1000 incrby b 1"), at(1)); reply.String() != "7" {
 		t.Errorf("the other command gave %v", reply)
@@ -35,7 +39,7 @@ func TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt(t *testing
 	digestsAfter := func(identity uint64) (both [2]uint64) {
 		first := slices.Concat(command.AppendCommit(nil, command.CommitHead{Identity: identity, Stamp: epoch, Reply: command.AppendStatus(nil, "OK")}, 1), parse("set a 1"))
 		for i, order := range [][]command.Command{{first, second}, {second, first}} {
-			m := keyedMachine(Config{Chunks: 1})
+			m := keyedMachine(capacity.Config{Chunks: 1})
 			for _, cmd := range order {
 				apply(m, numbered(cmd, session, 1, 0), epoch)
 			}
@@ -43,7 +47,7 @@ func TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt(t *testing
 		}
 		return both
 	}
-	colliding := keyedMachine(Config{Chunks: 1}).fingerprint(second)
+	colliding := keyedMachine(capacity.Config{Chunks: 1}).store.Fingerprint(second)
 	if digests := digestsAfter(colliding + 2); digests[0] != digests[1] {
 		t.Error("the replicas differ, though the fingerprints do too")
 	}
@@ -75,13 +79,13 @@ func TestCommandsDeclaredToCommuteDoThoughHashesCollide(t *testing.T) {
 
 func TestTheScrubIsRightThoughHashesCollide(t *testing.T) {
 	defer keyed.Weaken()()
-	m := keyedMachine(Config{Chunks: 1})
+	m := keyedMachine(capacity.Config{Chunks: 1})
 	for i := range 100 {
 		apply(m, parse(fmt.Sprint("set k", i, " 1")), epoch)
 	}
 	before := snapshot(m).chunks[0]
 	apply(m, parse("set k7 2"), epoch)
-	if !Agree(before, before) || Agree(snapshot(m).chunks[0], before) {
+	if !entry.Agree(before, before) || entry.Agree(snapshot(m).chunks[0], before) {
 		t.Error("a chunk differs from itself, or not from another")
 	}
 }
@@ -96,10 +100,10 @@ func TestACommitMissesNoChangeThoughHashesCollide(t *testing.T) {
 			return putting(m, epoch, "k", fmt.Appendf(nil, "x%0*d", n%40, n), 0)
 		},
 	} {
-		m := keyedMachine(Config{Chunks: 1})
+		m := keyedMachine(capacity.Config{Chunks: 1})
 		for n := range 200 {
 			d := draftOf(m, epoch, reader)
-			d.Start(ReadsOf(reader), 0)
+			d.Start(eval.ReadsOf(reader), 0)
 			commit, _ := d.Commit(nil, reader, nil)
 			if apply(m, change(m, n), epoch); !apply(m, commit, epoch).NeedsRunner() {
 				t.Fatalf("a commit has missed change %d of %s", n, name)
@@ -110,9 +114,9 @@ func TestACommitMissesNoChangeThoughHashesCollide(t *testing.T) {
 
 // A log may hold commits that carry digests.
 func TestAnExpectationWithADigestIsStillJudgedByIt(t *testing.T) {
-	m, expected := keyedMachine(Config{Chunks: 1}), command.Op{Kind: command.KindExpectKey, Key: []byte("k")}
+	m, expected := keyedMachine(capacity.Config{Chunks: 1}), command.Op{Kind: command.KindExpectKey, Key: []byte("k")}
 	apply(m, parse("set k 1"), epoch)
-	expected.N = m.digest(&expected)
+	expected.N = m.committer.Digest(&expected)
 	head := command.CommitHead{Stamp: epoch, Timeless: true, Reply: command.AppendOK(nil)}
 	commit := slices.Concat(expected.Append(command.AppendCommit(nil, head, 2)), parse("set k 2"))
 	if first, second := apply(m, commit, epoch), apply(m, commit, epoch); first.NeedsRunner() || !second.NeedsRunner() {

@@ -9,12 +9,20 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 // drafted runs an ordinary command in a draft, and returns its commit and its reply.
-func drafted(d *Draft, c command.Command) (command.Command, command.Reply) {
+func drafted(d *draft.Draft, c command.Command) (command.Command, command.Reply) {
 	var reply command.Reply
-	d.Start(ReadsOf(c), 0)
+	d.Start(eval.ReadsOf(c), 0)
 	if _, inner, _ := c.Numbering(); inner.Kind() == command.KindMulti {
 		reply = command.AppendArray(nil, len(slices.Collect(c.Parts())))
 	}
@@ -25,11 +33,11 @@ func drafted(d *Draft, c command.Command) (command.Command, command.Reply) {
 	return commit, reply
 }
 
-func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *Draft {
-	d := NewDraft()
+func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *draft.Draft {
+	d := draft.New()
 	d.Begin(m.Store(), stamp)
 	for _, c := range commands {
-		d.Load(m.Store(), ReadsOf(c), 0)
+		d.Load(m.Store(), eval.ReadsOf(c), 0)
 	}
 	return d
 }
@@ -38,17 +46,17 @@ func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *Draft
 func putting(m *Machine, stamp command.Time, key string, data []byte, expiresMs int64) command.Command {
 	c := command.Op{Kind: command.KindDel, Key: []byte(key)}.Append(nil)
 	d := draftOf(m, stamp, c)
-	d.Start(ReadsOf(c), 0)
-	d.Put([]byte(key), EntryString, data, expiresMs)
+	d.Start(eval.ReadsOf(c), 0)
+	d.Put([]byte(key), record.KindString, data, expiresMs)
 	commit, _ := d.Commit(nil, c, nil)
 	return commit
 }
 
 // valuesAt lists what each key would be found to hold, leaving out when it was written.
-func valuesAt(m *Machine, stamp command.Time, reads Reads) (digests []int64) {
-	m.stamp = stamp
+func valuesAt(m *Machine, stamp command.Time, reads eval.Reads) (digests []int64) {
+	m.txn.Stamp = stamp
 	for _, read := range reads {
-		digests = append(digests, m.digest(&read))
+		digests = append(digests, m.committer.Digest(&read))
 	}
 	return digests
 }
@@ -64,21 +72,21 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 			for len(commands) < 3 {
 				if e := w.event(); unnumbered(e.command).Kind() == command.KindPlan { // which no runner gets
 					e.applyTo(m)
-				} else if e.command != nil && len(ReadsOf(e.command)) > 0 {
+				} else if e.command != nil && len(eval.ReadsOf(e.command)) > 0 {
 					_, inner, _ := e.command.Numbering()
 					commands = append(commands, inner)
 				}
 			}
 			stamp := w.stamp()
 			if w.IntN(4) == 0 {
-				apply(m, putting(m, stamp, string(ReadsOf(commands[0])[0].Key), []byte("text"), pick(w, 0, int64(stamp/command.Millisecond)+3)), stamp)
+				apply(m, putting(m, stamp, string(eval.ReadsOf(commands[0])[0].Key), []byte("text"), pick(w, 0, int64(stamp/command.Millisecond)+3)), stamp)
 			}
 			d, undisturbed := draftOf(m, stamp, commands...), true
-			latest := d.loadedAt + 2*draftStep // a step for each command behind the first
+			latest := d.LoadedAt + 2*txn.DraftStep // a step for each command behind the first
 			for _, c := range commands {
 				commit, reply := drafted(d, c)
-				if earliest := max(stamp, d.m.clock); d.m.stamp < earliest || d.m.stamp > latest {
-					t.Fatalf("seed %d: %v ran at %d, and not between %d and %d", seed, c, d.m.stamp, earliest, latest)
+				if earliest := max(stamp, d.M.Store.Clock); d.M.Txn.Stamp < earliest || d.M.Txn.Stamp > latest {
+					t.Fatalf("seed %d: %v ran at %d, and not between %d and %d", seed, c, d.M.Txn.Stamp, earliest, latest)
 				}
 				if _, err := commit.ValidTouches(nil); err != nil || commit.Validate() == nil {
 					t.Fatalf("seed %d: a commit is for the log, and not for clients: %v", seed, err)
@@ -89,12 +97,12 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				}
 				before, changed := stateOf(m), m.ChangedBytes()
 				twin := restore(t, worldConfig, before)
-				if twin.opaque != m.opaque && m.Keys() == twin.Keys() && m.removedKeys == 0 {
-					t.Fatalf("seed %d: opaque values take %v, and %v once loaded", seed, m.opaque, twin.opaque)
+				if twin.store.Census.Opaque != m.store.Census.Opaque && m.Keys() == twin.Keys() && m.store.RemovedKeys == 0 {
+					t.Fatalf("seed %d: opaque values take %v, and %v once loaded", seed, m.store.Census.Opaque, twin.store.Census.Opaque)
 				}
-				ranAt := d.m.stamp
-				if commitHead(commit).Timeless {
-					ranAt = m.timeOfReads(ReadsOf(c), ranAt)
+				ranAt := d.M.Txn.Stamp
+				if record.CommitHead(commit).Timeless {
+					ranAt = eval.TimeOfReads(m.store, eval.ReadsOf(c), ranAt)
 				}
 				outcome, err := applyWithAndWithoutLives(t, m, commit, w.stamp())
 				if err != nil {
@@ -109,7 +117,7 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 					}
 					continue
 				}
-				if grown := m.ChangedBytes() - changed; grown > int64(MaxChangeBytes(commit.Decoded())) {
+				if grown := m.ChangedBytes() - changed; grown > int64(price.MaxChangeBytes(commit.Decoded())) {
 					t.Fatalf("seed %d: the commit of %v made %d bytes of changes", seed, c, grown)
 				}
 				alone := c.Strict()
@@ -120,7 +128,7 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				if want.NeedsRunner() || bytes.Contains(reply, []byte("cannot wrap")) {
 					continue
 				}
-				if committed++; !bytes.Equal(reply, want) || !slices.Equal(valuesAt(m, ranAt, ReadsOf(c)), valuesAt(twin, ranAt, ReadsOf(c))) {
+				if committed++; !bytes.Equal(reply, want) || !slices.Equal(valuesAt(m, ranAt, eval.ReadsOf(c)), valuesAt(twin, ranAt, eval.ReadsOf(c))) {
 					t.Fatalf("seed %d: %v gave %v, and by itself %v\nbefore: %v\nafter: %v\nby itself: %v",
 						seed, c, reply, want, entries(before), entries(stateOf(m)), entries(stateOf(twin)))
 				}
@@ -143,7 +151,7 @@ func applyWithAndWithoutLives(t *testing.T, m *Machine, commit command.Command, 
 	lives, twin := head.Lives, restore(t, worldConfig, stateOf(m))
 	head.Lives = command.NoLives
 	reply := apply(m, append(command.AppendCommit(nil, head, count), r.Rest()...), stamp)
-	twinsReply, isLate := apply(twin, commit, stamp), stamp > head.Stamp+lateCommit
+	twinsReply, isLate := apply(twin, commit, stamp), stamp > head.Stamp+txn.LateCommit
 	if isLate && lives == command.FixedLives && twinsReply.NeedsRunner() {
 		return reply, nil
 	} else if !bytes.Equal(reply, twinsReply) {
@@ -153,17 +161,17 @@ func applyWithAndWithoutLives(t *testing.T, m *Machine, commit command.Command, 
 	if isLate && lives == command.MovableLives {
 		lostMs = int64(stamp/command.Millisecond - head.Stamp/command.Millisecond)
 	}
-	unmoved := map[string]Entry{}
-	eachRecord(m, func(name string, e Entry) { unmoved[name] = e })
+	unmoved := map[string]entry.Entry{}
+	eachRecord(m, func(name string, e entry.Entry) { unmoved[name] = e })
 	var err error
-	eachRecord(twin, func(name string, e Entry) {
+	eachRecord(twin, func(name string, e entry.Entry) {
 		want := unmoved[name]
 		delete(unmoved, name)
 		if e.ExpiresMs == want.ExpiresMs+lostMs {
 			want.ExpiresMs = e.ExpiresMs
 		}
 		// A counter's is that of whichever hold ends last.
-		if latest := want.Deadline.PlusMs(lostMs); e.Deadline == latest || e.Kind == EntryCounter && want.Deadline < e.Deadline && e.Deadline < latest {
+		if latest := want.Deadline.PlusMs(lostMs); e.Deadline == latest || e.Kind == record.KindCounter && want.Deadline < e.Deadline && e.Deadline < latest {
 			want.Deadline = e.Deadline
 		}
 		if !reflect.DeepEqual(e, want) {
@@ -177,10 +185,10 @@ func applyWithAndWithoutLives(t *testing.T, m *Machine, commit command.Command, 
 }
 
 // eachRecord visits the keys, holds and ids.
-func eachRecord(m *Machine, visit func(name string, e Entry)) {
+func eachRecord(m *Machine, visit func(name string, e entry.Entry)) {
 	for _, chunk := range stateOf(m).chunks {
-		_ = ReadEntries(chunk, func(e *Entry) error {
-			if e.Kind != EntrySession && e.Kind != EntryOutcome && e.Kind != EntryEvents {
+		_ = entry.Read(chunk, func(e *entry.Entry) error {
+			if e.Kind != record.KindSession && e.Kind != record.KindOutcome && e.Kind != record.KindEvents {
 				visit(fmt.Sprintf("%v %q %q", e.Kind, e.Key, e.Hold), *e)
 			}
 			return nil
@@ -189,7 +197,7 @@ func eachRecord(m *Machine, visit func(name string, e Entry)) {
 }
 
 func TestTwoRunsOfOneCommandTakeEffectOnce(t *testing.T) {
-	m, id := NewMachine(Config{Chunks: 1}), command.NewSessionID(epoch, 1)
+	m, id := NewMachine(capacity.Config{Chunks: 1}), command.NewSessionID(epoch, 1)
 	incr := command.AppendNumbered(nil, command.Op{Kind: command.KindIncrBy, Key: []byte("k"), N: 1}.Append(nil), id, 1, 0)
 	run := func(ms int64) command.Command {
 		commit, _ := drafted(draftOf(m, at(ms), incr), incr)
@@ -209,7 +217,7 @@ func TestTwoRunsOfOneCommandTakeEffectOnce(t *testing.T) {
 }
 
 func TestACallIsTheSameWhateverRightsItCarries(t *testing.T) {
-	d := draftOf(NewMachine(Config{Chunks: 1}), epoch)
+	d := draftOf(NewMachine(capacity.Config{Chunks: 1}), epoch)
 	call := command.Call{Owner: 7, Program: []byte("p")}.Append(nil, [][]byte{[]byte("k")})
 	lowered, other := slices.Clone(call), command.Call{Owner: 7, Program: []byte("q")}.Append(nil, [][]byte{[]byte("k")})
 	lowered.Restrict(func(command.Owner) command.Owner { return 8 }, func([]byte) command.Access { return command.AccessSpend })
@@ -221,7 +229,7 @@ func TestACallIsTheSameWhateverRightsItCarries(t *testing.T) {
 			t.Errorf("it has access %d as owner %d", access, decoded.Owner)
 		}
 	}
-	if d.identity(call) != d.identity(lowered) || d.identity(call) == d.identity(other) {
+	if d.Identity(call) != d.Identity(lowered) || d.Identity(call) == d.Identity(other) {
 		t.Error("its identity should depend on its program, and not on its rights")
 	}
 	if _, err := call.ValidTouches(nil); err == nil {
@@ -243,7 +251,7 @@ func TestOrdinaryCommandsNeverCopyAnOpaqueValue(t *testing.T) {
 			}
 			_, inner, _ := e.command.Numbering()
 			changed := m.ChangedBytes()
-			if reply := e.applyTo(m); len(reply) > maxReplyBytes(inner.Decoded().Parts) && reply.Code().IsOutcome() || m.ChangedBytes()-changed > int64(MaxChangeBytes(e.command.Decoded())) {
+			if reply := e.applyTo(m); len(reply) > price.MaxReplyBytes(inner.Decoded().Parts) && reply.Code().IsOutcome() || m.ChangedBytes()-changed > int64(price.MaxChangeBytes(e.command.Decoded())) {
 				t.Fatalf("%v answered %d bytes and saved %d", e.command, len(reply), m.ChangedBytes()-changed)
 			} else if reply.NeedsRunner() && !e.command.MayNeedRunner() {
 				t.Fatalf("%v needs a runner, and did not say that it might", e.command)
@@ -253,19 +261,19 @@ func TestOrdinaryCommandsNeverCopyAnOpaqueValue(t *testing.T) {
 }
 
 func TestOpaqueValuesCountForTheMemoryThatTheyTake(t *testing.T) {
-	m, w := NewMachine(Config{Chunks: 1, OffHeap: true}), newWorld(1)
+	m, w := NewMachine(capacity.Config{Chunks: 1, OffHeap: true}), newWorld(1)
 	defer m.Close()
 	empty := m.Footprint()
 	for i := range 3000 {
 		key := string(rune('a' + w.IntN(1000)))
 		commit, before := putting(m, at(int64(i)), key, make([]byte, w.IntN(command.MaxValueBytes)>>w.IntN(6)), int64(epoch/command.Millisecond)+5000), m.Footprint()
-		if apply(m, commit, at(int64(i))); !m.Footprint().within(before.plus(recordsGrowth(commit.Decoded().Parts))) {
+		if apply(m, commit, at(int64(i))); !m.Footprint().Within(before.Plus(price.RecordsGrowth(commit.Decoded().Parts))) {
 			t.Fatalf("it grew from %v to %v", before, m.Footprint())
 		}
 	}
 	saved := int64(len(slices.Concat(stateOf(m).chunks...)))
-	if f := m.Footprint(); m.table.ResidentBytes() > f.MemoryBytes || saved > f.SnapshotBytes || saved > m.SavedBytes().Owners {
-		t.Errorf("%d bytes in memory and %d saved count as %v", m.table.ResidentBytes(), saved, f)
+	if f := m.Footprint(); m.store.Table.ResidentBytes() > f.MemoryBytes || saved > f.SnapshotBytes || saved > m.SavedBytes().Owners {
+		t.Errorf("%d bytes in memory and %d saved count as %v", m.store.Table.ResidentBytes(), saved, f)
 	}
 	m.Barrier(at(6000))
 	if sweepAll(m); m.Footprint() != empty {
@@ -274,17 +282,17 @@ func TestOpaqueValuesCountForTheMemoryThatTheyTake(t *testing.T) {
 }
 
 func TestOnlyValuesThatGrowNeedRoom(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	apply(m, putting(m, epoch, "k", make([]byte, 100), 0), epoch)
-	for size, want := range map[int]need{1: needNothing, 101: needNothing, 200: needSmallGrowth, 300: needLargeGrowth} {
-		if got := m.finder.Find(nil, putting(m, epoch, "k", make([]byte, size), 0), epoch).greatest(); got != want {
+	for size, want := range map[int]store.Need{1: store.NeedNothing, 101: store.NeedNothing, 200: store.NeedSmallGrowth, 300: store.NeedLargeGrowth} {
+		if got := m.finder.Find(nil, putting(m, epoch, "k", make([]byte, size), 0), epoch).Greatest(); got != want {
 			t.Errorf("a value of %d bytes has need %d", size, got)
 		}
 	}
 }
 
 func TestACommitSeesAChangeOfContentsAlone(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	apply(m, putting(m, epoch, "k", []byte("first"), 0), epoch)
 	stale := putting(m, epoch, "k", []byte("stale"), 0)
 	apply(m, putting(m, epoch, "k", []byte("other"), 0), epoch)
@@ -294,7 +302,7 @@ func TestACommitSeesAChangeOfContentsAlone(t *testing.T) {
 }
 
 func TestACommitSeesAChangeOfAHoldAlone(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	settle := command.Op{Kind: command.KindSettle, Key: []byte("k"), Hold: []byte("h"), N: 5}.Append(nil)
 	apply(m, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 10}.Append(nil), epoch)
 	apply(m, command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 5, TTLMs: 1000}.Append(nil), epoch)
@@ -319,7 +327,7 @@ func TestACommitSeesAChangeOfAHoldAlone(t *testing.T) {
 }
 
 func TestNoCommitMakesARecordTooLargeForTheTable(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	apply(m, putting(m, epoch, "k", make([]byte, 3000), 0), epoch)
 	head := command.CommitHead{Timeless: true, Reply: command.AppendOK(nil)}
 	commit := append(command.AppendCommit(nil, head, 1), parse("once id 50 mget"+strings.Repeat(" k", command.MaxChecks))...)
@@ -327,20 +335,20 @@ func TestNoCommitMakesARecordTooLargeForTheTable(t *testing.T) {
 		t.Fatal(err)
 	}
 	apply(m, commit, epoch)
-	restore(t, m.config, snapshot(m))
+	restore(t, m.store.Config, snapshot(m))
 }
 
 func TestTimesMayStepBeyondTheLatestStamp(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
-	late := Entry{Kind: EntryString, Key: []byte("k"), Time: command.LatestStamp + 1e9*draftStep}
-	if got := apply(restore(t, m.config, sift(Moment{}, [][]byte{late.Append(nil), nil})), parse("exists k"), epoch); got.String() != "1" {
+	m := NewMachine(capacity.Config{Chunks: 1})
+	late := entry.Entry{Kind: record.KindString, Key: []byte("k"), Time: command.LatestStamp + 1e9*txn.DraftStep}
+	if got := apply(restore(t, m.store.Config, sift(entry.Moment{}, [][]byte{late.Append(nil), nil})), parse("exists k"), epoch); got.String() != "1" {
 		t.Errorf("a key that was written a billion times at the end of time gave %v", got)
 	}
 }
 
 // Otherwise a command that could have run would be aborted for what an old draft holds.
 func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
-	m, abortion := NewMachine(Config{Chunks: 1}), command.AppendError(nil, command.CodeAborted, strings.Repeat("x", 300))
+	m, abortion := NewMachine(capacity.Config{Chunks: 1}), command.AppendError(nil, command.CodeAborted, strings.Repeat("x", 300))
 	outcomes := map[bool]int{}
 	for count := 950; count < 990; count++ {
 		keys := make([][]byte, count)
@@ -348,7 +356,7 @@ func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
 			keys[i] = fmt.Appendf(nil, "%064d", i)
 		}
 		call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
-		d, reads := draftOf(m, epoch, call), ReadsOf(call)
+		d, reads := draftOf(m, epoch, call), eval.ReadsOf(call)
 		d.Start(reads, 0)
 		_, fits := d.Commit(nil, call, command.AppendNil(nil))
 		if outcomes[fits]++; fits && len(d.Abort(nil, call, reads, abortion).Touches(nil)) != count {
@@ -363,7 +371,7 @@ func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
 // What a commit spells out is longer for some values than for others, and a replica that lags may have any.
 func TestHowManyKeysACommandMayReadDoesNotDependOnTheirValues(t *testing.T) {
 	keys := make([][]byte, command.MaxOps)
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	for i := range keys {
 		keys[i] = fmt.Appendf(nil, "%048d", i)
 		apply(m, putting(m, epoch, string(keys[i]), make([]byte, 100), 0), epoch)
@@ -371,7 +379,7 @@ func TestHowManyKeysACommandMayReadDoesNotDependOnTheirValues(t *testing.T) {
 	call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
 	commit := func() command.Command {
 		d := draftOf(m, epoch, call)
-		d.Start(ReadsOf(call), 0)
+		d.Start(eval.ReadsOf(call), 0)
 		commit, fits := d.Commit(nil, call, command.AppendNil(nil))
 		if _, err := commit.ValidTouches(nil); !fits || err != nil {
 			t.Fatalf("the commit has %d bytes: %v", len(commit), err)
@@ -391,7 +399,7 @@ func TestHowManyKeysACommandMayReadDoesNotDependOnTheirValues(t *testing.T) {
 }
 
 func TestAValueIsLoadedThoughAnEarlierCommandRunsAfterItsEnd(t *testing.T) {
-	m, first, second := NewMachine(Config{Chunks: 1}), parse("get ahead"), parse("get k")
+	m, first, second := NewMachine(capacity.Config{Chunks: 1}), parse("get ahead"), parse("get k")
 	apply(m, putting(m, epoch, "k", []byte("text"), int64(at(10)/command.Millisecond)), epoch)
 	apply(m, parse("set ahead 1"), at(20))
 	d := draftOf(m, at(1), first, second)
@@ -402,9 +410,9 @@ func TestAValueIsLoadedThoughAnEarlierCommandRunsAfterItsEnd(t *testing.T) {
 }
 
 func TestACommitThatOnlyExpectsAPlanConflictsWithItsChange(t *testing.T) {
-	m, spend := NewMachine(Config{Chunks: 1}), parse("spend 5 k=p")
+	m, spend := NewMachine(capacity.Config{Chunks: 1}), parse("spend 5 k=p")
 	apply(m, parse("plan set p 100 0 3600000"), epoch)
-	commit := draftOf(m, epoch, spend).Abort(nil, spend, ReadsOf(spend), command.AppendOK(nil))
+	commit := draftOf(m, epoch, spend).Abort(nil, spend, eval.ReadsOf(spend), command.AppendOK(nil))
 	for name, want := range map[string]bool{"p": true, "q": false} {
 		if change := parse("plan set " + name + " 1 0 3600000"); command.Conflicts(commit, change) != want || command.Conflicts(change, commit) != want {
 			t.Errorf("that %v conflicts with a change of %s should be %v", commit, name, want)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // swap runs two commands in both orders after a random past, and says how the outcomes differ.
@@ -72,7 +73,7 @@ func TestCommandsDeclaredToCommuteDo(t *testing.T) {
 			t.Fatalf("seed %d: conflict is not symmetric between %v and %v", seed, a, b)
 		}
 		if command.ConflictOnAKey(a, b) { // a shared number alone matters only if fingerprints collide
-			reached["a conflicting pair that does differ"] += int(oneIf(difference != ""))
+			reached["a conflicting pair that does differ"] += int(record.OneIf(difference != ""))
 			continue
 		}
 		if difference != "" {
@@ -92,7 +93,7 @@ func TestCommandsDeclaredToCommuteDo(t *testing.T) {
 			"a session that refuses only one":      oneSession && (replyA.Code() == command.CodeSessionExpired) != (replyB.Code() == command.CodeSessionExpired),
 			"a group against a write on other key": a.Kind().IsGroup() && b.Mode() == command.ModeWrite,
 		} {
-			reached[name] += int(oneIf(hit))
+			reached[name] += int(record.OneIf(hit))
 		}
 	}
 	for name, times := range reached {

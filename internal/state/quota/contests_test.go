@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 func TestSpendsOfAnAllowanceAreContestedThoughTheKeyIsMissing(t *testing.T) {
@@ -14,12 +15,12 @@ func TestSpendsOfAnAllowanceAreContestedThoughTheKeyIsMissing(t *testing.T) {
 		apply(m, spend, epoch)
 		m.Barrier(at(1))
 		d := draftOf(m, at(2), spend)
-		d.Start(ReadsOf(spend), 0)
+		d.Start(eval.ReadsOf(spend), 0)
 		d.Insist(1)
 		commit, _ := d.Commit(nil, spend, d.Apply(nil, spend))
 		apply(m, spend, at(3))
-		if reply := apply(m, commit, at(3)); !reply.NeedsRunner() || !m.contests.Has([]byte("k"), at(2)) {
-			t.Errorf("in format %d the commit got %v, and the contests are %v", f, reply, m.contests)
+		if reply := apply(m, commit, at(3)); !reply.NeedsRunner() || !m.committer.Contests.Has([]byte("k"), at(2)) {
+			t.Errorf("in format %d the commit got %v, and the contests are %v", f, reply, m.committer.Contests)
 		}
 	}
 }

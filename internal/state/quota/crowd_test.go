@@ -7,23 +7,28 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // A client has somehow learned which names share a chunk.
 func TestNoChunkBecomesMoreThanASmallPartOfTheState(t *testing.T) {
-	config := Config{Chunks: 1024, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 2 << 20}
+	config := capacity.Config{Chunks: 1024, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 2 << 20}
 	set := func(name []byte) command.Command {
 		return command.Op{Kind: command.KindSet, Key: name, N: 1 << 40}.Append(nil)
 	}
 	for _, c := range []struct {
-		entry   func(name []byte) Entry
+		entry   func(name []byte) entry.Entry
 		command func(name []byte) command.Command
 	}{
-		{func(name []byte) Entry { return Entry{Kind: EntryCounter, Key: name} }, set},
-		{func(name []byte) Entry { return Entry{Kind: EntryHold, Key: []byte("k"), Hold: name} }, func(name []byte) command.Command {
+		{func(name []byte) entry.Entry { return entry.Entry{Kind: record.KindCounter, Key: name} }, set},
+		{func(name []byte) entry.Entry { return entry.Entry{Kind: record.KindHold, Key: []byte("k"), Hold: name} }, func(name []byte) command.Command {
 			return command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: name, N: 1, TTLMs: 60_000}.Append(nil)
 		}},
-		{func(name []byte) Entry { return Entry{Kind: EntryOnce, Key: name} }, func(name []byte) command.Command {
+		{func(name []byte) entry.Entry { return entry.Entry{Kind: record.KindOnce, Key: name} }, func(name []byte) command.Command {
 			return append(command.AppendOnce(nil, name, 60_000), set([]byte("k"))...)
 		}},
 	} {
@@ -57,7 +62,7 @@ type crowder struct {
 
 // At 64 MiB the commands in flight are as small a part of the bound as they get.
 func newCrowder(t *testing.T, tenants ...string) *crowder {
-	c := &crowder{lanes: newLanes(Config{Chunks: 1024, MaxMemoryBytes: 128 << 20, MaxSnapshotBytes: 64 << 20, OffHeap: true})}
+	c := &crowder{lanes: newLanes(capacity.Config{Chunks: 1024, MaxMemoryBytes: 128 << 20, MaxSnapshotBytes: 64 << 20, OffHeap: true})}
 	t.Cleanup(c.m.Close)
 	if tenants != nil {
 		c.m.SetTenants(sharing(8<<20, tenants...))
@@ -65,10 +70,10 @@ func newCrowder(t *testing.T, tenants ...string) *crowder {
 	return c
 }
 
-func (c *crowder) name(kind EntryKind, prefix string) string {
+func (c *crowder) name(kind record.Kind, prefix string) string {
 	for {
 		c.tried++
-		if name := fmt.Append(nil, prefix, c.tried); c.m.ChunkOf(&Entry{Kind: kind, Key: name}) == 7 {
+		if name := fmt.Append(nil, prefix, c.tried); c.m.ChunkOf(&entry.Entry{Kind: kind, Key: name}) == 7 {
 			return string(name)
 		}
 	}
@@ -77,7 +82,7 @@ func (c *crowder) name(kind EntryKind, prefix string) string {
 // crowd has every proposer admit all the long values that it will, until none does.
 func (c *crowder) crowd(prefix string) (names []string) {
 	next := func() command.Command {
-		names = append(names, c.name(EntryCounter, prefix))
+		names = append(names, c.name(record.KindCounter, prefix))
 		return putting(c.m, epoch, names[len(names)-1], make([]byte, 16<<10), 0)
 	}
 	for c.flood(next) > 0 {
@@ -87,7 +92,7 @@ func (c *crowder) crowd(prefix string) (names []string) {
 }
 
 func (c *crowder) isRefused(prefix string) bool {
-	return c.do(parse("add "+c.name(EntryCounter, prefix)+" 1")).Code() == command.CodeOOM
+	return c.do(parse("add "+c.name(record.KindCounter, prefix)+" 1")).Code() == command.CodeOOM
 }
 
 func TestATenantThatCrowdsAChunkHurtsOnlyItself(t *testing.T) {
@@ -98,7 +103,7 @@ func TestATenantThatCrowdsAChunkHurtsOnlyItself(t *testing.T) {
 		if !c.isRefused(prefix) || c.isRefused("b:") {
 			t.Errorf("after %q has crowded a chunk, it is not the only one to be refused", prefix)
 		}
-		large := c.name(EntryCounter, "b:")
+		large := c.name(record.KindCounter, "b:")
 		if c.do(putting(c.m, epoch, large, make([]byte, 40<<10), 0)).Code() == command.CodeOOM {
 			t.Errorf("after %q has crowded a chunk, another's large value is refused", prefix)
 		}
@@ -106,8 +111,8 @@ func TestATenantThatCrowdsAChunkHurtsOnlyItself(t *testing.T) {
 		// The counts must follow a change of the tenants, and of who has the chunk.
 		c.m.SetTenants(sharing(8<<20, "b:", "a:"))
 		c.m.SweepAll()
-		for c.m.recount != nil {
-			c.m.recountSome()
+		for c.m.store.Census.Recount != nil {
+			c.m.store.Census.RecountSome()
 		}
 		if !c.isRefused(prefix) || c.isRefused("b:") {
 			t.Errorf("after the tenants have changed, %q is not the only one to be refused", prefix)
@@ -144,7 +149,7 @@ func TestTenantsThatCrowdAChunkTogetherHurtOnlyThemselves(t *testing.T) {
 			c.m.Barrier(epoch)
 		}
 	}
-	if c.do(parse("once "+c.name(EntryOnce, "victim:")+" 999 add victim:k 1")).Code() == command.CodeOOM {
+	if c.do(parse("once "+c.name(record.KindOnce, "victim:")+" 999 add victim:k 1")).Code() == command.CodeOOM {
 		t.Error("its id gets OOM")
 	}
 }
@@ -163,13 +168,15 @@ func TestWhatIsKeptForTenantsLeavesAChunkSmall(t *testing.T) {
 	}
 	for range 6 {
 		for _, prefix := range tenants {
-			c.flood(func() command.Command { return putting(c.m, epoch, c.name(EntryCounter, prefix), make([]byte, 500), 0) })
+			c.flood(func() command.Command {
+				return putting(c.m, epoch, c.name(record.KindCounter, prefix), make([]byte, 500), 0)
+			})
 		}
 		c.land()
 		c.m.Barrier(epoch)
 		c.m.Barrier(epoch)
 	}
-	if bytes, most := c.m.table.ChunkBytes(7), (fullAt+2+2)*c.m.crowds.eighthBytes; bytes > most {
+	if bytes, most := c.m.store.Table.ChunkBytes(7), (store.FullAt+2+2)*c.m.store.Census.Crowds.EighthBytes; bytes > most {
 		t.Errorf("the chunk has %d bytes, and should have at most %d", bytes, most)
 	}
 }
@@ -178,7 +185,7 @@ func TestTenantsThatCrowdAChunkTogetherLeaveRoomForALargeValue(t *testing.T) {
 	t.Parallel()
 	c := crowdedByFive(t)
 	knownbug.Expect(t, "Tenants that act together can get a few of another's large values refused.", "a tenant with an empty share gets OOM", func() error {
-		if c.do(putting(c.m, epoch, c.name(EntryCounter, "victim:"), make([]byte, 40<<10), 0)).Code() == command.CodeOOM {
+		if c.do(putting(c.m, epoch, c.name(record.KindCounter, "victim:"), make([]byte, 40<<10), 0)).Code() == command.CodeOOM {
 			return errors.New("a tenant with an empty share gets OOM")
 		}
 		return nil
@@ -188,9 +195,9 @@ func TestTenantsThatCrowdAChunkTogetherLeaveRoomForALargeValue(t *testing.T) {
 func TestAFullChunkStillRepeatsItsIDs(t *testing.T) {
 	t.Parallel()
 	c := newCrowder(t)
-	once := parse("once " + c.name(EntryOnce, "") + " 999999 incrby k 1")
+	once := parse("once " + c.name(record.KindOnce, "") + " 999999 incrby k 1")
 	first := c.do(once).String()
-	for c.do(putting(c.m, epoch, c.name(EntryCounter, ""), make([]byte, 16<<10), 0)).Code() != command.CodeOOM {
+	for c.do(putting(c.m, epoch, c.name(record.KindCounter, ""), make([]byte, 16<<10), 0)).Code() != command.CodeOOM {
 	}
 	if again := c.do(once).String(); again != first {
 		t.Errorf("an id that gave %s now gives %s", first, again)
@@ -199,12 +206,12 @@ func TestAFullChunkStillRepeatsItsIDs(t *testing.T) {
 
 func TestChunksAreLimitedByTheSmallestReplica(t *testing.T) {
 	t.Parallel()
-	c, least := newCrowder(t), Footprint{8 << 20, 8 << 20}
+	c, least := newCrowder(t), price.Footprint{MemoryBytes: 8 << 20, SnapshotBytes: 8 << 20}
 	c.m.Confine(least)
 	for _, a := range c.admissions {
 		a.Confine(least)
 	}
-	if c.crowd(""); c.m.table.ChunkBytes(7) > least.SnapshotBytes/7 {
-		t.Errorf("one chunk has %d bytes", c.m.table.ChunkBytes(7))
+	if c.crowd(""); c.m.store.Table.ChunkBytes(7) > least.SnapshotBytes/7 {
+		t.Errorf("one chunk has %d bytes", c.m.store.Table.ChunkBytes(7))
 	}
 }

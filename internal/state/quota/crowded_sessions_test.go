@@ -8,12 +8,13 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // besideAThousand has each of so many users keep one reply that it has not acknowledged, inside its share.
 // isRefused sends a debit in the session that an edge's light users share.
 func besideAThousand(t *testing.T) (l *lanes, isRefused func() bool) {
-	l = newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
+	l = newLanes(capacity.Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
 	l.do(parse("window w 1 5 999999999"))
 	shared, number := command.OwnerOf("edge").NewSessionID(l.now, 1), uint64(0)
 	isRefused = func() bool {
@@ -61,7 +62,7 @@ func TestALightUserBesideAThousandWhoPileUpShortReplies(t *testing.T) {
 
 // An edge waits for its first command, so it can acknowledge none of the later ones. Then it is killed.
 func TestAUserCanStartASessionBesideItsOwnDeadOne(t *testing.T) {
-	l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
+	l := newLanes(capacity.Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
 	dead := sessionOfUser(l, 0)
 	for n := uint64(2); !l.do(numbered(parse("debit k 1"), dead, n, 0)).IsCrowded(); n++ {
 	}
@@ -78,7 +79,7 @@ func TestAUserCanStartASessionBesideItsOwnDeadOne(t *testing.T) {
 // A slow script keeps a lodger from acknowledging anything.
 func TestALodgerCannotFillASmallShare(t *testing.T) {
 	for _, parts := range []int{1, 10, 200} {
-		l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 16 << 20})
+		l := newLanes(capacity.Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 16 << 20})
 		l.do(parse("window w 1 5 999999999"))
 		edge, number := command.OwnerOf("edge"), uint64(2)
 		for _, parts := range []int{parts, 1} {
@@ -97,7 +98,7 @@ func TestALodgerCannotFillASmallShare(t *testing.T) {
 // No barrier passes, so all its replies are still kept.
 func TestALodgerThatAcknowledgesHasAsMuchRoomAsItsEdge(t *testing.T) {
 	served := func(id command.SessionID) (number uint64) {
-		l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 16 << 20})
+		l := newLanes(capacity.Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 16 << 20})
 		l.do(parse("window w 1 5 999999999"))
 		for l.do(numbered(longReply(20, 0), id, number+1, number)).Code() == 0 {
 			number++

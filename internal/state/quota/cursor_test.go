@@ -6,16 +6,17 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // machineInEra has the same keys in any era.
 func machineInEra(f format.Number, era uint64) *Machine {
-	m := NewMachine(Config{Chunks: 4})
+	m := NewMachine(capacity.Config{Chunks: 4})
 	m.SetFormat(f)
 	for i := range 2000 {
 		apply(m, parse(fmt.Sprint("set k", i, " 1")), epoch)
 	}
-	m.sessions.era = era
+	m.sessions.Era = era
 	return m
 }
 

@@ -3,6 +3,8 @@ package quota
 import (
 	"strings"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
 )
 
 func TestADebtFallsOnTheKeyWhoseOverdraftWasUsed(t *testing.T) {
@@ -52,7 +54,7 @@ func TestALoanEndsWithTheHoldThatLackedIt(t *testing.T) {
 }
 
 func TestADebtOutlivesTheExpiryOfItsKey(t *testing.T) {
-	const later = 3 * debtGraceMs
+	const later = 3 * money.DebtGraceMs
 	for name, c := range map[string]struct {
 		lines []string
 		want  string

@@ -6,17 +6,20 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 func machineIn(f format.Number) *Machine {
-	m := NewMachine(Config{Chunks: 2})
+	m := NewMachine(capacity.Config{Chunks: 2})
 	m.SetFormat(f)
 	return m
 }
 
 // applyLate runs a command whose batch was stamped at one time, and runs at another.
 func applyLate(m *Machine, c command.Command, stampMs, runsMs int64) (reply command.Reply) {
-	timing := Timing{Stamp: at(stampMs), Delay: at(runsMs) - at(stampMs)}
+	timing := txn.Timing{Stamp: at(stampMs), Delay: at(runsMs) - at(stampMs)}
 	m.ApplyBatches([]Batch{{Commands: []command.Command{c}, Timing: timing, Reply: func(_ int, r command.Reply) { reply = slices.Clone(r) }}})
 	return reply
 }
@@ -54,7 +57,7 @@ func TestALateTryIsARepeatOnlyIfItsSenderDatedIt(t *testing.T) {
 
 func commitOf(m *Machine, c command.Command, insists command.Insistence) command.Command {
 	d := draftOf(m, epoch, c)
-	d.Start(ReadsOf(c), 0)
+	d.Start(eval.ReadsOf(c), 0)
 	d.Insist(insists)
 	commit, _ := d.Commit(nil, c, d.Apply(nil, c))
 	return commit
@@ -91,7 +94,7 @@ func TestACommitIsStaleAfterALeapOrALongWait(t *testing.T) {
 		stampMs, leaptMs int64
 		stale            bool
 	}{{timed, 90, -1, false}, {timed, 110, -1, true}, {insisting, 200, -1, false}, {insisting, 300, -1, true}, {insisting, 50, 50, true}, {timeless, 500, 500, false}} {
-		if IsStaleCommit(c.commit, at(c.stampMs), at(c.leaptMs)) != c.stale {
+		if txn.IsStaleCommit(c.commit, at(c.stampMs), at(c.leaptMs)) != c.stale {
 			t.Errorf("case %d: stale is not %v", i, c.stale)
 		}
 	}

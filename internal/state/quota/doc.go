@@ -2,9 +2,22 @@
 // command on counters, rate limits, holds, TH.ONCE ids and client sessions. It does
 // no I/O, reads no clock, and depends on no scheduling.
 //
-// A [Machine] applies commands, and lists what they changed as entries for a
-// checkpoint ([Entry]). An [Admission] decides, before a command is proposed, whether
-// the bounds have room for it. A [Draft] is a private copy of a few keys for a script.
+// A [Machine] applies batches of commands and barriers, and joins these packages. Each uses only those above it:
+//
+//	record    what each kind of record holds
+//	meter     the arithmetic of buckets and windows
+//	books     what a key has used under a plan
+//	entry     the saved state
+//	price     what a record counts for, and what a command can add
+//	capacity  the configuration, and how the bounds are divided
+//	changes   what commands have changed, for a checkpoint
+//	replies   client sessions
+//	store     the records in memory: loading, counting and sweeping them
+//	txn       the command in hand
+//	money     checks, holds and spends
+//	eval      all other commands, and the commits of scripts
+//	draft     a script's private copy of a few keys
+//	room      whether a command may be proposed
 //
 // # Commuting
 //
@@ -14,7 +27,7 @@
 // Three rules keep that true in the presence of time:
 //
 //   - A command has one time: the highest of its stamp, the times of the last writes
-//     to its keys, and the agreed clock, which only a barrier moves. See time.go.
+//     to its keys, and the agreed clock, which only a barrier moves. See txn/time.go.
 //   - Reads and adds never record a time. One that finds a deadline between
 //     the key's time and its own does nothing and answers Again; its proposer
 //     sends it again as a write ([command.Command.Strict]).

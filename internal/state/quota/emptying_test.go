@@ -6,16 +6,19 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // Each history runs beside keys that have used up the margin for growth too. What it leaves must all go through the admission.
 func TestAFullStoreIsEmptiedOfAnyHistory(t *testing.T) {
 	t.Parallel()
 	l := newLanes(leastConfig)
-	for i := 0; l.m.limits.refuse(l.m.recordsFootprint()) > needSmallGrowth; i++ {
+	for i := 0; room.LeastRefused(&l.m.store.Limits, l.m.store.RecordsFootprint()) > store.NeedSmallGrowth; i++ {
 		apply(l.m, parse(fmt.Sprintf("set ballast%0500d 1", i)), epoch)
 	}
-	ballast, nowMs, removed := l.m.table.Records(), int64(0), map[command.Kind]int{}
+	ballast, nowMs, removed := l.m.store.Records(), int64(0), map[command.Kind]int{}
 	for seed := range worldSeeds(150) {
 		w := newBatchedWorld(seed)
 		w.nowMs, w.batchStamp = nowMs, at(nowMs)
@@ -40,9 +43,9 @@ func TestAFullStoreIsEmptiedOfAnyHistory(t *testing.T) {
 		}
 		nowMs = w.nowMs + 120_000 // by when the tombstones and the marks of WATCH have ended
 		l.m.Barrier(at(nowMs))
-		if l.m.SweepAll(); l.m.table.Records() != ballast || l.m.deadlines.nodes != 0 {
+		if l.m.SweepAll(); l.m.store.Records() != ballast || l.m.store.Deadlines.Nodes != 0 {
 			left := slices.DeleteFunc(entries(stateOf(l.m)), func(e string) bool { return len(e) > 500 })
-			t.Fatalf("seed %d: %d nodes are left, and %v", seed, l.m.deadlines.nodes, left)
+			t.Fatalf("seed %d: %d nodes are left, and %v", seed, l.m.store.Deadlines.Nodes, left)
 		}
 	}
 	if len(removed) != 6 {
@@ -72,7 +75,7 @@ func removals(m *Machine, w *world, history []command.Command, now command.Time)
 		}
 		for _, c := range history {
 			for op := range c.Ops() {
-				if !op.Kind.NamesID() && m.valueOf(op.Key).kind != EntryNothing && !yield(command.Op{Kind: command.KindDel, Key: op.Key}.Append(nil)) {
+				if !op.Kind.NamesID() && m.store.ValueOf(op.Key).Kind != record.KindNothing && !yield(command.Op{Kind: command.KindDel, Key: op.Key}.Append(nil)) {
 					return
 				}
 			}
@@ -81,8 +84,8 @@ func removals(m *Machine, w *world, history []command.Command, now command.Time)
 }
 
 func (m *Machine) hasOpenHold(hold command.Command, now command.Time) bool {
-	p := m.planAlone(hold).Parts
-	return m.finder.findOpenHold(decodeRemembered(m.table.Get(m.keyOf(&p[0].Op))), p[1].Bytes, now)
+	p := m.store.DecodeAlone(hold).Parts
+	return m.finder.FindOpenHold(record.DecodeRemembered(m.store.Get(m.store.KeyOf(&p[0].Op))), p[1].Bytes, now)
 }
 
 func closeOf(hold command.Command) command.Command {

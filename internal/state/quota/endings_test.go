@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // Most holds are settled, and the rest linger.
@@ -20,11 +24,11 @@ func TestTheMemoryOfSparseEndingsIsCounted(t *testing.T) {
 		}
 	}
 	var taken int64
-	for _, block := range m.openHolds.blocks {
-		taken += int64(cap(block))*int64(unsafe.Sizeof(ending{})) + int64(unsafe.Sizeof(block)+unsafe.Sizeof(ending{}))
+	for _, block := range m.store.OpenHolds.Blocks {
+		taken += int64(cap(block))*int64(unsafe.Sizeof(store.Ending{})) + int64(unsafe.Sizeof(block)+unsafe.Sizeof(store.Ending{}))
 	}
 	with := m.Footprint().MemoryBytes
-	m.openHolds = endings{}
+	m.store.OpenHolds = store.Endings{}
 	if counted := with - m.Footprint().MemoryBytes; counted+64<<10 < taken {
 		t.Errorf("the endings take %d bytes, and count for %d", taken, counted)
 	}
@@ -32,8 +36,8 @@ func TestTheMemoryOfSparseEndingsIsCounted(t *testing.T) {
 
 // They are too few for the outlook to be doubted, however large they are.
 func TestAFewLargeHoldsOfADeletedKeyAreSweptInTheEnd(t *testing.T) {
-	m, key := NewMachine(Config{Chunks: 16}), fmt.Sprintf("%0512d", 0)
-	for i := range 50 * littleOfALap {
+	m, key := NewMachine(capacity.Config{Chunks: 16}), fmt.Sprintf("%0512d", 0)
+	for i := range 50 * store.LittleOfALap {
 		apply(m, parse(fmt.Sprint("set ", i, " 1")), epoch)
 	}
 	before := m.Footprint()
@@ -45,7 +49,7 @@ func TestAFewLargeHoldsOfADeletedKeyAreSweptInTheEnd(t *testing.T) {
 	apply(m, parse("del "+key), epoch)
 	m.Barrier(at(1))
 	steps := 0
-	for ; m.table.Usage(spaceHolds).Records > 0 && steps < 1000; steps++ {
+	for ; m.store.Usage(record.SpaceHolds).Records > 0 && steps < 1000; steps++ {
 		m.Sweep()
 	}
 	if m.Footprint().SnapshotBytes != before.SnapshotBytes {

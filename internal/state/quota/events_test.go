@@ -12,16 +12,20 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 var benchFeed = flag.Int64("feed", 16<<20, "the bytes of the feed of events in benchmarks, or 0 for none")
 
-var feedConfig = Config{Chunks: 4, FeedBytes: 1 << 20}
+var feedConfig = capacity.Config{Chunks: 4, FeedBytes: 1 << 20}
 
 // feedEntryBytes is exactly what the feed takes of a saved state.
 func feedEntryBytes(m *Machine) (bytes int64) {
-	for chunk := range m.config.Chunks {
-		bytes += int64(len(m.appendEventsOfChunk(nil, chunk, m.sessions.era)))
+	for chunk := range m.store.Config.Chunks {
+		bytes += int64(len(m.store.AppendEventsOfChunk(nil, chunk, m.sessions.Era)))
 	}
 	return bytes
 }
@@ -109,7 +113,7 @@ func TestAJointHoldLapsesOnEachBudget(t *testing.T) {
 }
 
 func TestManyLapsesAtOnceAreCutShort(t *testing.T) {
-	for most, write := range map[int]string{events.MostAtABarrier: "get j", mostLapsesAtAWrite: "debit k 1"} {
+	for most, write := range map[int]string{events.MostAtABarrier: "get j", store.MostLapsesAtAWrite: "debit k 1"} {
 		m := NewMachine(feedConfig)
 		apply(m, parse("set k 9000"), epoch)
 		for i := range 5000 {
@@ -117,8 +121,8 @@ func TestManyLapsesAtOnceAreCutShort(t *testing.T) {
 		}
 		apply(m, parse(write), at(10))
 		m.Barrier(at(10))
-		if got, dropped := feedOf(t, m); len(got) != most || !dropped || m.openHolds.count != 0 {
-			t.Errorf("after %s: %d events, dropped: %v, and %d holds are listed", write, len(got), dropped, m.openHolds.count)
+		if got, dropped := feedOf(t, m); len(got) != most || !dropped || m.store.OpenHolds.Count != 0 {
+			t.Errorf("after %s: %d events, dropped: %v, and %d holds are listed", write, len(got), dropped, m.store.OpenHolds.Count)
 		}
 	}
 }
@@ -141,7 +145,7 @@ func TestOnePeersChangesOverAnothersCut(t *testing.T) {
 			}
 			cutting.cut()
 		}
-		caughtUp := restore(t, worldConfig, second.read(FilterForChunks(second.at), false))
+		caughtUp := restore(t, worldConfig, second.read(entry.FilterForChunks(second.at), false))
 		if got, want := feed(snapshot(caughtUp)), feed(snapshot(second.Machine)); !slices.Equal(got, want) {
 			t.Fatalf("seed %d: it has %v\nand its peer %v", seed, got, want)
 		}
@@ -160,15 +164,15 @@ func TestFormat7SavesNoEvents(t *testing.T) {
 }
 
 func TestTheFeedGrowsWithinTheRoomOfAll(t *testing.T) {
-	m := NewMachine(Config{Chunks: 4, FeedBytes: 4 << 10, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 64 << 20})
+	m := NewMachine(capacity.Config{Chunks: 4, FeedBytes: 4 << 10, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 64 << 20})
 	a := m.NewAdmission(0, 1)
 	resize := func() int64 {
 		s := m.Summary()
 		if c := a.ResizeFeed(&s); c != nil {
 			apply(m, c, epoch)
 		}
-		m = restore(t, m.config, snapshot(m))
-		return m.feedSize().Bytes
+		m = restore(t, m.store.Config, snapshot(m))
+		return m.store.FeedSize().Bytes
 	}
 	if got := resize(); got != 4<<10 {
 		t.Errorf("an empty feed has grown to %d", got)
@@ -180,34 +184,8 @@ func TestTheFeedGrowsWithinTheRoomOfAll(t *testing.T) {
 	if got := resize(); got < 400<<10 || got > 512<<10 || m.Footprint().SnapshotBytes != got-4<<10 {
 		t.Errorf("a full feed has grown to %d, and counts for %+v", got, m.Footprint())
 	}
-	if a.Confine(Footprint{1 << 20, 1 << 20}); resize() > 8<<10 {
-		t.Errorf("in a small room it has %d", m.feedSize().Bytes)
-	}
-}
-
-func TestEndingsAgainstASortedSlice(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var list endings
-	var want []ending
-	for step := range 60_000 {
-		x := ending{command.Time(step/100 + random.IntN(100)), random.Uint64N(5)}
-		at, found := slices.BinarySearchFunc(want, x, func(a, b ending) int { return int(oneIf(b.before(a)) - oneIf(a.before(b))) })
-		switch draw := random.IntN(1000); {
-		case draw == 0:
-			list.dropThrough(x.time - 80)
-			want = slices.DeleteFunc(want, func(e ending) bool { return e.time <= x.time-80 })
-		case draw < 20:
-			if got := slices.Collect(list.from(x)); !slices.Equal(got, want[at:]) || list.count != int64(len(want)) {
-				t.Fatalf("from %v it has %v of %d, and not %v", x, got, list.count, want[at:])
-			}
-		case draw < 450:
-			list.add(x)
-			want = slices.Insert(want, at, x)
-		default:
-			if list.remove(x); found {
-				want = slices.Delete(want, at, at+1)
-			}
-		}
+	if a.Confine(price.Footprint{MemoryBytes: 1 << 20, SnapshotBytes: 1 << 20}); resize() > 8<<10 {
+		t.Errorf("in a small room it has %d", m.store.FeedSize().Bytes)
 	}
 }
 
@@ -237,15 +215,15 @@ func BenchmarkRefusals(b *testing.B) {
 }
 
 func TestALargerFeedHoldsNoCommandUpForALap(t *testing.T) {
-	m := NewMachine(Config{Chunks: 16, MaxMemoryBytes: 16 << 20, FeedBytes: 1024})
+	m := NewMachine(capacity.Config{Chunks: 16, MaxMemoryBytes: 16 << 20, FeedBytes: 1024})
 	for i := range 20_000 {
 		apply(m, parse(fmt.Sprintf("set k%d 1 1000", i)), epoch)
 	}
 	m.Barrier(at(2000))
-	before := m.table.Records()
+	before := m.store.Records()
 	apply(m, command.ResizeFeed(1<<20), at(2000))
-	if swept := before - m.table.Records(); swept > 0 || m.feedSize().Bytes != 1<<20 {
-		t.Errorf("a feed of %d bytes has cost a sweep of %d records", m.feedSize().Bytes, swept)
+	if swept := before - m.store.Records(); swept > 0 || m.store.FeedSize().Bytes != 1<<20 {
+		t.Errorf("a feed of %d bytes has cost a sweep of %d records", m.store.FeedSize().Bytes, swept)
 	}
 }
 

@@ -5,72 +5,75 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 func TestIDsAndTombstonesThatTakeThePlaceOfOthersDriveNoLap(t *testing.T) {
 	const perSecond = 200
-	m := NewMachine(Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
+	m := NewMachine(capacity.Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
 	apply(m, parse("set k 1000000"), epoch)
 	meter := func(from, to int64) (pages int) {
 		for i := from * perSecond; i < to*perSecond; i++ {
-			now, cursor := at(i*1000/perSecond), m.sweeper.records.cursor
+			now, cursor := at(i*1000/perSecond), m.sweeper.Records.Cursor
 			if i%perSecond == 0 {
 				m.Barrier(now)
 			}
 			apply(m, parse(fmt.Sprintf("once i%06d 2000 reserve k h%06[1]d 1 1000", i)), now)
 			apply(m, parse(fmt.Sprintf("settle k h%06d 1", i)), now)
-			pages += int(oneIf(cursor != m.sweeper.records.cursor))
+			pages += int(record.OneIf(cursor != m.sweeper.Records.Cursor))
 		}
 		return pages
 	}
 	meter(0, 20)
-	const alive = perSecond * int64(2+(idGrace+tombstoneLife)/command.Second)
-	if pages := meter(20, 80); pages > 1 || m.table.Records() > alive+5*perSecond {
-		t.Errorf("%d pages were swept, and %d records are left where %d are alive", pages, m.table.Records(), alive)
+	const alive = perSecond * int64(2+(record.IdGrace+record.TombstoneLife)/command.Second)
+	if pages := meter(20, 80); pages > 1 || m.store.Records() > alive+5*perSecond {
+		t.Errorf("%d pages were swept, and %d records are left where %d are alive", pages, m.store.Records(), alive)
 	}
 }
 
 func TestAnIDThatIsUsedAgainOutlivesItsFirstEnd(t *testing.T) {
-	m, charge := NewMachine(Config{Chunks: 1}), parse("once id 60000 incrby k 1")
+	m, charge := NewMachine(capacity.Config{Chunks: 1}), parse("once id 60000 incrby k 1")
 	m.Barrier(epoch)
 	apply(m, parse("once id 1000 incrby k 1"), epoch)
 	apply(m, charge, at(2000))
 	m.Barrier(at(10_000))
 	m.Sweep()
-	if reply := apply(m, charge, at(10_000)).String(); reply != "2" || m.expiries.count != 1 {
-		t.Errorf("the repeat gets %s, with %d ends listed", reply, m.expiries.count)
+	if reply := apply(m, charge, at(10_000)).String(); reply != "2" || m.store.Expiries.Count != 1 {
+		t.Errorf("the repeat gets %s, with %d ends listed", reply, m.store.Expiries.Count)
 	}
 }
 
 func TestIDsThatAreForgottenDoNotPileUpAmongTheExpiries(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	m.Barrier(epoch)
 	for range 1000 {
 		apply(m, parse("multi forget id; once id 60000 incrby k 1"), epoch)
 	}
-	if m.expiries.count > 2+spareExpiries {
-		t.Errorf("%d ends are listed for one id", m.expiries.count)
+	if m.store.Expiries.Count > 2+store.SpareExpiries {
+		t.Errorf("%d ends are listed for one id", m.store.Expiries.Count)
 	}
 }
 
 func TestSweepLeavesEndedIDsToCommandsOnlyWhileThoseKeepComing(t *testing.T) {
 	const ids = 1000
-	m := NewMachine(Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
+	m := NewMachine(capacity.Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
 	m.Barrier(epoch)
 	for i := range ids {
 		apply(m, parse(fmt.Sprintf("once i%d 1000 add k 1", i)), epoch)
 	}
-	m.Barrier(epoch + idGrace)
-	m.sweeper.records.deleteExpired()
-	m.Barrier(epoch + idGrace + command.Second + expiryTick)
-	m.sweeper.resting = 1 << 30 // no page finds them
-	if m.Sweep(); m.table.Records() != 1+ids {
-		t.Errorf("%d records are left just after the commands", m.table.Records())
+	m.Barrier(epoch + record.IdGrace)
+	m.sweeper.Records.DeleteExpired()
+	m.Barrier(epoch + record.IdGrace + command.Second + store.ExpiryTick)
+	m.sweeper.Resting = 1 << 30 // no page finds them
+	if m.Sweep(); m.store.Records() != 1+ids {
+		t.Errorf("%d records are left just after the commands", m.store.Records())
 	}
-	for range 2 * stepsLeftToCommands {
+	for range 2 * store.StepsLeftToCommands {
 		m.Sweep()
 	}
-	if m.table.Records() != 1 {
-		t.Errorf("%d records are left in an idle store", m.table.Records())
+	if m.store.Records() != 1 {
+		t.Errorf("%d records are left in an idle store", m.store.Records())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // Only a barrier may raise a floor. If loading a snapshot did, a number that its
@@ -17,7 +18,7 @@ func TestASnapshotBetweenBarriersKeepsASessionsFloor(t *testing.T) {
 		m.Apply([]command.Command{command.AppendNumbered(nil, incr, session, number, acked)}, now, func(_ int, r command.Reply) { reply = r.String() })
 		return reply
 	}
-	config := Config{Chunks: 1}
+	config := capacity.Config{Chunks: 1}
 	original := NewMachine(config)
 	run(original, 1, 0)
 	run(original, 3, 2)

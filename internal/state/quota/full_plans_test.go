@@ -5,13 +5,15 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // Otherwise the groups' plans differ for as long as one is full.
 func TestAFullGroupTakesTheCopyOfANewPlan(t *testing.T) {
 	t.Parallel()
 	l := newLanes(leastConfig)
-	for i := 0; l.m.limits.refuse(l.m.recordsFootprint()) > needNew; i++ {
+	for i := 0; room.LeastRefused(&l.m.store.Limits, l.m.store.RecordsFootprint()) > store.NeedNew; i++ {
 		apply(l.m, parse(fmt.Sprintf("set ballast%0500d 1", i)), epoch)
 	}
 	plan := (&command.Plan{Allowance: 5, Calendar: command.Calendar{Unit: command.Fixed, LengthMs: 1000}}).Append(nil)

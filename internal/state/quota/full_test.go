@@ -7,27 +7,30 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
-	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // slideList takes some entries off the front of a list and adds equal ones at its end. It returns the room that this needed.
-func slideList(t *testing.T, m *Machine, dropped, added, serial int) need {
+func slideList(t *testing.T, m *Machine, dropped, added, serial int) store.Need {
 	t.Helper()
 	key := []byte("log")
-	d := startOn(NewDraft(), m, epoch, key)
+	d := startOn(draft.New(), m, epoch, key)
 	list, _ := listIn(d, key)
 	list.Apply(collection.Edit{To: dropped})
 	list.Apply(collection.Edit{From: list.Len(), To: list.Len(), With: slices.Repeat([]collection.Entry{{Name: fmt.Appendf(nil, "%015d", serial)}}, added)})
 	return commitList(t, m, d, key, list)
 }
 
-func commitList(t *testing.T, m *Machine, d *Draft, key []byte, list *collection.Collection) need {
+func commitList(t *testing.T, m *Machine, d *draft.Draft, key []byte, list *collection.Collection) store.Need {
 	t.Helper()
-	d.PutCollection(key, EntryList, list.Pages(), 0)
+	d.PutCollection(key, record.KindList, list.Pages(), 0)
 	commit, fits := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
-	needed := m.finder.Find(nil, commit, epoch).greatest()
+	needed := m.finder.Find(nil, commit, epoch).Greatest()
 	if !fits || apply(m, commit, epoch).NeedsRunner() {
 		t.Fatalf("a commit of %d bytes failed", len(commit))
 	}
@@ -35,13 +38,13 @@ func commitList(t *testing.T, m *Machine, d *Draft, key []byte, list *collection
 }
 
 func TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom(t *testing.T) {
-	m := NewMachine(Config{Chunks: 2, OffHeap: true})
+	m := NewMachine(capacity.Config{Chunks: 2, OffHeap: true})
 	defer m.Close()
 	for serial := range 4 {
 		slideList(t, m, 0, 2000, serial)
 	}
 	for step := range 319 {
-		if slideList(t, m, 50, 50*int(oneIf(step < 160)), 10+step) != needNothing {
+		if slideList(t, m, 50, 50*int(record.OneIf(step < 160)), 10+step) != store.NeedNothing {
 			t.Fatalf("step %d needs room", step)
 		}
 	}
@@ -49,21 +52,21 @@ func TestALogOfEqualEntriesSlidesAndShrinksWithoutRoom(t *testing.T) {
 
 // moveEntries does what ZINCRBY does, to a collection whose pages are all full at first.
 func moveEntries(t *testing.T, entries int) error {
-	m, key, half := NewMachine(Config{Chunks: 2, OffHeap: true}), []byte("log"), entries/2
+	m, key, half := NewMachine(capacity.Config{Chunks: 2, OffHeap: true}), []byte("log"), entries/2
 	defer m.Close()
 	for serial := range entries / 50 {
 		slideList(t, m, 0, 50, serial)
 	}
 	for move := range 2000 {
-		d := startOn(NewDraft(), m, epoch, key)
+		d := startOn(draft.New(), m, epoch, key)
 		d.PackPages(true)
 		list, _ := listIn(d, key)
 		from, to := move*397%(half-100), half+move*631%(half-100)
 		list.Apply(collection.Edit{From: from, To: from + 1}, collection.Edit{From: to, To: to, With: []collection.Entry{{Name: fmt.Appendf(nil, "%015d", move)}}})
-		if commitList(t, m, d, key, list) != needNothing {
+		if commitList(t, m, d, key, list) != store.NeedNothing {
 			return fmt.Errorf("move %d needs room", move)
 		}
-		if stored, _ := listIn(startOn(NewDraft(), m, epoch, key), key); !slices.Equal(collection.Join(stored.Pages()), collection.Join(list.Pages())) {
+		if stored, _ := listIn(startOn(draft.New(), m, epoch, key), key); !slices.Equal(collection.Join(stored.Pages()), collection.Join(list.Pages())) {
 			t.Fatalf("move %d has stored other entries", move)
 		}
 	}
@@ -82,18 +85,18 @@ func TestMovingAnEntryOfAVeryLargeCollectionNeedsNoRoom(t *testing.T) {
 }
 
 func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {
-	m := NewMachine(Config{Chunks: 2, OffHeap: true})
+	m := NewMachine(capacity.Config{Chunks: 2, OffHeap: true})
 	defer m.Close()
 	m.SetFormat(format.First)
 	whole := collection.Open(collection.Names, nil)
 	whole.Apply(collection.Edit{With: slices.Repeat([]collection.Entry{{Name: fmt.Appendf(nil, "%015d", 0)}}, 900)})
-	d := startOn(NewDraft(), m, epoch, []byte("log"))
-	d.Put([]byte("log"), EntryList, collection.Join(whole.Pages()), 0) // as format 7 stored every list
+	d := startOn(draft.New(), m, epoch, []byte("log"))
+	d.Put([]byte("log"), record.KindList, collection.Join(whole.Pages()), 0) // as format 7 stored every list
 	commit, _ := d.Commit(nil, parse("del log"), nil)
 	apply(m, commit, epoch)
 	m.SetFormat(format.Supported.Newest)
 	before := m.Footprint()
-	if slideList(t, m, 1, 0, 0) != needNothing {
+	if slideList(t, m, 1, 0, 0) != store.NeedNothing {
 		t.Error("a removal needs room")
 	}
 	if slideList(t, m, 0, 1, 1); m.Footprint() != before {
@@ -101,21 +104,6 @@ func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {
 	}
 	for serial := range 10 { // to more than one value holds
 		slideList(t, m, 0, 400, serial)
-	}
-}
-
-// Commands that arrive together take a tenant as far as their limit and the standing parts.
-func TestEachNeedLeavesSomeOfASharesMarginForTheNext(t *testing.T) {
-	spend := command.Op{Key: []byte("customer")}
-	for _, share := range []int64{16 << 10, 64 << 10, 8 << 20} {
-		for _, c := range []struct{ first, later need }{
-			{needNew, needSmallGrowth}, {needNew, needLargeGrowth}, {needLargeGrowth, needSmallGrowth}, {needSmallGrowth, needRenewal},
-		} {
-			var rule claimingRule
-			if left := rule.limitFor(c.later, share) - rule.limitFor(c.first, share) - claim.StandingBytes(share); left < opGrowth(&spend).plus(booksFootprint(&spend)).MemoryBytes {
-				t.Errorf("%+v: of a share of %d, %d bytes are left", c, share, left)
-			}
-		}
 	}
 }
 

@@ -20,7 +20,7 @@ func TestValuesThatExistCanGrowWhenThereIsNoRoomForNewOnes(t *testing.T) {
 	for name, shareBytes := range map[string]int64{"in a full store": 0, "in a full share": testShareBytes} {
 		t.Run(name, func(t *testing.T) {
 			l, i := newTenantsLanes(sharing(shareBytes, "a:")), 0
-			small, large := l.m.config.smallValueBytes(), l.m.config.maxValueBytes()
+			small, large := l.m.store.Config.SmallValueBytes(), l.m.store.Config.MaxValueBytes()
 			l.do(parse("set a:number 10"))
 			l.put("a:log", small)
 			l.put("a:long log", large-500)
@@ -54,12 +54,12 @@ func TestNoKeyThatExistsIsRefusedInAFullStore(t *testing.T) {
 	l, keys := newTenantsLanes(sharing(0, "a:")), 0
 	for ; l.do(grabs["long keys"](l.m, "a:", keys)).Code() == 0; keys++ {
 	}
-	if reply := l.put(fmt.Sprintf("a:%0500d", 0), l.m.config.smallValueBytes()); reply.Code() != 0 {
+	if reply := l.put(fmt.Sprintf("a:%0500d", 0), l.m.store.Config.SmallValueBytes()); reply.Code() != 0 {
 		t.Fatalf("the first to grow gets %v", reply)
 	}
 	knownbug.Expect(t, "In a full store, a value that exists cannot grow without end.", `key \d{3,} of \d+ gets OOM`, func() error {
 		for i := range keys {
-			if reply := l.put(fmt.Sprintf("a:%0500d", i), l.m.config.smallValueBytes()); reply.Code() == command.CodeOOM {
+			if reply := l.put(fmt.Sprintf("a:%0500d", i), l.m.store.Config.SmallValueBytes()); reply.Code() == command.CodeOOM {
 				return fmt.Errorf("key %d of %d gets %v", i, keys, reply)
 			}
 		}
@@ -71,14 +71,14 @@ func TestEndlessGrowthStaysInsideTheBound(t *testing.T) {
 	t.Parallel()
 	l, keys := newLanes(leastConfig), 0
 	l.grab("keys", "", &keys)
-	for _, bytes := range []int{l.m.config.maxValueBytes(), l.m.config.smallValueBytes()} {
+	for _, bytes := range []int{l.m.store.Config.MaxValueBytes(), l.m.store.Config.SmallValueBytes()} {
 		i := 0
 		for l.flood(func() command.Command { i++; return putting(l.m, l.now, fmt.Sprint(i), make([]byte, bytes), 0) }) > 0 {
 			l.land()
 		}
 	}
-	if limits := &l.m.limits; !l.m.recordsFootprint().within(limits.smallGrowth.plus(limits.inFlight)) {
-		t.Errorf("the records take %+v of %+v", l.m.recordsFootprint(), limits.smallGrowth)
+	if limits := &l.m.store.Limits; !l.m.store.RecordsFootprint().Within(limits.SmallGrowth.Plus(limits.InFlight)) {
+		t.Errorf("the records take %+v of %+v", l.m.store.RecordsFootprint(), limits.SmallGrowth)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -19,7 +21,7 @@ func (m *Machine) Guard(work func()) error {
 	if m.damage == nil {
 		m.damage = catch(func() {
 			work()
-			m.changes.seal()
+			m.store.Changes.Seal()
 			m.checkVitals()
 		})
 	}
@@ -61,15 +63,15 @@ func Catch(work func() error) (err error) {
 
 // vitals are the few values on which every answer depends.
 type vitals struct {
-	moment    Moment
+	moment    entry.Moment
 	horizon   command.Time
 	format    format.Number
-	hashKeys  hashKeys
+	hashKeys  store.HashKeys
 	tableKeys [table.Spaces]keyed.Key
 }
 
 func (m *Machine) vitals() vitals {
-	return vitals{m.Moment(), m.sessions.horizon, m.format, m.hashKeys, m.positionKeys()}
+	return vitals{m.Moment(), m.sessions.Horizon, m.store.Format, m.store.HashKeys, m.store.PositionKeys()}
 }
 
 func (m *Machine) checkVitals() {

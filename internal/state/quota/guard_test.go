@@ -10,37 +10,45 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 func memoryOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
 
 // arenaOf is the records and the index.
-func arenaOf(m *Machine) []byte { return reflect.ValueOf(m.table).Elem().FieldByName("memory").Bytes() }
+func arenaOf(m *Machine) []byte {
+	return reflect.ValueOf(m.store.Table).Elem().FieldByName("memory").Bytes()
+}
 
 // keptParts lists the memory that holds a machine's state, by kind.
 func keptParts(m *Machine) map[string][][]byte {
-	parts := map[string][][]byte{"vitals": {memoryOf(&m.clock), memoryOf(&m.sessions.era), memoryOf(&m.hashKeys)}}
+	parts := map[string][][]byte{"vitals": {memoryOf(&m.store.Clock), memoryOf(&m.sessions.Era), memoryOf(&m.store.HashKeys)}}
 	add := func(kind string, b ...[]byte) { parts[kind] = append(parts[kind], b...) }
 	for word := range slices.Chunk(arenaOf(m), 8) {
-		if le.Uint64(word) != 0 {
+		if record.Le.Uint64(word) != 0 {
 			add("table", word)
 		}
 	}
-	for i := range m.deadlines.blocks {
-		b := &m.deadlines.blocks[i]
-		for n := range nodeID(b.issued) {
-			add("deadlines", memoryOf(m.deadlines.unchecked(nodeID(i)*blockNodes+n+1)))
+	for i := range m.store.Deadlines.Blocks {
+		b := &m.store.Deadlines.Blocks[i]
+		for n := range record.NodeID(b.Issued) {
+			add("deadlines", memoryOf(m.store.Deadlines.Unchecked(record.NodeID(i)*store.BlockNodes+n+1)))
 		}
 	}
-	for _, s := range slices.Concat(m.sessions.byChunk...) {
-		add("sessions", s.id[:], memoryOf(&s.lastActive), memoryOf(&s.acked), memoryOf(&s.floor), memoryOf(&s.era), memoryOf(&s.chunk))
-		for pages := s.pageCursor(); ; {
-			p := pages.next()
+	for _, s := range slices.Concat(m.sessions.ByChunk...) {
+		add("sessions", s.ID[:], memoryOf(&s.LastActive), memoryOf(&s.Acked), memoryOf(&s.Floor), memoryOf(&s.Era), memoryOf(&s.Chunk))
+		for pages := s.PageCursor(); ; {
+			p := pages.Next()
 			if p == nil {
 				break
 			}
-			if add("pages", memoryOf(&p.index), memoryOf(&p.seen)); len(p.log) > 0 {
-				add("outcomes", p.log)
+			if add("pages", memoryOf(&p.Index), memoryOf(&p.Seen)); len(p.Log) > 0 {
+				add("outcomes", p.Log)
 			}
 		}
 	}
@@ -88,8 +96,8 @@ func TestASessionThatItsMapHasLostRunsNothingAgain(t *testing.T) {
 	m, id := NewMachine(worldConfig), command.NewSessionID(epoch, 1)
 	add := numbered(parse("incrby k 1"), id, 1, 0)
 	apply(m, add, epoch)
-	delete(m.sessions.byID, id)
-	m.sessions.recent = nil
+	delete(m.sessions.ByID, id)
+	m.sessions.Recent = nil
 	if m.Guard(func() { apply(m, add, epoch) }) == nil {
 		t.Errorf("the counter is %v", apply(m, parse("get k"), epoch))
 	}
@@ -99,7 +107,7 @@ func TestTheEndOfALongReplyIsChecked(t *testing.T) {
 	m, id := NewMachine(worldConfig), command.NewSessionID(epoch, 1)
 	long := numbered(groupOf(command.KindMulti, slices.Repeat([]command.Command{parse("incrby k 1000")}, 100)...), id, 1, 0)
 	apply(m, long, epoch)
-	log := m.sessions.byID[id].pages[0].log
+	log := m.sessions.ByID[id].Pages[0].Log
 	if log[len(log)-1] ^= 1; m.Guard(func() { apply(m, long, epoch) }) == nil {
 		t.Error("a copy got a damaged reply")
 	}
@@ -108,14 +116,16 @@ func TestTheEndOfALongReplyIsChecked(t *testing.T) {
 func TestTheEndOfALongValueIsCheckedByWhateverReadsIt(t *testing.T) {
 	for name, read := range map[string]func(m *Machine){
 		"a draft": func(m *Machine) {
-			d := NewDraft()
+			d := draft.New()
 			d.Begin(m.Store(), epoch)
-			d.Load(m.Store(), ReadsOf(parse("get k")), 0)
+			d.Load(m.Store(), eval.ReadsOf(parse("get k")), 0)
 		},
-		"a commit": func(m *Machine) { m.spellFacts(nil, &command.Op{Kind: command.KindExpectKey, Key: []byte("k")}) },
-		"a copy":   func(m *Machine) { stateOf(m) },
+		"a commit": func(m *Machine) {
+			m.committer.SpellFacts(nil, &command.Op{Kind: command.KindExpectKey, Key: []byte("k")})
+		},
+		"a copy": func(m *Machine) { stateOf(m) },
 	} {
-		m := NewMachine(Config{Chunks: 1, OffHeap: true})
+		m := NewMachine(capacity.Config{Chunks: 1, OffHeap: true})
 		defer m.Close()
 		apply(m, putting(m, epoch, "k", append(make([]byte, 20<<10), "the end"...), 0), epoch)
 		if arenaOf(m)[bytes.Index(arenaOf(m), []byte("the end"))] ^= 1; m.Guard(func() { read(m) }) == nil {
@@ -131,15 +141,15 @@ func TestChangesAreCheckedFromTheMomentTheyAreMade(t *testing.T) {
 			m.Guard(func() { apply(m, w.op(command.KindAdd), epoch) })
 		}
 		harmed := seed%2 == 0
-		if b := pick(w, append(m.changes.Blocks, m.changes.open)...); harmed && seed%4 == 0 {
+		if b := pick(w, append(m.store.Changes.Blocks, m.store.Changes.Open)...); harmed && seed%4 == 0 {
 			b[w.IntN(len(b))] ^= 1 << w.IntN(8)
 		}
 		changes := m.TakeChanges().Bands(worldConfig.SavedChunks())
 		_, _, intact := changes.Deal(1)
 		if seed%4 == 2 {
 			dealt := slices.Clone(changes.Blocks)
-			for _, t := range changes.tapes {
-				dealt = append(dealt, t.open)
+			for _, t := range changes.Tapes {
+				dealt = append(dealt, t.Open)
 			}
 			b := pick(w, slices.DeleteFunc(dealt, func(b []byte) bool { return len(b) == 0 })...)
 			b[w.IntN(len(b))] ^= 1 << w.IntN(8)
@@ -157,19 +167,19 @@ func TestChangesAreCheckedFromTheMomentTheyAreMade(t *testing.T) {
 }
 
 func TestOutcomesThatACutHasCopiedAreChecked(t *testing.T) {
-	for name, harm := range map[string]func(*copiedOutcomes){
-		"nothing":  func(*copiedOutcomes) {},
-		"a reply":  func(c *copiedOutcomes) { c.pages[0].log[len(c.pages[0].log)-1] ^= 1 },
-		"a number": func(c *copiedOutcomes) { c.pages[0].index++ },
-		"an id":    func(c *copiedOutcomes) { c.pages[0].session[3] ^= 1 },
-		"a floor":  func(c *copiedOutcomes) { c.pages[0].floor++ },
-		"the key":  func(c *copiedOutcomes) { c.hashKey = c.hashKey.Derive("other") },
+	for name, harm := range map[string]func(*replies.CopiedOutcomes){
+		"nothing":  func(*replies.CopiedOutcomes) {},
+		"a reply":  func(c *replies.CopiedOutcomes) { c.Pages[0].Log[len(c.Pages[0].Log)-1] ^= 1 },
+		"a number": func(c *replies.CopiedOutcomes) { c.Pages[0].Index++ },
+		"an id":    func(c *replies.CopiedOutcomes) { c.Pages[0].Session[3] ^= 1 },
+		"a floor":  func(c *replies.CopiedOutcomes) { c.Pages[0].Floor++ },
+		"the key":  func(c *replies.CopiedOutcomes) { c.HashKey = c.HashKey.Derive("other") },
 	} {
-		m := NewMachine(Config{Chunks: 2})
+		m := NewMachine(capacity.Config{Chunks: 2})
 		apply(m, parse("0#1/0 debit k 1"), epoch)
 		changes := m.TakeChanges()
-		harm(changes.copied.(*copiedOutcomes))
-		readBytes, _, intact := changes.Bands(m.config.SavedChunks()).Deal(changes.Bytes())
+		harm(changes.Copied.(*replies.CopiedOutcomes))
+		readBytes, _, intact := changes.Bands(m.store.Config.SavedChunks()).Deal(changes.Bytes())
 		if intact != (name == "nothing") || intact && readBytes != changes.Bytes() {
 			t.Errorf("with harm to %s, intact is %t after %d of %d bytes", name, intact, readBytes, changes.Bytes())
 		}

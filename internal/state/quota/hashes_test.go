@@ -8,11 +8,16 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
-func keyedMachine(config Config) *Machine {
+func keyedMachine(config capacity.Config) *Machine {
 	m := NewMachine(config)
 	m.SetSecrets(keyed.Secrets{}.Complete(keyed.Key{}))
 	return m
@@ -29,9 +34,9 @@ func twins(hash func([]byte) uint64) (a, b []byte, found bool) {
 	for range 100_000 {
 		seed, sign := random.Uint32(), random.Uint64()&(1<<63)
 		guess := uint64((secretAtFirst + seed) ^ (secretAtSecond + seed))
-		le.PutUint64(a[second:], guess|sign)
-		le.PutUint64(b[second:], guess|sign^1<<63)
-		if le.PutUint64(b[first:], 1<<63); hash(a) == hash(b) {
+		record.Le.PutUint64(a[second:], guess|sign)
+		record.Le.PutUint64(b[second:], guess|sign^1<<63)
+		if record.Le.PutUint64(b[first:], 1<<63); hash(a) == hash(b) {
 			return a, b, true
 		}
 	}
@@ -44,15 +49,18 @@ func TestNoTwoCommandsAreFoundWithOneFingerprint(t *testing.T) {
 	if _, _, found := twins(func(b []byte) uint64 { return xxh3.HashSeed(b, 0x9b05688c2b3e6c1f) }); !found {
 		t.Fatal("the attack fails even on a fast hash")
 	}
-	m := keyedMachine(Config{Chunks: 1024})
+	m := keyedMachine(capacity.Config{Chunks: 1024})
 	for name, hash := range map[string]func([]byte) uint64{
-		"fingerprint": m.fingerprint,
-		"digest":      func(b []byte) uint64 { return uint64(m.digestOf(b)) },
+		"fingerprint": m.store.Fingerprint,
+		"digest":      func(b []byte) uint64 { return uint64(m.committer.DigestOf(b)) },
 		// The input becomes an entry of the same length: a name of 509 bytes, and no value.
 		"entry's hash": func(b []byte) uint64 {
 			return m.Digester().Entries(slices.Concat([]byte{0xfd, 0x03}, b[2:511], []byte{0}))
 		},
-		"position": func(b []byte) uint64 { m.table.Hash(&m.partKey, spaceKeys, b); return uint64(m.partKey.Position()) },
+		"position": func(b []byte) uint64 {
+			m.store.Hash(&m.store.PartKey, record.SpaceKeys, b)
+			return uint64(m.store.PartKey.Position())
+		},
 	} {
 		if _, _, found := twins(hash); found {
 			t.Errorf("a client has found two inputs with one %s", name)
@@ -61,8 +69,8 @@ func TestNoTwoCommandsAreFoundWithOneFingerprint(t *testing.T) {
 }
 
 func TestEachPurposeHasAKeyOfItsOwn(t *testing.T) {
-	h, seen := keyedMachine(Config{Chunks: 1}).hashKeys, map[keyed.Key]bool{{}: true}
-	for i, key := range append(h.positions[:], h.outcomes, h.deadlines, h.fingerprints, h.facts, h.state) {
+	h, seen := keyedMachine(capacity.Config{Chunks: 1}).store.HashKeys, map[keyed.Key]bool{{}: true}
+	for i, key := range append(h.Positions[:], h.Outcomes, h.Deadlines, h.Fingerprints, h.Facts, h.State) {
 		if seen[key] {
 			t.Errorf("key %d is zero, or serves twice", i)
 		}
@@ -72,20 +80,20 @@ func TestEachPurposeHasAKeyOfItsOwn(t *testing.T) {
 
 // Multiplying spreads a change only upwards, so a hash made of that would put all of these in one chunk.
 func TestNoChoiceOfNumbersCrowdsAChunk(t *testing.T) {
-	m, counts := keyedMachine(Config{Chunks: 1024}), make([]int, 2048)
+	m, counts := keyedMachine(capacity.Config{Chunks: 1024}), make([]int, 2048)
 	for i := range uint64(4096) {
-		counts[m.outcomeChunk(&command.SessionID{11: byte(i % 64 << 2)}, 1|i/64<<58, 42)]++
+		counts[m.store.OutcomeChunk(&command.SessionID{11: byte(i % 64 << 2)}, 1|i/64<<58, 42)]++
 	}
 	if most := slices.Max(counts); most > 20 {
 		t.Errorf("%d outcomes of 4096 share a chunk", most)
 	}
 }
 
-func (t *deadlineTrees) depth(id nodeID) int {
+func depth(t *store.DeadlineTrees, id record.NodeID) int {
 	if id == 0 {
 		return 0
 	}
-	return 1 + max(t.depth(t.node(id).left), t.depth(t.node(id).right))
+	return 1 + max(depth(t, t.Node(id).Left), depth(t, t.Node(id).Right))
 }
 
 // Whoever has the key can pick deadlines whose priorities rise, which makes a list of the tree.
@@ -93,21 +101,21 @@ func TestDeadlinesChosenForAnotherKeyLeaveATreeShallow(t *testing.T) {
 	const holds = 300
 	var chosen []command.Time
 	for deadline := epoch; len(chosen) < holds; deadline += command.Millisecond {
-		if (keyed.Key{}).Sum(le.AppendUint64(nil, uint64(deadline)))/(1<<64/holds) == uint64(len(chosen)) {
+		if (keyed.Key{}).Sum(record.Le.AppendUint64(nil, uint64(deadline)))/(1<<64/holds) == uint64(len(chosen)) {
 			chosen = append(chosen, deadline)
 		}
 	}
 	depthIn := func(m *Machine) int {
-		var root nodeID
+		var root record.NodeID
 		for _, deadline := range chosen {
-			root = m.deadlines.add(root, deadline, 1)
+			root = m.store.Deadlines.Add(root, deadline, 1)
 		}
-		if sum := m.deadlines.sumUpTo(root, chosen[99]); sum != wide(100) {
+		if sum := m.store.Deadlines.SumUpTo(root, chosen[99]); sum != int128.Of(100) {
 			t.Errorf("a hundred holds sum to %v", sum)
 		}
-		return m.deadlines.depth(root)
+		return depth(&m.store.Deadlines, root)
 	}
-	if known, secret := depthIn(NewMachine(Config{Chunks: 1})), depthIn(keyedMachine(Config{Chunks: 1})); known != holds || secret > 30 {
+	if known, secret := depthIn(NewMachine(capacity.Config{Chunks: 1})), depthIn(keyedMachine(capacity.Config{Chunks: 1})); known != holds || secret > 30 {
 		t.Errorf("the tree is %d deep under the known key, and %d under a secret one", known, secret)
 	}
 }
@@ -121,10 +129,10 @@ func TestADroppedSetOfHoldsCannotPassForAnOpenOne(t *testing.T) {
 		t.Fatal("the attack fails even on a fast hash")
 	}
 	hold := func(key []byte) []byte {
-		return (&Entry{Kind: EntryHold, Key: key, Hold: []byte("h"), Deadline: at(1000), Amount: 1, Generation: generation}).Append(nil)
+		return (&entry.Entry{Kind: record.KindHold, Key: key, Hold: []byte("h"), Deadline: at(1000), Amount: 1, Generation: generation}).Append(nil)
 	}
-	counter := (&Entry{Kind: EntryCounter, Key: open, Deadline: at(1000), Generation: generation}).Append(nil)
-	if s := sift(Moment{Clock: epoch}, [][]byte{counter, slices.Concat(hold(open), hold(dropped))}); !bytes.Equal(s.chunks[1], hold(open)) {
+	counter := (&entry.Entry{Kind: record.KindCounter, Key: open, Deadline: at(1000), Generation: generation}).Append(nil)
+	if s := sift(entry.Moment{Clock: epoch}, [][]byte{counter, slices.Concat(hold(open), hold(dropped))}); !bytes.Equal(s.chunks[1], hold(open)) {
 		t.Errorf("%d bytes of holds are left, and the open one has %d", len(s.chunks[1]), len(hold(open)))
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 func allHoldsOf(m *Machine, now command.Time) (items [][]byte) {
@@ -36,8 +38,8 @@ func TestAJointHoldIsOneRecordHoweverLongItsKeys(t *testing.T) {
 			m.Barrier(at(atMs))
 			m = restore(t, feedConfig, stateOf(m))
 			wrong := func(key string) bool { return apply(m, parse("get "+key), at(atMs)).String() != balance }
-			if listed := len(allHoldsOf(m, at(atMs))); slices.ContainsFunc(keys, wrong) || listed != holds*len(keys) || m.table.Records() != int64(3+len(keys)) {
-				t.Fatalf("%+v at %d ms: not every balance is %s, or %d holds are listed, or there are %d records", shape, atMs, balance, listed, m.table.Records())
+			if listed := len(allHoldsOf(m, at(atMs))); slices.ContainsFunc(keys, wrong) || listed != holds*len(keys) || m.store.Records() != int64(3+len(keys)) {
+				t.Fatalf("%+v at %d ms: not every balance is %s, or %d holds are listed, or there are %d records", shape, atMs, balance, listed, m.store.Records())
 			}
 		}
 		expect(`"1"`, 3, 1)
@@ -57,7 +59,7 @@ func TestAJointHoldIsOneRecordHoweverLongItsKeys(t *testing.T) {
 }
 
 func TestACloseThatWasDraftedOnAnEarlierCounterDoesNotCommit(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	apply(m, parse("multi set b 10; hold r 1000 debit b 4"), epoch)
 	closing := parse("close r 30000 debit b 1")
 	commit, _ := drafted(draftOf(m, at(9), closing), closing)
@@ -85,8 +87,8 @@ func TestAStoreThatJointHoldsHaveFilledCanBePurged(t *testing.T) {
 		for i := range open {
 			l.do(parse("forget " + name(i)))
 		}
-		if got := l.do(parse("debit a:kept 0")).String(); got != "[1 99999999]" || l.m.table.Usage(spaceOnce).Records+l.m.budgetDraws != 0 {
-			t.Errorf("in a %s the budget is %s, and %d of the draws of %d holds are left", room, got, l.m.budgetDraws, open)
+		if got := l.do(parse("debit a:kept 0")).String(); got != "[1 99999999]" || l.m.store.Usage(record.SpaceOnce).Records+l.m.store.Census.BudgetDraws != 0 {
+			t.Errorf("in a %s the budget is %s, and %d of the draws of %d holds are left", room, got, l.m.store.Census.BudgetDraws, open)
 		}
 	}
 }

@@ -6,11 +6,13 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 func TestAHeldUpOutcomeBesideItsWithdrawalSurvivesALoadAndAnUpdate(t *testing.T) {
 	for seed := range uint64(16) { // the two outcomes fall in either order
-		live, behind := NewMachine(Config{Chunks: 4}), NewMachine(Config{Chunks: 4})
+		live, behind := NewMachine(capacity.Config{Chunks: 4}), NewMachine(capacity.Config{Chunks: 4})
 		session, late := command.NewSessionID(epoch, seed), onceOf("id", 1000, parse("incrby k 1"))
 		late.SetArrival(epoch)
 		late = command.AppendNumbered(nil, late, session, 1, 0)
@@ -34,14 +36,14 @@ func TestAHeldUpOutcomeBesideItsWithdrawalSurvivesALoadAndAnUpdate(t *testing.T)
 // A reserve is not ordered with commands on any id, so none may decide its outcome.
 func TestALateReserveDependsOnNoID(t *testing.T) {
 	for f, granted := range map[format.Number]bool{format.Nine: false, format.Ten: true} {
-		m, key := NewMachine(Config{Chunks: 1}), "123456789\x02id" // where a TH.ONCE has its id
+		m, key := NewMachine(capacity.Config{Chunks: 1}), "123456789\x02id" // where a TH.ONCE has its id
 		m.SetFormat(f)
 		apply(m, parse("set "+key+" 9"), epoch)
 		apply(m, parse("once id 2000 incrby other 1"), epoch)
 		var got command.Reply
 		m.ApplyBatches([]Batch{{
 			Commands: []command.Command{parse("reserve " + key + " h 1 60000")},
-			Timing:   Timing{Stamp: at(500), Delay: command.Second},
+			Timing:   txn.Timing{Stamp: at(500), Delay: command.Second},
 			Reply:    func(_ int, r command.Reply) { got = slices.Clone(r) },
 		}})
 		if (got.String() == "[1 8]") != granted {

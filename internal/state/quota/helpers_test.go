@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // epoch is where the tests' time starts: a whole hour, in 2027.
@@ -20,17 +22,17 @@ func apply(m *Machine, c command.Command, stamp command.Time) (reply command.Rep
 
 // state is a canonical state, by chunk.
 type state struct {
-	at     Moment
+	at     entry.Moment
 	chunks [][]byte
 }
 
 // sift passes each chunk's entries through a filter.
-func sift(at Moment, chunks [][]byte) state {
-	s, filter := state{at, make([][]byte, len(chunks))}, FilterForState(at)
+func sift(at entry.Moment, chunks [][]byte) state {
+	s, filter := state{at, make([][]byte, len(chunks))}, entry.FilterForState(at)
 	for i, rest := range chunks {
 		for len(rest) > 0 {
 			var name, value []byte
-			name, value, rest = CutEntry(rest)
+			name, value, rest = entry.Cut(rest)
 			s.chunks[i] = filter.Append(s.chunks[i], name, value)
 		}
 	}
@@ -39,7 +41,7 @@ func sift(at Moment, chunks [][]byte) state {
 
 // stateOf reads the machine's memory, as it stands.
 func stateOf(m *Machine) state {
-	chunks := make([][]byte, m.config.SavedChunks())
+	chunks := make([][]byte, m.store.Config.SavedChunks())
 	for i := range chunks {
 		for copier, done := m.Copy(i), false; !done; {
 			chunks[i], done = copier.Step(chunks[i])
@@ -58,10 +60,10 @@ func digests(t testing.TB, s state) []uint64 {
 	t.Helper()
 	all := []uint64{uint64(s.at.Clock)}
 	for i, chunk := range s.chunks {
-		if err := ReadEntries(chunk, func(*Entry) error { return nil }); err != nil {
+		if err := entry.Read(chunk, func(*entry.Entry) error { return nil }); err != nil {
 			t.Fatalf("chunk %d: %v", i, err)
 		}
-		all = append(all, Digester{}.Entries(chunk))
+		all = append(all, entry.Digester{}.Entries(chunk))
 	}
 	return all
 }
@@ -69,7 +71,7 @@ func digests(t testing.TB, s state) []uint64 {
 // entries lists what a state holds, for messages.
 func entries(s state) (lines []string) {
 	for _, chunk := range s.chunks {
-		_ = ReadEntries(chunk, func(e *Entry) error {
+		_ = entry.Read(chunk, func(e *entry.Entry) error {
 			lines = append(lines, fmt.Sprintf("\n%+v", *e))
 			return nil
 		})
@@ -78,7 +80,7 @@ func entries(s state) (lines []string) {
 	return lines
 }
 
-func restore(t testing.TB, config Config, s state) *Machine {
+func restore(t testing.TB, config capacity.Config, s state) *Machine {
 	t.Helper()
 	return load(t, NewMachine(config), s)
 }

@@ -6,10 +6,16 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 func machineAfter(lines ...string) *Machine {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	for _, line := range lines {
 		apply(m, parse(line), epoch)
 	}
@@ -17,27 +23,27 @@ func machineAfter(lines ...string) *Machine {
 }
 
 func openHoldsOf(m *Machine, name string) uint32 {
-	var c cell
-	m.table.Hash(&m.partKey, spaceKeys, []byte(name))
-	m.peek(&c, &m.partKey)
-	return m.countOpenHolds(&c)
+	var c record.Cell
+	m.store.Hash(&m.store.PartKey, record.SpaceKeys, []byte(name))
+	m.txn.Peek(&c, &m.store.PartKey)
+	return m.store.CountOpenHolds(&c)
 }
 
 func TestATombstoneKeepsItsHoldsRoomAndThenGivesItBack(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	m.SetTenants(sharing(testShareBytes, "a:"))
 	apply(m, parse("reserve a:k h 0 999999"), epoch)
-	open, tenantsRoom := m.Footprint(), m.ledger.used[0]
+	open, tenantsRoom := m.Footprint(), m.store.Census.Ledger.Used[0]
 	apply(m, parse("settle a:k h 0"), epoch)
-	if !m.Footprint().within(open) || m.ledger.used[0] != tenantsRoom {
-		t.Errorf("settling took the room from %v to %v, and the tenant's from %v to %v", open, m.Footprint(), tenantsRoom, m.ledger.used[0])
+	if !m.Footprint().Within(open) || m.store.Census.Ledger.Used[0] != tenantsRoom {
+		t.Errorf("settling took the room from %v to %v, and the tenant's from %v to %v", open, m.Footprint(), tenantsRoom, m.store.Census.Ledger.Used[0])
 	}
 	apply(m, parse("del a:k"), epoch)
-	for i, clock := range []command.Time{epoch + tombstoneLife - 1, epoch + tombstoneLife} {
+	for i, clock := range []command.Time{epoch + record.TombstoneLife - 1, epoch + record.TombstoneLife} {
 		m.Barrier(clock)
 		m.SweepAll()
-		if records, kept := m.table.Records(), i == 0; (records == 1) != kept || (m.ledger.used[0] != Footprint{}) != kept {
-			t.Errorf("%d ns after the settling there are %d records, and the tenant pays for %v", clock-epoch, records, m.ledger.used[0])
+		if records, kept := m.store.Records(), i == 0; (records == 1) != kept || (m.store.Census.Ledger.Used[0] != price.Footprint{}) != kept {
+			t.Errorf("%d ns after the settling there are %d records, and the tenant pays for %v", clock-epoch, records, m.store.Census.Ledger.Used[0])
 		}
 	}
 }
@@ -48,7 +54,7 @@ func TestNoTryFallsBetweenATombstoneAndItsGrace(t *testing.T) {
 		m := machineAfter("set k 100", "reserve k h 60 999999", "settle k h 10")
 		m.Barrier(at(clockMs))
 		m.SweepAll()
-		if reply := apply(m, parse("reserve k h 60 999999"), epoch+command.Grace+clockAge); reply.Code() == 0 {
+		if reply := apply(m, parse("reserve k h 60 999999"), epoch+command.Grace+record.ClockAge); reply.Code() == 0 {
 			t.Errorf("with the agreed clock at %d ms it gets %v", clockMs, reply)
 		}
 	}
@@ -57,12 +63,12 @@ func TestNoTryFallsBetweenATombstoneAndItsGrace(t *testing.T) {
 func TestTheRefusalOfALateTryIsWithinItsEstimates(t *testing.T) {
 	const reserve = "reserve k h 1 1000"
 	for _, line := range []string{reserve, "all " + reserve, "multi " + reserve, "once id 1000 add k 1"} {
-		m, c := NewMachine(Config{Chunks: 1}), parse("0#1/0 "+line)
+		m, c := NewMachine(capacity.Config{Chunks: 1}), parse("0#1/0 "+line)
 		m.Barrier(at(6000))
 		before := m.Footprint()
 		reply := apply(m, c, epoch)
-		if !reply.IsHeldUp() || len(reply) > maxReplyBytes(unnumbered(c).Decoded().Parts) || !m.Footprint().within(before.plus(maxGrowth(c))) {
-			t.Errorf("%s gets %d bytes, where %d are allowed for: %v", line, len(reply), maxReplyBytes(unnumbered(c).Decoded().Parts), reply)
+		if !reply.IsHeldUp() || len(reply) > price.MaxReplyBytes(unnumbered(c).Decoded().Parts) || !m.Footprint().Within(before.Plus(maxGrowth(c))) {
+			t.Errorf("%s gets %d bytes, where %d are allowed for: %v", line, len(reply), price.MaxReplyBytes(unnumbered(c).Decoded().Parts), reply)
 		}
 	}
 }
@@ -77,7 +83,7 @@ func TestADraftSeesATombstone(t *testing.T) {
 		t.Errorf("a commit that was drafted before the hold was opened and released gets %v", reply)
 	}
 	commit, reply := drafted(draftOf(m, at(200), reserve), reserve)
-	if reply.String() != appendClosedHold(nil).String() || apply(m, commit, at(200)).NeedsRunner() {
+	if reply.String() != txn.AppendClosedHold(nil).String() || apply(m, commit, at(200)).NeedsRunner() {
 		t.Errorf("the next draft answers %v, or its commit fails", reply)
 	}
 }
@@ -108,7 +114,7 @@ func TestADraftKnowsWhenTheLastHoldIsGone(t *testing.T) {
 	}
 	all := groupOf(command.KindMulti, settles...)
 	d := draftOf(m, at(100), all)
-	d.Start(ReadsOf(all), 0)
+	d.Start(eval.ReadsOf(all), 0)
 	for i, settle := range settles {
 		if d.Apply(nil, settle); d.HasOpenHolds([]byte("k")) != (i < holds-1) {
 			t.Fatalf("after %d of %d are settled, the draft is wrong about the rest", i+1, holds)
@@ -125,7 +131,7 @@ func TestTheCommitOfARepeatedAllNeedsNoRoom(t *testing.T) {
 	m.Barrier(at(1000))
 	m.SweepAll() // the window and the bucket are gone
 	commit, reply := drafted(draftOf(m, at(1000), c), c)
-	if need := m.finder.Find(nil, commit, at(1000)).greatest(); need != needNothing || reply.String() != "[1 [1 40] [1 5 0 10] [1 5 0 0]]" {
+	if need := m.finder.Find(nil, commit, at(1000)).Greatest(); need != store.NeedNothing || reply.String() != "[1 [1 40] [1 5 0 10] [1 5 0 0]]" {
 		t.Errorf("it needs %d, and answers %v", need, reply)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // ask sends a read as its proposer would: again as a write, if it must.
@@ -46,7 +48,7 @@ func TestInspectionAgreesWithTheOtherCommands(t *testing.T) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 60 {
 			w.event().applyTo(m)
-			now := max(at(w.nowMs+5), m.timeOfKey([]byte("a"))) // after every stamp and step so far, so that the key's time is this too
+			now := max(at(w.nowMs+5), m.store.TimeOfKey([]byte("a"))) // after every stamp and step so far, so that the key's time is this too
 			got := maps.Collect(ask(m, "inspect a", now).Fields())
 			var count, amount int64
 			for item := range got["holds"].Elements() {
@@ -61,7 +63,7 @@ func TestInspectionAgreesWithTheOtherCommands(t *testing.T) {
 				t.Fatalf("seed %d: %v, but GET says %v", seed, got, ask(m, "get a", now))
 			}
 			kinds[got["kind"].String()]++
-			withHolds += int(oneIf(count > 1))
+			withHolds += int(record.OneIf(count > 1))
 		}
 	}
 	if len(kinds) != 5 || withHolds == 0 {
@@ -70,7 +72,7 @@ func TestInspectionAgreesWithTheOtherCommands(t *testing.T) {
 }
 
 func withManyHolds(holds int) *Machine {
-	m := NewMachine(Config{Chunks: 16})
+	m := NewMachine(capacity.Config{Chunks: 16})
 	apply(m, parse(fmt.Sprint("set k ", holds)), epoch)
 	for i := range holds {
 		apply(m, parse(fmt.Sprint("reserve k ", i, " 1 ", 1+i)), epoch)

@@ -8,6 +8,9 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // jointOf makes a TH.HOLD or a TH.CLOSE of debits, takes and windows.
@@ -23,7 +26,7 @@ func jointOf(kind command.Kind, name string, lifeMs int64, checks ...command.Com
 }
 
 func TestALateCopyOfAJointHoldIsJudgedAsOfItsArrival(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	for _, step := range []struct {
 		arrivalMs, atMs int64
 		line, want      string
@@ -34,7 +37,7 @@ func TestALateCopyOfAJointHoldIsJudgedAsOfItsArrival(t *testing.T) {
 		{0, 1010, "strict get b", `"100"`}, // the copy has extended nothing
 		{1020, 1020, "close r 30000 debit b 5", "[0 [1 95]]"},
 		{31019, 35000, "close r 30000 debit b 5", "[0 [1 95]]"},
-		{31019, 35000, "hold r 1000 debit b 60", "ERR " + textNameTaken},
+		{31019, 35000, "hold r 1000 debit b 60", "ERR " + money.TextNameTaken},
 		{31019, 37000, "close r 30000 debit b 5", command.HeldUp.String()},
 		{31019, 37000, "hold r 9000 window w 1 5 1000", command.HeldUp.String()},
 	} {
@@ -52,7 +55,7 @@ func TestTheLongestReceiptFitsInItsHoldsRecord(t *testing.T) {
 	fromFormat8(t, func(t *testing.T, f format.Number) {
 		for _, check := range []string{"debit k%d %d", "take k%d %d 9223372036854775807 3162240000000", "window k%d %d 9223372036854775807 3162240000000"} {
 			for _, checks := range []int{1, command.MaxChecks} {
-				m := NewMachine(Config{Chunks: 1})
+				m := NewMachine(capacity.Config{Chunks: 1})
 				m.SetFormat(f)
 				recordBytes := func(kind command.Kind, amount int64) int64 {
 					var parts []command.Command
@@ -62,7 +65,7 @@ func TestTheLongestReceiptFitsInItsHoldsRecord(t *testing.T) {
 					if reply := apply(m, jointOf(kind, "r", 1000, parts...), epoch); reply.Code() != 0 {
 						t.Fatal(reply)
 					}
-					return m.table.Usage(spaceOnce).ValueBytes
+					return m.store.Usage(record.SpaceOnce).ValueBytes
 				}
 				if open, closed := recordBytes(command.KindHold, 0), recordBytes(command.KindClose, math.MaxInt64/2); closed > open {
 					t.Errorf("with %d of %q, the hold takes %d bytes and its receipt %d", checks, check, open, closed)
@@ -104,7 +107,7 @@ func TestOpenHoldsAreRaisedAndClosedWhereNothingNewIsTaken(t *testing.T) {
 }
 
 func TestTheLongestLivesOfAJointHoldAndItsReceipt(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1, MaxIDLife: time.Second, MaxHoldLife: time.Minute})
+	m := NewMachine(capacity.Config{Chunks: 1, MaxIDLife: time.Second, MaxHoldLife: time.Minute})
 	for line, want := range map[string]bool{
 		"hold r 60000 debit b 1": true, "hold r 60001 window w 1 5 1000": false,
 		"close r 30000 debit b 1": true, "close r 30001 debit b 1": false,
@@ -114,7 +117,7 @@ func TestTheLongestLivesOfAJointHoldAndItsReceipt(t *testing.T) {
 		}
 	}
 	const want = "ERR KEEP (keep_ms) is longer than this cluster allows: a receipt lives at most 30000 ms (--max-id-life)"
-	if got := newLanes(m.config).do(parse("close r 30001 debit b 1")); got.String() != want || !got.BreaksRule() {
+	if got := newLanes(m.store.Config).do(parse("close r 30001 debit b 1")); got.String() != want || !got.BreaksRule() {
 		t.Errorf("a receipt that is kept too long gets %v", got)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // These tests name the places that a new kind of op is likely to miss.
@@ -38,7 +39,7 @@ func TestEveryOpSaysWhatItWorksOn(t *testing.T) {
 		command.KindTTL, command.KindPTTL, command.KindForget, command.KindInspect, command.KindWatch, command.KindPlan,
 	}
 	for _, op := range clientOps(t) {
-		if (needs[op.Kind] == EntryNothing) != slices.Contains(takeAnyValue, op.Kind) {
+		if (record.Needs[op.Kind] == record.KindNothing) != slices.Contains(takeAnyValue, op.Kind) {
 			t.Errorf("%v must be either in needs, or in this test's list", op.Kind)
 		}
 	}

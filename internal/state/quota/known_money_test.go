@@ -43,7 +43,7 @@ func TestABarrierLooksAtFewHoldsOfADeletedKey(t *testing.T) {
 		apply(m, parse(fmt.Sprint("reserve k ", i, " 1 5")), epoch)
 	}
 	apply(m, parse("multi reserve last h 1 6; del k"), epoch)
-	listed := m.openHolds.count
+	listed := m.store.OpenHolds.Count
 	m.Barrier(at(10))
 	knownbug.Expect(t, "Deleting a key just before very many of its holds end stalls all commands.", `all 20481 holds`, func() error {
 		if lapses, _ := feedOf(t, m); len(lapses) == 1 && listed > holds {

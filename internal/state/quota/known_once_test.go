@@ -8,12 +8,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // Its socket was last empty six seconds ago. An id that was alive then may have been swept away since.
 func TestANewIDFromDeepInALoadersBacklogRuns(t *testing.T) {
 	knownbug.Expect(t, "A loader's `TH.ONCE` is refused if it waits five seconds in its socket.", "got TRYAGAIN", func() error {
-		m, order := NewMachine(Config{Chunks: 1}), onceOf("order", 60_000, parse("incrby k 1"))
+		m, order := NewMachine(capacity.Config{Chunks: 1}), onceOf("order", 60_000, parse("incrby k 1"))
 		order.AddDoubt(6 * time.Second)
 		if got := apply(m, order, at(10_000)).String(); got != "1" {
 			return fmt.Errorf("the first use of an id got %s", got)
@@ -25,7 +26,7 @@ func TestANewIDFromDeepInALoadersBacklogRuns(t *testing.T) {
 // With hashes of four bits, one of a few commands has the first's fingerprint.
 func TestAnIDIsRefusedForEveryOtherCommand(t *testing.T) {
 	defer keyed.Weaken()()
-	m := keyedMachine(Config{Chunks: 1})
+	m := keyedMachine(capacity.Config{Chunks: 1})
 	apply(m, parse("once id 1000 incrby a 7"), epoch)
 	knownbug.Expect(t, "An id that is reused for another command can get the first reply, once in 2⁶³.", "got 7$", func() error {
 		for n := range 1000 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // BenchmarkBarrierAmidLapses times one barrier after gateways have died, so that a second's holds lapse together.
@@ -12,7 +13,7 @@ func BenchmarkBarrierAmidLapses(b *testing.B) {
 	const keys, holds = 2_000_000, 30_000
 	for _, deleted := range []bool{false, true} {
 		b.Run(fmt.Sprint("deleted=", deleted), func(b *testing.B) {
-			m, now, next := NewMachine(Config{Chunks: 1024, OffHeap: true, FeedBytes: 16 << 20}), epoch, 0
+			m, now, next := NewMachine(capacity.Config{Chunks: 1024, OffHeap: true, FeedBytes: 16 << 20}), epoch, 0
 			defer m.Close()
 			run := func(op command.Op, key int) {
 				op.Key = fmt.Appendf(nil, "job:%040d", key%keys)

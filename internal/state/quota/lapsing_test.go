@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 func TestAChargeThatHasLapsedChangesNothing(t *testing.T) {
@@ -15,11 +16,11 @@ func TestAChargeThatHasLapsedChangesNothing(t *testing.T) {
 			if err := c.Validate(); err != nil {
 				t.Fatalf("%v must be valid: %v", c, err)
 			}
-			m := NewMachine(Config{Chunks: 1})
+			m := NewMachine(capacity.Config{Chunks: 1})
 			if reply := apply(m, c, at(1000)); string(reply) != string(command.Lapsed) || len(entries(stateOf(m))) > 0 {
 				t.Errorf("%v got %v when it was late, and left %v", c, reply, entries(stateOf(m)))
 			}
-			if reply := apply(NewMachine(Config{Chunks: 1}), c, at(999)); reply.Code() != 0 {
+			if reply := apply(NewMachine(capacity.Config{Chunks: 1}), c, at(999)); reply.Code() != 0 {
 				t.Errorf("%v got %v in time", c, reply)
 			}
 		}

@@ -6,6 +6,10 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
@@ -25,11 +29,11 @@ func sharing(shareBytes int64, prefixes ...string) *tenant.Set {
 // expectLedgerOfTable compares the ledger with one that is made from the table now.
 func expectLedgerOfTable(t *testing.T, m *Machine) {
 	t.Helper()
-	want := emptyLedger(m.ledger.tenants)
-	for at := m.table.Walk(0, want.countStored); at != 0; at = m.table.Walk(at, want.countStored) {
+	want := store.EmptyLedger(m.store.Census.Ledger.Set)
+	for at := m.store.Table.Walk(0, want.CountStored); at != 0; at = m.store.Table.Walk(at, want.CountStored) {
 	}
-	if want = newLedger(want.tenants, want.used); !slices.Equal(m.ledger.used, want.used) || m.ledger.unused != want.unused {
-		t.Fatalf("the ledger has %v used and %v unused, and the table %v and %v", m.ledger.used, m.ledger.unused, want.used, want.unused)
+	if want = store.NewLedger(want.Set, want.Used); !slices.Equal(m.store.Census.Ledger.Used, want.Used) || m.store.Census.Ledger.Unused != want.Unused {
+		t.Fatalf("the ledger has %v used and %v unused, and the table %v and %v", m.store.Census.Ledger.Used, m.store.Census.Ledger.Unused, want.Used, want.Unused)
 	}
 }
 
@@ -39,12 +43,12 @@ func TestTheTenantsRoomAddsUpToTheMachines(t *testing.T) {
 	everything := sharing(1000, "a", "b", "c", "d", "h", "i", "x", "y")
 	expectSum := func(m *Machine) {
 		expectLedgerOfTable(t, m)
-		var sum Footprint
-		for _, used := range m.ledger.used {
-			sum = sum.plus(used)
+		var sum price.Footprint
+		for _, used := range m.store.Census.Ledger.Used {
+			sum = sum.Plus(used)
 		}
-		want := m.recordsFootprint()
-		if want.MemoryBytes += m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes) - m.unpaidNodeBytes() - m.openHolds.bytes(); sum != want {
+		want := m.store.RecordsFootprint()
+		if want.MemoryBytes += m.store.Usage(record.SpaceHolds).Records*(store.NodeBytes+store.EndingBytes) - m.store.UnpaidNodeBytes() - m.store.OpenHolds.Bytes(); sum != want {
 			t.Fatalf("the tenants have %+v, and the machine %+v", sum, want)
 		}
 	}
@@ -71,7 +75,7 @@ func TestTheTenantsRoomAddsUpToTheMachines(t *testing.T) {
 
 func TestNewTenantsAreCountedWhileTheirKeysChange(t *testing.T) {
 	t.Parallel()
-	w, m := newWorld(1), NewMachine(Config{Chunks: 4})
+	w, m := newWorld(1), NewMachine(capacity.Config{Chunks: 4})
 	churn := func(commands int) {
 		for range commands {
 			key := fmt.Sprint(pick(w, "", string(command.DatabasePrefix(3))), pick(w, "a", "b", "c"), w.IntN(3000))
@@ -87,11 +91,11 @@ func TestNewTenantsAreCountedWhileTheirKeysChange(t *testing.T) {
 	}
 	churn(30_000)
 	for _, tenants := range []*tenant.Set{sharing(1e6, "a"), sharing(1e6, "c", "a1", "b"), nil, sharing(0, "b", "a")} {
-		before, steps := m.ledger.tenants, 0
+		before, steps := m.store.Census.Ledger.Set, 0
 		m.SetTenants(sharing(1, "b2")) // which is given up half-way
 		m.Sweep()
-		for m.SetTenants(tenants); m.ledger.tenants != tenants; steps++ {
-			if churn(500); m.ledger.tenants != before {
+		for m.SetTenants(tenants); m.store.Census.Ledger.Set != tenants; steps++ {
+			if churn(500); m.store.Census.Ledger.Set != before {
 				t.Fatal("the earlier tenants did not stay in force")
 			}
 			m.SetTenants(tenants)
@@ -99,13 +103,13 @@ func TestNewTenantsAreCountedWhileTheirKeysChange(t *testing.T) {
 			expectLedgerOfTable(t, m)
 		}
 		if tenants != nil && steps < 3 {
-			t.Fatalf("%d records were counted in %d steps", m.table.Records(), steps)
+			t.Fatalf("%d records were counted in %d steps", m.store.Records(), steps)
 		}
 		churn(500)
 		expectLedgerOfTable(t, m)
 	}
 	raised := sharing(2e6, "b", "a")
-	if m.SetTenants(raised); m.ledger.tenants != raised {
+	if m.SetTenants(raised); m.store.Census.Ledger.Set != raised {
 		t.Error("a change of shares alone did not take effect at once")
 	}
 	expectLedgerOfTable(t, m)
@@ -113,20 +117,20 @@ func TestNewTenantsAreCountedWhileTheirKeysChange(t *testing.T) {
 
 func TestAPressedTenantsGarbageIsFoundSooner(t *testing.T) {
 	steps := func(shareBytes int64) (count int) {
-		m := NewMachine(Config{Chunks: 4})
+		m := NewMachine(capacity.Config{Chunks: 4})
 		m.SetTenants(sharing(shareBytes, "a"))
 		for i := range 50_000 {
 			apply(m, parse(fmt.Sprint("add other", i, " 1")), epoch)
 		}
 		for i := range 1000 {
-			apply(m, parse(fmt.Sprintf("set a%04d 1 %d", i, 5*oneIf(i < 200))), epoch)
+			apply(m, parse(fmt.Sprintf("set a%04d 1 %d", i, 5*record.OneIf(i < 200))), epoch)
 		}
-		for m.Barrier(at(10)); m.table.Usage(spaceKeys).Records > 50_800; count++ {
+		for m.Barrier(at(10)); m.store.Usage(record.SpaceKeys).Records > 50_800; count++ {
 			m.Sweep()
 		}
 		return count
 	}
-	if pressed, roomy := steps(1000*(keyMemoryBytes+5)), steps(1e6); pressed*4 > roomy {
+	if pressed, roomy := steps(1000*(price.KeyMemoryBytes+5)), steps(1e6); pressed*4 > roomy {
 		t.Errorf("it takes %d steps near the end of a share, and %d far from it", pressed, roomy)
 	}
 }

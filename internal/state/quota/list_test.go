@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 func TestForgettingConflictsWithItsID(t *testing.T) {
@@ -18,7 +19,7 @@ func TestForgettingConflictsWithItsID(t *testing.T) {
 }
 
 func TestListedItemsAreLiveAndCanBeRemoved(t *testing.T) {
-	m := NewMachine(Config{Chunks: 2})
+	m := NewMachine(capacity.Config{Chunks: 2})
 	apply(m, parse("multi mset a:k 10, a:gone 10, b:k 10; reserve a:k open 3 50; reserve a:k over 1 5; reserve a:gone h 1 50; "+
 		"reserve b:k a:h 1 50; del a:gone; once a:live 50 incrby a:n 1; once a:over 5 get k; once b:live 50 get k"), epoch)
 	for of, want := range map[command.Listed]string{command.IDs: `["a:live" 40] 1`, command.Holds: `["a:k" "open" 3 40] [1 10]`} {
@@ -38,7 +39,7 @@ func TestListedItemsAreLiveAndCanBeRemoved(t *testing.T) {
 }
 
 func TestLivesAreLimitedHoweverTheyAreWrapped(t *testing.T) {
-	l := newLanes(Config{Chunks: 1, MaxIDLife: time.Second, MaxHoldLife: time.Minute})
+	l := newLanes(capacity.Config{Chunks: 1, MaxIDLife: time.Second, MaxHoldLife: time.Minute})
 	for line, tooLong := range map[string]bool{
 		"once id 1000 get k": false, "reserve k h 1 60000": false, "set k 1 99999999": false,
 		"once new 1001 get k": true, "reserve k new 1 60001": true, "0#1/0 multi get k; once new 1001 get k": true,
@@ -51,10 +52,10 @@ func TestLivesAreLimitedHoweverTheyAreWrapped(t *testing.T) {
 }
 
 func TestTheAdvanceOfALongKeyIsListedWithoutItsCounterOrItsPeriods(t *testing.T) {
-	m, key := NewMachine(Config{Chunks: 1}), fmt.Sprintf("%0300d", 0)
+	m, key := NewMachine(capacity.Config{Chunks: 1}), fmt.Sprintf("%0300d", 0)
 	for _, line := range []string{"plan set p 9 0 1000", "set " + key + " 5", "hold h 1000 spend 12 " + key + "=p", "del " + key + " books", "del " + key} {
 		apply(m, parse(line), epoch)
-		m = restore(t, m.config, snapshot(m))
+		m = restore(t, m.store.Config, snapshot(m))
 	}
 	m.Barrier(at(1))
 	_, items := m.List(command.Listing{Of: command.Holds, Count: 100}, at(1))

@@ -7,11 +7,14 @@ import (
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // withOpenHolds spreads so many over some counters. Each has an end of its own.
 func withOpenHolds(holds, counters int) *Machine {
-	m := NewMachine(Config{Chunks: 1024, OffHeap: true, FeedBytes: 1 << 10, MaxMemoryBytes: 8 << 30})
+	m := NewMachine(capacity.Config{Chunks: 1024, OffHeap: true, FeedBytes: 1 << 10, MaxMemoryBytes: 8 << 30})
 	for i := range counters {
 		apply(m, command.Op{Kind: command.KindSet, Key: benchKey(i), N: 1e12}.Append(nil), epoch)
 	}
@@ -29,27 +32,27 @@ func TestALoadEntersManyHoldsInTheOrderOfTheirEnds(t *testing.T) {
 	const holds, counters = 6400, 2
 	live := withOpenHolds(holds, counters)
 	defer live.Close()
-	loaded := restore(t, live.config, snapshot(live))
+	loaded := restore(t, live.store.Config, snapshot(live))
 	defer loaded.Close()
-	if !slices.Equal(slices.Collect(live.openHolds.from(ending{})), slices.Collect(loaded.openHolds.from(ending{}))) {
+	if !slices.Equal(slices.Collect(live.store.OpenHolds.From(store.Ending{})), slices.Collect(loaded.store.OpenHolds.From(store.Ending{}))) {
 		t.Error("the endings differ")
 	}
-	if blocks := len(loaded.openHolds.blocks); blocks != holds/(blockEndings/2) {
+	if blocks := len(loaded.store.OpenHolds.Blocks); blocks != holds/(store.BlockEndings/2) {
 		t.Errorf("the endings were split into %d blocks", blocks)
 	}
 	for i := range counters {
-		var c cell
-		loaded.table.Hash(&loaded.partKey, spaceKeys, benchKey(i))
-		loaded.fetch(&c, &loaded.partKey)
-		var last *node
+		var c record.Cell
+		loaded.store.Hash(&loaded.store.PartKey, record.SpaceKeys, benchKey(i))
+		loaded.txn.Fetch(&c, &loaded.store.PartKey)
+		var last *store.Node
 		leaps := 0
-		for n := range loaded.deadlines.after(c.holds.root, 0) {
-			if uintptr(unsafe.Pointer(n))-uintptr(unsafe.Pointer(last)) != uintptr(nodeBytes) {
+		for n := range loaded.store.Deadlines.After(c.Holds.Root, 0) {
+			if uintptr(unsafe.Pointer(n))-uintptr(unsafe.Pointer(last)) != uintptr(store.NodeBytes) {
 				leaps++
 			}
 			last = n
 		}
-		if count := loaded.deadlines.count(c.holds.root); count != holds/counters || leaps > holds/counters/10 {
+		if count := loaded.store.Deadlines.Count(c.Holds.Root); count != holds/counters || leaps > holds/counters/10 {
 			t.Errorf("a tree has %d holds, of which %d do not follow the one before in memory", count, leaps)
 		}
 		get, halfLapsed := command.Op{Kind: command.KindGet, Key: benchKey(i)}.Append(nil), epoch+1e5*command.Second+holds/2*1000
@@ -66,7 +69,7 @@ func BenchmarkLoadHolds(b *testing.B) {
 			saved := snapshot(m)
 			m.Close()
 			for b.Loop() {
-				restore(b, m.config, saved).Close()
+				restore(b, m.store.Config, saved).Close()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*holds), "ns/hold")
 		})

@@ -7,12 +7,17 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 func TestALateCloseCountsOnceForAsLongAsItsLimitRemembers(t *testing.T) {
 	for _, days := range []int64{2, 200, 9000} {
-		m, periodMs := NewMachine(worldConfig), 2*days*24*hourMs
+		m, periodMs := NewMachine(worldConfig), 2*days*24*books.HourMs
 		apply(m, parse(fmt.Sprint("hold h 1000 slide s 40 100 ", periodMs)), epoch)
 		m.Barrier(at(periodMs / 2))
 		sweepAll(m)
@@ -56,7 +61,7 @@ func TestEveryRaiseGoesBackToItsOwnStep(t *testing.T) {
 func TestAHoldIsRefusedUnlessAllItsRaisesFit(t *testing.T) {
 	for checks := 1; checks <= command.MaxChecks; checks++ {
 		for _, windows := range []int{0, 1, (checks + 1) / 2, checks} {
-			for _, keyBytes := range []int{2, min(mostDrawsBytes/checks-budgetHeadBytes, 255), 300} {
+			for _, keyBytes := range []int{2, min(record.MostDrawsBytes/checks-record.BudgetHeadBytes, 255), 300} {
 				var all []string
 				for i := range checks {
 					if all = append(all, fmt.Sprintf("debit %0*d 0", keyBytes, i)); i < windows {
@@ -65,13 +70,13 @@ func TestAHoldIsRefusedUnlessAllItsRaisesFit(t *testing.T) {
 				}
 				m, list := NewMachine(worldConfig), strings.Join(all, ", ")
 				hold := parse("hold h 9000 " + list)
-				var order drawOrder
-				order.arrange(m.keyspace, slices.Collect(hold.Ops()))
+				var order money.DrawOrder
+				order.Arrange(m.store, slices.Collect(hold.Ops()))
 				want := windows == 0 || checks <= 16
-				if admits(m, hold) != want || admits(m, groupOf(command.KindMulti, parse("get k"), hold)) != want || want && windows > 0 && order.raisesBytes < len(raises{}) {
-					t.Errorf("%d checks with %d sliding windows have %d bytes for raises; admitted: %v", checks, windows, order.raisesBytes, admits(m, hold))
+				if admits(m, hold) != want || admits(m, groupOf(command.KindMulti, parse("get k"), hold)) != want || want && windows > 0 && order.RaisesBytes < len(record.Raises{}) {
+					t.Errorf("%d checks with %d sliding windows have %d bytes for raises; admitted: %v", checks, windows, order.RaisesBytes, admits(m, hold))
 				}
-				if d := decide(m.NewAdmission(0, 1), m, hold, new(Allotment), epoch); !want && !d.Refusal.BreaksRule() {
+				if d := decide(m.NewAdmission(0, 1), m, hold, new(room.Allotment), epoch); !want && !d.Refusal.BreaksRule() {
 					t.Errorf("%v would fail the commands that a connection has joined to it", d.Refusal)
 				}
 				if !admits(m, parse("close h 30000 "+list)) {
@@ -85,7 +90,7 @@ func TestAHoldIsRefusedUnlessAllItsRaisesFit(t *testing.T) {
 func TestAHoldOfAnyShapeFitsItsRecordAndWhatWasCountedForIt(t *testing.T) {
 	for checks := 1; checks <= command.MaxChecks; checks++ {
 		for _, windows := range []int{1, (checks + 1) / 2, checks} {
-			for _, other := range []string{"debit %02d 0", "take %02d 1 9 900", fmt.Sprint("debit %0", min(mostDrawsBytes/checks-budgetHeadBytes, 255), "d 0"), "debit %0300d 0"} {
+			for _, other := range []string{"debit %02d 0", "take %02d 1 9 900", fmt.Sprint("debit %0", min(record.MostDrawsBytes/checks-record.BudgetHeadBytes, 255), "d 0"), "debit %0300d 0"} {
 				var all []string
 				for i := range checks {
 					if all = append(all, fmt.Sprintf(other, i)); i < windows {
@@ -95,8 +100,8 @@ func TestAHoldOfAnyShapeFitsItsRecordAndWhatWasCountedForIt(t *testing.T) {
 				m, name := NewMachine(worldConfig), strings.Repeat("h", command.MaxKeyBytes)
 				hold := parse("hold " + name + " 9000 " + strings.Join(all, ", "))
 				apply(m, hold, epoch)
-				used := m.table.Usage(spaceOnce)
-				counted := onceGrowth(hold.Decoded().Parts).SnapshotBytes
+				used := m.store.Usage(record.SpaceOnce)
+				counted := price.OnceGrowth(hold.Decoded().Parts).SnapshotBytes
 				if bytes := used.NameBytes + used.ValueBytes; used.Records != 1 || bytes > table.MaxEntryBytes || bytes > counted {
 					t.Fatalf("%d windows among %d checks like %.20q take %+v, and count for %d", windows, checks, other, used, counted)
 				}

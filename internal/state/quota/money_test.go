@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // auditor keeps a customer's own record of its money, from nothing but commands and their replies.
@@ -75,7 +76,7 @@ func (a *auditor) books() (used int64, paidBy [2]int64, drawn int64) {
 	for _, p := range a.periods {
 		a.require(p[4] <= auditedAllowance, "a period has given more than its allowance: %v", p)
 		used, paidBy[0], paidBy[1] = used+p[3], paidBy[0]+p[5], paidBy[1]+p[6]
-		drawn += p[4] * oneIf(command.Time(0).PlusMs(p[1]) > at(a.w.nowMs))
+		drawn += p[4] * record.OneIf(command.Time(0).PlusMs(p[1]) > at(a.w.nowMs))
 	}
 	return used, paidBy, drawn
 }
@@ -110,7 +111,7 @@ func (a *auditor) hold(name string, n, lifeMs int64) {
 	}
 	for i, share := range spent.Shares {
 		// An allowance comes before the balance, and an overdraft after it.
-		own := min(max(share-call.share[i]-left[i]*oneIf(i == 0), 0), max(a.balance[i], 0))
+		own := min(max(share-call.share[i]-left[i]*record.OneIf(i == 0), 0), max(a.balance[i], 0))
 		call.share[i], call.own[i], a.balance[i] = share, call.own[i]+own, a.balance[i]-own
 	}
 	call.endMs, a.calls[name] = max(call.endMs, a.w.nowMs+lifeMs), call
@@ -185,7 +186,7 @@ func (a *auditor) manage(i int, n, lifeMs int64) {
 		}
 	case 5:
 		a.do("debit", key, n)
-		a.balance[i] -= n * oneIf(n <= a.balance[i])
+		a.balance[i] -= n * record.OneIf(n <= a.balance[i])
 	case 6:
 		name := fmt.Sprint("r", len(a.log))
 		if a.do("reserve", key, name, n, lifeMs); n <= a.balance[i] {

@@ -3,6 +3,10 @@ package quota
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // floodHolds opens holds that each end at a time of their own, until the machine is full.
@@ -17,7 +21,7 @@ func floodHolds(m *Machine) {
 }
 
 func TestTheRoomOfAFloodOfHoldsComesBack(t *testing.T) {
-	m := NewMachine(Config{Chunks: 4, MaxMemoryBytes: 16 << 20})
+	m := NewMachine(capacity.Config{Chunks: 4, MaxMemoryBytes: 16 << 20})
 	apply(m, parse("multi set polite 5; reserve polite h 1 999999; set flood 5"), epoch)
 	floodHolds(m)
 	apply(m, parse("del flood"), epoch)
@@ -35,13 +39,13 @@ func TestTheRoomOfAFloodOfHoldsComesBack(t *testing.T) {
 
 // The table never gives memory back, so holds must use what keys have left.
 func TestHoldsReuseTheMemoryOfKeys(t *testing.T) {
-	m := NewMachine(Config{Chunks: 4, MaxMemoryBytes: 64 << 20, OffHeap: true})
+	m := NewMachine(capacity.Config{Chunks: 4, MaxMemoryBytes: 64 << 20, OffHeap: true})
 	defer m.Close()
 	apply(m, parse("set flood 5"), epoch)
 	floodHolds(m)
-	records := m.table.Usage(spaceHolds)
-	if least := records.NameBytes + records.ValueBytes + records.Records*nodeBytes; m.table.ResidentBytes() < least {
-		t.Errorf("the holds take %d bytes, and only %d are in the table's pages", least, m.table.ResidentBytes())
+	records := m.store.Usage(record.SpaceHolds)
+	if least := records.NameBytes + records.ValueBytes + records.Records*store.NodeBytes; m.store.Table.ResidentBytes() < least {
+		t.Errorf("the holds take %d bytes, and only %d are in the table's pages", least, m.store.Table.ResidentBytes())
 	}
 }
 
@@ -49,7 +53,7 @@ func TestHoldsReuseTheMemoryOfKeys(t *testing.T) {
 // admits keys into all other room. One that has not must find that room too, with no time to spare.
 func TestAFewLastingHoldsDoNotPinTheRoomOfAFlood(t *testing.T) {
 	for _, oneIn := range []int{2, 200} {
-		p := newPair(t, Config{Chunks: 16, MaxMemoryBytes: 8 << 20})
+		p := newPair(t, capacity.Config{Chunks: 16, MaxMemoryBytes: 8 << 20})
 		var lasting []string
 		for i := 0; p.follower.Fullness() < 0.9; i++ {
 			hold := fmt.Sprintf("b%d h%d", i/oneIn%1000, i)

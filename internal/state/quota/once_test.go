@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // Two tries of one order both arrive within the id's life. One runs at once. The other is held
@@ -19,12 +22,12 @@ func TestATryThatIsHeldUpNeverChargesAgain(t *testing.T) {
 	for _, arrivalMs := range []int64{-3000, 0, 3000, ttlMs - 1} {
 		for turnMs := max(0, arrivalMs); turnMs < 3*ttlMs; turnMs += 500 {
 			for _, stampMs := range []int64{arrivalMs, turnMs} {
-				m := NewMachine(Config{Chunks: 1})
+				m := NewMachine(capacity.Config{Chunks: 1})
 				apply(m, parse("add k 100"), at(0))
 				first := apply(m, order(0), at(0)).String()
 				m.Barrier(at(turnMs))
 				m.SweepAll()
-				m = restore(t, Config{Chunks: 1}, snapshot(m))
+				m = restore(t, capacity.Config{Chunks: 1}, snapshot(m))
 
 				want := first
 				if turnMs-arrivalMs >= 5000 {
@@ -57,7 +60,7 @@ func TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters(t *testing.T) {
 		{9000, 5 * time.Second, command.HeldUp.String()},
 		{900_000, 65537 * time.Millisecond, command.HeldUp.String()},
 	} {
-		m, order := NewMachine(Config{Chunks: 1}), onceOf("order", 1000, parse("incrby k 1"))
+		m, order := NewMachine(capacity.Config{Chunks: 1}), onceOf("order", 1000, parse("incrby k 1"))
 		apply(m, order, at(0))
 		order.AddDoubt(c.doubt)
 		if got := apply(m, order, at(c.arrivalMs)).String(); got != c.want {
@@ -67,7 +70,7 @@ func TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters(t *testing.T) {
 }
 
 func TestAnIDServesAgainAtItsEnd(t *testing.T) {
-	m, order := NewMachine(Config{Chunks: 1}), onceOf("order", 100, parse("add k 1"))
+	m, order := NewMachine(capacity.Config{Chunks: 1}), onceOf("order", 100, parse("add k 1"))
 	for _, ms := range []int64{0, 99, 100} {
 		apply(m, order, at(ms))
 	}
@@ -79,7 +82,7 @@ func TestAnIDServesAgainAtItsEnd(t *testing.T) {
 func TestWhatIsHeldUpChangesNothing(t *testing.T) {
 	hold := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 30, TTLMs: 60_000}.Append(nil)
 	for _, c := range []command.Command{hold, groupOf(command.KindMulti, parse("add k 1"), onceOf("order", 1000, parse("debit k 30")))} {
-		m := NewMachine(Config{Chunks: 1})
+		m := NewMachine(capacity.Config{Chunks: 1})
 		apply(m, parse("add k 100"), at(0))
 		m.Barrier(at(5000))
 		got := apply(m, c, at(0)).String()
@@ -93,7 +96,7 @@ func TestAStrandedReserveDoesNotRunAmongOtherChecks(t *testing.T) {
 	debit := command.Op{Kind: command.KindDebit, Key: []byte("k"), N: 1}
 	reserve := command.Op{Kind: command.KindReserve, Key: []byte("j"), Hold: []byte("h"), N: 60, TTLMs: 60_000}
 	for heldUp, second := range map[bool]command.Op{true: reserve, false: debit} {
-		m := NewMachine(Config{Chunks: 1})
+		m := NewMachine(capacity.Config{Chunks: 1})
 		m.Barrier(at(7000))
 		all := second.Append(debit.Append(command.AppendGroup(nil, command.KindAll, 2)))
 		if reply := apply(m, all, at(0)); reply.IsHeldUp() != heldUp {
@@ -105,7 +108,7 @@ func TestAStrandedReserveDoesNotRunAmongOtherChecks(t *testing.T) {
 func TestALateReserveTakesNothing(t *testing.T) {
 	plain := parse("reserve k h 30 1000")
 	for _, reserve := range []command.Command{plain, onceOf("h", 1000, plain)} {
-		m := NewMachine(Config{Chunks: 1})
+		m := NewMachine(capacity.Config{Chunks: 1})
 		for _, c := range []command.Command{parse("add k 100"), reserve, parse("settle k h 10"), reserve} {
 			apply(m, c, at(0))
 		}
@@ -120,12 +123,12 @@ func TestALateReserveTakesNothing(t *testing.T) {
 
 func TestTheCommitOfARepeatRestsOnItsIDAlone(t *testing.T) {
 	for meanwhile, stands := range map[string]bool{"debit budget 1": true, "forget id": false} {
-		m, d, once := NewMachine(Config{Chunks: 1}), NewDraft(), parse("once id 999999 debit budget 1")
+		m, d, once := NewMachine(capacity.Config{Chunks: 1}), draft.New(), parse("once id 999999 debit budget 1")
 		apply(m, parse("set budget 10"), epoch)
 		apply(m, once, epoch)
 		d.Begin(m.Store(), at(100))
-		d.Load(m.Store(), ReadsOf(once), 0)
-		d.Start(ReadsOf(once), 0)
+		d.Load(m.Store(), eval.ReadsOf(once), 0)
+		d.Start(eval.ReadsOf(once), 0)
 		commit, _ := d.Commit(nil, once, d.Apply(nil, once))
 		apply(m, parse(meanwhile), at(50))
 		if reply := apply(m, commit, at(100)); reply.NeedsRunner() == stands {

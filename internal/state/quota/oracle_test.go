@@ -7,37 +7,39 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 // plainPool is a counter with holds, done the obvious way.
 type plainPool struct {
 	balance int64
-	holds   map[int]hold
+	holds   map[int]record.Hold
 	// settled has the time at which each name can be used again, by the agreed clock.
 	settled map[int]command.Time
 }
 
 func (p *plainPool) lapse(now command.Time) {
 	for name, h := range p.holds {
-		if h.deadline <= now {
-			p.balance += h.amount
+		if h.Deadline <= now {
+			p.balance += h.Amount
 			delete(p.holds, name)
 		}
 	}
 }
 
-func (p *plainPool) reserve(name int, h hold) (granted bool) {
-	if first, open := p.holds[name]; open || p.balance < h.amount {
-		return open && h.amount <= first.amount
+func (p *plainPool) reserve(name int, h record.Hold) (granted bool) {
+	if first, open := p.holds[name]; open || p.balance < h.Amount {
+		return open && h.Amount <= first.Amount
 	}
-	p.balance, p.holds[name] = p.balance-h.amount, h
+	p.balance, p.holds[name] = p.balance-h.Amount, h
 	return true
 }
 
 func (p *plainPool) settle(name int, actual int64, now, clock command.Time) (found bool) {
 	h, found := p.holds[name]
 	if delete(p.holds, name); found {
-		p.balance, p.settled[name] = p.balance+h.amount-actual, now+10*command.Second
+		p.balance, p.settled[name] = p.balance+h.Amount-actual, now+10*command.Second
 	} else if p.settled[name] <= clock {
 		p.settled[name] = now + 10*command.Second
 	}
@@ -47,7 +49,7 @@ func (p *plainPool) settle(name int, actual int64, now, clock command.Time) (fou
 func TestHoldsAgainstAPlainMap(t *testing.T) {
 	t.Parallel()
 	random, m := rand.New(rand.NewPCG(1, 2)), NewMachine(worldConfig)
-	pool, now, most := plainPool{balance: 20_000, holds: map[int]hold{}, settled: map[int]command.Time{}}, epoch, 0
+	pool, now, most := plainPool{balance: 20_000, holds: map[int]record.Hold{}, settled: map[int]command.Time{}}, epoch, 0
 	apply(m, parse("set k 20000"), now)
 	for i := range 20_000 {
 		now += command.Time(random.IntN(2)) * command.Millisecond
@@ -59,14 +61,14 @@ func TestHoldsAgainstAPlainMap(t *testing.T) {
 		var line string
 		var yes, closed bool
 		if random.IntN(4) > 0 {
-			line, closed = fmt.Sprint("reserve k ", name, n, ttlMs), pool.settled[name] > m.clock
-			yes = !closed && pool.reserve(name, hold{deadline: now.PlusMs(ttlMs), amount: n})
+			line, closed = fmt.Sprint("reserve k ", name, n, ttlMs), pool.settled[name] > m.store.Clock
+			yes = !closed && pool.reserve(name, record.Hold{Deadline: now.PlusMs(ttlMs), Amount: n})
 		} else {
-			line, yes = fmt.Sprint("settle k ", name, n%3), pool.settle(name, n%3, now, m.clock)
+			line, yes = fmt.Sprint("settle k ", name, n%3), pool.settle(name, n%3, now, m.store.Clock)
 		}
-		want := fmt.Sprint([]int64{oneIf(yes), pool.balance})
+		want := fmt.Sprint([]int64{record.OneIf(yes), pool.balance})
 		if closed {
-			want = appendClosedHold(nil).String()
+			want = txn.AppendClosedHold(nil).String()
 		}
 		if got := apply(m, parse(line), now).String(); got != want {
 			t.Fatalf("step %d: %s gave %s, want %s", i, line, got, want)
@@ -103,7 +105,7 @@ func (b *plainBucket) take(n int64, elapsed command.Time) []int64 {
 	} else if cost.Cmp(b.burst) <= 0 {
 		retryAfterMs = b.msUntil(cost)
 	}
-	return []int64{oneIf(granted), floor(b.tokens), retryAfterMs, b.msUntil(b.burst)}
+	return []int64{record.OneIf(granted), floor(b.tokens), retryAfterMs, b.msUntil(b.burst)}
 }
 
 func (b *plainBucket) msUntil(tokens *big.Rat) int64 {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -19,12 +21,12 @@ type parent struct {
 }
 
 func newParent(t *testing.T) *parent {
-	return &parent{NewMachine(Config{Chunks: 4}), t, command.NewSessionID(epoch, 1)}
+	return &parent{NewMachine(capacity.Config{Chunks: 4}), t, command.NewSessionID(epoch, 1)}
 }
 
 func (p *parent) pass(verbs ...slot.Verb) {
 	for _, verb := range verbs {
-		o := p.place.ownership
+		o := p.store.Place.Ownership
 		next, err := o.After(slot.Step{Verb: verb, Version: o.VersionOrZero() + 2, Child: slot.Child{Ranges: slot.Set{slot.Part(1, 2)}}})
 		if err != nil {
 			p.t.Fatal(err)
@@ -106,20 +108,20 @@ func TestFrozenKeysAreKeptAndReleasedOnesFreed(t *testing.T) {
 	expectRecords := func(m *Machine, keys, holds int64) {
 		t.Helper()
 		sweepAll(m)
-		if got := []int64{m.Keys(), m.table.Usage(spaceHolds).Records, m.table.Usage(spaceOnce).Records}; !slices.Equal(got, []int64{keys, holds, 200}) || m.Shedding() {
+		if got := []int64{m.Keys(), m.store.Usage(record.SpaceHolds).Records, m.store.Usage(record.SpaceOnce).Records}; !slices.Equal(got, []int64{keys, holds, 200}) || m.Shedding() {
 			t.Errorf("it has %d keys, holds and ids", got)
 		}
 	}
 	p.cede()
 	expectRecords(p.Machine, 202, 4)
-	expectRecords(restore(t, p.config, snapshot(p.Machine)), 202, 4)
+	expectRecords(restore(t, p.store.Config, snapshot(p.Machine)), 202, 4)
 	if _, listed := p.Scan(0, 1000); len(listed) == 0 || slices.ContainsFunc(listed, func(key []byte) bool { return slices.Contains(key, 'a') }) {
 		t.Errorf("it lists %s", listed)
 	}
 
 	p.pass(slot.VerbRelease)
 	unswept := snapshot(p.Machine)
-	expectRecords(restore(t, p.config, unswept), 101, 2)
+	expectRecords(restore(t, p.store.Config, unswept), 101, 2)
 	if expectRecords(p.Machine, 101, 2); !slices.Equal(digests(t, unswept), digests(t, stateOf(p.Machine))) {
 		t.Error("a replica that has swept differs from one that has not")
 	}

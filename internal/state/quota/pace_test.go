@@ -8,6 +8,10 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -36,10 +40,10 @@ type pair struct {
 	t        *testing.T
 	follower *Machine
 	// mostAlive is the most records that the proposer has held.
-	mostAlive Footprint
+	mostAlive price.Footprint
 }
 
-func newPair(t *testing.T, config Config) *pair {
+func newPair(t *testing.T, config capacity.Config) *pair {
 	p := &pair{lanes: newLanes(config), t: t, follower: NewMachine(config)}
 	p.run(parse("set pool 1"))
 	return p
@@ -52,14 +56,14 @@ func (p *pair) run(c command.Command) bool {
 		return false
 	}
 	apply(p.follower, c, p.now)
-	p.mostAlive = p.mostAlive.atLeast(p.m.recordsFootprint())
-	limits := p.m.limits
+	p.mostAlive = p.mostAlive.AtLeast(p.m.store.RecordsFootprint())
+	limits := p.m.store.Limits
 	// This is stricter than MaxFootprint, of which the records and the sessions could each use the other's part.
-	mostRecords := p.mostAlive.atLeast(limits.records).plus(limits.records.over(shortestLap))
-	if size := p.follower.recordsFootprint(); !size.within(mostRecords) {
+	mostRecords := p.mostAlive.AtLeast(limits.Records).Plus(limits.Records.Over(capacity.ShortestLap))
+	if size := p.follower.store.RecordsFootprint(); !size.Within(mostRecords) {
 		p.t.Fatalf("the follower's records take %+v, and may take %+v", size, mostRecords)
 	}
-	if size, most := p.follower.sessions.Footprint, limits.sessions; !size.within(most) {
+	if size, most := p.follower.sessions.Footprint, limits.Sessions; !size.Within(most) {
 		p.t.Fatalf("the follower's sessions take %+v, and may take %+v", size, most)
 	}
 	return true
@@ -77,7 +81,7 @@ func TestApplyingReclaimsAsFastAsCommandsAdd(t *testing.T) {
 		for _, lasting := range []float64{0, 0.5, 0.97} {
 			t.Run(fmt.Sprint(name, " beside ", lasting), func(t *testing.T) {
 				t.Parallel()
-				p := newPair(t, Config{Chunks: 16, MaxMemoryBytes: 512 << 10, MaxSnapshotBytes: 400 << 10, SessionHorizon: time.Millisecond})
+				p := newPair(t, capacity.Config{Chunks: 16, MaxMemoryBytes: 512 << 10, MaxSnapshotBytes: 400 << 10, SessionHorizon: time.Millisecond})
 				for i := 0; p.m.Fullness() < lasting; i++ {
 					p.run(parse(fmt.Sprintf("set lasting%d 1", i)))
 				}
@@ -86,7 +90,7 @@ func TestApplyingReclaimsAsFastAsCommandsAdd(t *testing.T) {
 						admitted++
 					} else {
 						if name == "ids" {
-							p.now += idGrace // until then a barrier frees nothing
+							p.now += record.IdGrace // until then a barrier frees nothing
 						}
 						p.passBarrier()
 					}
@@ -98,12 +102,12 @@ func TestApplyingReclaimsAsFastAsCommandsAdd(t *testing.T) {
 
 // A follower that is as good as empty touches little memory, however much its bound allows.
 func TestGarbageStaysInProportionToWhatIsAlive(t *testing.T) {
-	p := newPair(t, Config{Chunks: 16, MaxMemoryBytes: 2 << 20})
+	p := newPair(t, capacity.Config{Chunks: 16, MaxMemoryBytes: 2 << 20})
 	for i := range 30_000 {
 		if p.run(shortLived["windows"](i, p.now)); i%1000 == 0 {
 			p.passBarrier()
 		}
-		if size := p.follower.recordsFootprint(); i > 1000 && !size.within(p.mostAlive.times(3)) {
+		if size := p.follower.store.RecordsFootprint(); i > 1000 && !size.Within(p.mostAlive.Times(3)) {
 			t.Fatalf("the follower holds %+v, and no more than %+v was ever alive", size, p.mostAlive)
 		}
 	}
@@ -111,7 +115,7 @@ func TestGarbageStaysInProportionToWhatIsAlive(t *testing.T) {
 
 // The nodes of lapsed holds are outside the table, and keys must get their room too.
 func TestKeysTakeTheRoomOfLapsedHolds(t *testing.T) {
-	p := newPair(t, Config{Chunks: 16, MaxMemoryBytes: 4 << 20})
+	p := newPair(t, capacity.Config{Chunks: 16, MaxMemoryBytes: 4 << 20})
 	for i := 0; p.run(shortLived["lapsed holds"](i, p.now)); i++ {
 	}
 	p.passBarrier()
@@ -120,7 +124,7 @@ func TestKeysTakeTheRoomOfLapsedHolds(t *testing.T) {
 }
 
 func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
-	m := NewMachine(Config{Chunks: 16, SessionHorizon: time.Millisecond})
+	m := NewMachine(capacity.Config{Chunks: 16, SessionHorizon: time.Millisecond})
 	apply(m, parse("set pool 1"), epoch)
 	empty := m.Footprint()
 	for _, name := range []string{"windows", "removed keys", "ids", "dropped holds", "lapsed holds", "sessions"} {
@@ -132,7 +136,7 @@ func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
 	for _, line := range []string{"reserve pool left 0 100000", "del pool", "set pool 1"} { // after the last Sweep
 		apply(m, parse(line), at(1))
 	}
-	m.Barrier(at(5) + idGrace)
+	m.Barrier(at(5) + record.IdGrace)
 	if m.SweepAll(); m.Footprint() != empty {
 		t.Errorf("it holds %+v, and held %+v before", m.Footprint(), empty)
 	}
@@ -143,7 +147,7 @@ func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
 func TestRecordsThatDodgeTheSweeperStayInsideTheBound(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	config := Config{Chunks: 16, MaxMemoryBytes: 4 << 20, MaxSnapshotBytes: 4 << 20}
+	config := capacity.Config{Chunks: 16, MaxMemoryBytes: 4 << 20, MaxSnapshotBytes: 4 << 20}
 	proposer, busy, now := NewMachine(config), NewMachine(config), epoch
 	run := func(text string, args ...any) (admitted bool) {
 		c := parse(fmt.Sprintf(text, args...))
@@ -158,19 +162,19 @@ func TestRecordsThatDodgeTheSweeperStayInsideTheBound(t *testing.T) {
 	}
 	for lasting, full := 0, false; !full; {
 		now += 10 * command.Millisecond
-		proposer.clock, busy.clock = now-command.Millisecond, now-command.Millisecond
+		proposer.store.Clock, busy.store.Clock = now-command.Millisecond, now-command.Millisecond
 		proposer.SweepAll()
 		var next []string
-		at := busy.sweeper.records.cursor
-		busy.table.Sweep(at, longPageRecords, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
+		at := busy.sweeper.Records.Cursor
+		busy.store.Table.Sweep(at, store.LongPageRecords, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
 		for _, name := range next {
 			if strings.HasPrefix(name, "brief") {
 				run("window %s 1 5 1", name)
 			}
 		}
-		for ; busy.sweeper.records.cursor == at && !full; lasting++ {
+		for ; busy.sweeper.Records.Cursor == at && !full; lasting++ {
 			full = !run("set lasting%d 1", lasting)
-			if size := busy.Footprint(); !size.within(config.MaxFootprint()) {
+			if size := busy.Footprint(); !size.Within(config.MaxFootprint()) {
 				t.Fatalf("it holds %+v", size)
 			}
 		}

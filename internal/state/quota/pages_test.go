@@ -8,17 +8,23 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
-func listIn(d *Draft, key []byte) (list *collection.Collection, expiresMs int64) {
-	if kind, _, expiresMs := d.Get(key); kind == EntryList {
+func listIn(d *draft.Draft, key []byte) (list *collection.Collection, expiresMs int64) {
+	if kind, _, expiresMs := d.Get(key); kind == record.KindList {
 		return collection.Open(collection.Names, d.Pages(key)), expiresMs
 	}
 	return collection.Open(collection.Names, nil), 0
 }
 
-func startOn(d *Draft, m *Machine, stamp command.Time, key []byte) *Draft {
-	reads := Reads{{Kind: command.KindExpectKey, Key: key}}
+func startOn(d *draft.Draft, m *Machine, stamp command.Time, key []byte) *draft.Draft {
+	reads := eval.Reads{{Kind: command.KindExpectKey, Key: key}}
 	d.Begin(m.Store(), stamp)
 	d.Load(m.Store(), reads, 0)
 	d.Start(reads, 0)
@@ -26,12 +32,12 @@ func startOn(d *Draft, m *Machine, stamp command.Time, key []byte) *Draft {
 }
 
 // editList does to a key what one command of a script might.
-func (w *world) editList(d *Draft, key []byte) {
+func (w *world) editList(d *draft.Draft, key []byte) {
 	switch w.IntN(12) {
 	case 0:
 		d.Delete(key)
 	case 1:
-		d.Put(key, EntryString, []byte("text"), 0)
+		d.Put(key, record.KindString, []byte("text"), 0)
 	case 2:
 		d.Apply(nil, command.Op{Kind: command.KindExpire, Key: key, TTLMs: w.ttlMs()}.Append(nil))
 	default:
@@ -42,7 +48,7 @@ func (w *world) editList(d *Draft, key []byte) {
 			edit.With = append(edit.With, collection.Entry{Name: make([]byte, pick(w, 10, 1000, 2000))})
 		}
 		list.Apply(edit)
-		d.PutCollection(key, EntryList, list.Pages(), expiresMs)
+		d.PutCollection(key, record.KindList, list.Pages(), expiresMs)
 	}
 }
 
@@ -50,15 +56,15 @@ func (w *world) editList(d *Draft, key []byte) {
 type foldedChanges []map[string][]byte
 
 func (f foldedChanges) fold(m *Machine) state {
-	changes := m.TakeChanges()
-	changes.listCopied(len(f))
-	for _, block := range changes.Blocks {
+	taken := m.TakeChanges()
+	taken.ListCopied(len(f))
+	for _, block := range taken.Blocks {
 		for len(block) > 0 {
-			chunk, name, value, rest := CutChange(block)
+			chunk, name, value, rest := changes.Cut(block)
 			f[chunk][string(name)], block = value, rest
 		}
 	}
-	chunks, filter := make([][]byte, len(f)), FilterForState(m.Moment())
+	chunks, filter := make([][]byte, len(f)), entry.FilterForState(m.Moment())
 	for i, entries := range f {
 		for name, value := range entries {
 			before := len(chunks[i])
@@ -76,7 +82,7 @@ func TestPagesGoWithTheirHeads(t *testing.T) {
 	t.Parallel()
 	tenants, mostPages := sharing(1000, "a", "b"), 0
 	for seed := range uint64(30) {
-		w, m, d, files := newWorld(seed), NewMachine(worldConfig), NewDraft(), foldedChanges{{}, {}, {}, {}}
+		w, m, d, files := newWorld(seed), NewMachine(worldConfig), draft.New(), foldedChanges{{}, {}, {}, {}}
 		m.SetTenants(tenants)
 		for range 150 {
 			if w.event().applyTo(m); w.IntN(3) == 0 {
@@ -88,15 +94,15 @@ func TestPagesGoWithTheirHeads(t *testing.T) {
 				w.editList(d, key)
 			}
 			commit, fits := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
-			changed, before, most := m.ChangedBytes(), m.Footprint(), int64(MaxAddedBytes(commit.Decoded()))
+			changed, before, most := m.ChangedBytes(), m.Footprint(), int64(price.MaxAddedBytes(commit.Decoded()))
 			if _, err := commit.ValidTouches(nil); err != nil || !fits || apply(m, commit, stamp).NeedsRunner() {
 				t.Fatalf("seed %d: a commit of %d bytes failed: %v", seed, len(commit), err)
 			}
-			if grown := m.Footprint().minus(before); m.ChangedBytes()-changed > most || !grown.within(Footprint{most, most}) {
+			if grown := m.Footprint().Minus(before); m.ChangedBytes()-changed > most || !grown.Within(price.Footprint{MemoryBytes: most, SnapshotBytes: most}) {
 				t.Fatalf("seed %d: it added %+v and %d bytes of changes, and may add %d", seed, grown, m.ChangedBytes()-changed, most)
 			}
 			want, _ := listIn(d, key)
-			if got, _ := listIn(startOn(NewDraft(), m, stamp, key), key); !bytes.Equal(collection.Join(got.Pages()), collection.Join(want.Pages())) {
+			if got, _ := listIn(startOn(draft.New(), m, stamp, key), key); !bytes.Equal(collection.Join(got.Pages()), collection.Join(want.Pages())) {
 				t.Fatalf("seed %d: the machine has %d elements, and the draft had %d", seed, got.Len(), want.Len())
 			}
 			switch mostPages = max(mostPages, len(want.Pages())); w.IntN(10) {
@@ -117,8 +123,8 @@ func TestPagesGoWithTheirHeads(t *testing.T) {
 		for _, key := range "ab" {
 			apply(m, command.Op{Kind: command.KindDel, Key: []byte{byte(key)}}.Append(nil), w.stamp())
 		}
-		if sweepAll(m); m.opaque != (Footprint{}) {
-			t.Fatalf("seed %d: deleted collections still take %+v", seed, m.opaque)
+		if sweepAll(m); m.store.Census.Opaque != (price.Footprint{}) {
+			t.Fatalf("seed %d: deleted collections still take %+v", seed, m.store.Census.Opaque)
 		}
 	}
 	if mostPages < 10 {
@@ -128,19 +134,19 @@ func TestPagesGoWithTheirHeads(t *testing.T) {
 
 func putOnePage(m *Machine) {
 	key := []byte("a")
-	d := startOn(NewDraft(), m, epoch, key)
-	d.PutCollection(key, EntryList, []*collection.Page{{Data: make([]byte, 1000)}}, 0)
+	d := startOn(draft.New(), m, epoch, key)
+	d.PutCollection(key, record.KindList, []*collection.Page{{Data: make([]byte, 1000)}}, 0)
 	commit, _ := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
 	apply(m, commit, epoch)
 }
 
 // A state that is being fetched has its keys from an earlier moment than its pages.
 func TestAPageThatIsNewerThanItsHeadIsSpared(t *testing.T) {
-	m, owners := NewMachine(worldConfig), NewOwners()
+	m, owners := NewMachine(worldConfig), entry.NewOwners()
 	owners.Filter(snapshot(m).at, 1)
 	putOnePage(m)
 	later := snapshot(m)
-	name, value, _ := CutEntry(slices.Concat(later.chunks[worldConfig.Chunks:]...))
+	name, value, _ := entry.Cut(slices.Concat(later.chunks[worldConfig.Chunks:]...))
 	if owners.Filter(later.at, 2).Append(nil, name, value) == nil {
 		t.Error("it was dropped")
 	}

@@ -8,6 +8,10 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // A command inside MULTI never takes the short cut, so it serves as the oracle.
@@ -15,11 +19,11 @@ func TestShortCutAgreesWithGeneralPath(t *testing.T) {
 	key := []byte("k")
 	edges := []int64{math.MinInt64, -5, -1, 0, 1, 5, 6, math.MaxInt64}
 	run := func(balance int64, c command.Command, stamp command.Time) (reply command.Reply, state []byte) {
-		m := NewMachine(Config{Chunks: 1})
+		m := NewMachine(capacity.Config{Chunks: 1})
 		m.Apply([]command.Command{command.Op{Kind: command.KindSet, Key: key, N: balance}.Append(nil)}, epoch, nil)
 		m.Apply([]command.Command{c}, stamp, func(_ int, r command.Reply) { reply = slices.Clone(r) })
-		m.table.Hash(&m.partKey, spaceKeys, key)
-		return reply, m.table.Get(&m.partKey)
+		m.store.Hash(&m.store.PartKey, record.SpaceKeys, key)
+		return reply, m.store.Get(&m.store.PartKey)
 	}
 	for _, kind := range []command.Kind{command.KindAdd, command.KindDebit} {
 		for _, balance := range edges {
@@ -65,18 +69,18 @@ func (w *world) nearlyPlain() (line string, isCharge bool) {
 
 // tracesOnKeys describes all that commands have done to keys since the last call.
 func tracesOnKeys(m *Machine) string {
-	text := fmt.Sprintln(m.writes.sum, m.feedSize(), m.feed.SavedBytes(), tallied(m.config.Usage))
+	text := fmt.Sprintln(m.store.Writes.Sum, m.store.FeedSize(), m.store.Feed.SavedBytes(), tallied(m.store.Config.Usage))
 	for _, key := range []string{"a:c", "a:d", "b:c", "b:d", "a:t", "a:w"} {
-		v := m.valueOf([]byte(key))
-		if v.holds.root = 0; v.deadline() > m.clock {
+		v := m.store.ValueOf([]byte(key))
+		if v.Holds.Root = 0; v.Deadline() > m.store.Clock {
 			text += fmt.Sprintln(key, v)
 		}
 	}
 	for _, block := range m.TakeChanges().Blocks {
 		for len(block) > 0 {
-			chunk, name, value, rest := CutChange(block)
-			if block = rest; name[0] == byte(spaceKeys) {
-				text += fmt.Sprintf("%d %x\n", chunk, FilterForChanges(m.Moment()).Append(nil, name, value))
+			chunk, name, value, rest := changes.Cut(block)
+			if block = rest; name[0] == byte(record.SpaceKeys) {
+				text += fmt.Sprintf("%d %x\n", chunk, entry.FilterForChanges(m.Moment()).Append(nil, name, value))
 			}
 		}
 	}
@@ -86,7 +90,7 @@ func tracesOnKeys(m *Machine) string {
 func TestShortCutsLeaveWhatTheGeneralPathLeaves(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
-		config := Config{Chunks: 2, FeedBytes: 1 << 20, Usage: meterOf("a", "b")}
+		config := capacity.Config{Chunks: 2, FeedBytes: 1 << 20, Usage: meterOf("a", "b")}
 		short := NewMachine(config)
 		config.Usage = meterOf("a", "b")
 		w, general, now := newWorld(seed), NewMachine(config), epoch

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 const dayMs = 86_400_000
@@ -32,12 +33,12 @@ func TestACountCarriesOverToANewRate(t *testing.T) {
 		"a shorter window":       {{0, windowOf(50, 1000, dayMs), "[1 "}, {0, windowOf(1, 10, 1000), "[0 0 1000 1000]"}, {1000, windowOf(1, 10, 1000), "[1 9 "}},
 		"the same, among checks": {{0, windowOf(50, 1000, dayMs), "[1 "}, {0, groupOf(command.KindAll, windowOf(1, 10, 1000)), "[0 "}, {1000, windowOf(1, 10, 1000), "[1 9 "}},
 	} {
-		m := NewMachine(Config{Chunks: 1})
+		m := NewMachine(capacity.Config{Chunks: 1})
 		for i, s := range steps {
 			if got := apply(m, s.command, at(s.ms)).String(); !strings.HasPrefix(got, s.want) {
 				t.Errorf("%s, step %d: got %s, want %s", name, i, got, s.want)
 			}
-			m = restore(t, Config{Chunks: 1}, snapshot(m))
+			m = restore(t, capacity.Config{Chunks: 1}, snapshot(m))
 		}
 	}
 }
@@ -52,7 +53,7 @@ func TestChecksOnOneKeyMustAgreeOnItsRate(t *testing.T) {
 		{windowOf(1, 20, 1000), windowOf(1, 10, 1000), false},
 		{takeOf(1, 10), takeOf(2, 10), false},
 	} {
-		m, all := NewMachine(Config{Chunks: 1}), groupOf(command.KindAll, c.first, c.second)
+		m, all := NewMachine(capacity.Config{Chunks: 1}), groupOf(command.KindAll, c.first, c.second)
 		reply := apply(m, all, epoch)
 		if charged := apply(m, parse("exists k"), epoch).String() == "1"; (reply.Code() == command.CodeErr) != c.refused || charged == c.refused {
 			t.Errorf("%v got %v; it charged: %v", all, reply, charged)
@@ -80,19 +81,19 @@ func TestALoweredRateLocksNobodyOut(t *testing.T) {
 		"refunded in part":       {{0, take(7, low, command.FlagRefund), "[1 0 "}, {0, take(1, high, 0), "[1 506 "}},
 		"refunded in full":       {{0, take(600, low, command.FlagRefund), "[1 10 0 0]"}, {0, parse("exists k"), "0"}},
 	} {
-		m := NewMachine(Config{Chunks: 1})
+		m := NewMachine(capacity.Config{Chunks: 1})
 		apply(m, take(500, high, 0), at(0))
 		for i, s := range steps {
 			if got := apply(m, s.command, at(s.ms)).String(); !strings.HasPrefix(got, s.want) {
 				t.Errorf("%s, step %d: got %s, want %s", name, i, got, s.want)
 			}
-			m = restore(t, Config{Chunks: 1}, snapshot(m))
+			m = restore(t, capacity.Config{Chunks: 1}, snapshot(m))
 		}
 	}
 }
 
 func TestChecksThatFailAdoptNoPeriod(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	apply(m, windowOf(20, 20, dayMs), at(0))
 	for range 2 {
 		apply(m, parse("th.add huge 9223372036854775807"), at(0))

@@ -15,6 +15,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // Run this only on the source of a release: the point of a recording is that the release made it.
@@ -73,7 +76,7 @@ func TestReleasedFormatsKeepTheirMeanings(t *testing.T) {
 			for i, c := range r.Commands {
 				if len(c) == 0 {
 					m.Barrier(epoch + r.Stamps[i])
-					sums = append(sums, m.writes.atBarrier.Sum)
+					sums = append(sums, m.store.Writes.AtBarrier.Sum)
 				} else if got := apply(m, c, epoch+r.Stamps[i]); !slices.Equal(got, r.Replies[i]) {
 					t.Fatalf("format %d, history %d, step %d: %v gives %v, and gave %v", f, n, i, c, got, r.Replies[i])
 				}
@@ -110,7 +113,7 @@ func recordHistories(t *testing.T, f format.Number) {
 	for seed := range uint64(200) {
 		all = append(all, recordHistory(t, f, seed))
 	}
-	for seed := range uint64(500 * oneIf(f >= format.Eight)) {
+	for seed := range uint64(500 * record.OneIf(f >= format.Eight)) {
 		all = append(all, recordHistory(t, f, firstSeedWithPlans+seed))
 	}
 	file, err := os.Create(recordingsPath(f))
@@ -145,7 +148,7 @@ func recordHistory(t *testing.T, f format.Number, seed uint64) (r recording) {
 		}
 		r.Commands, r.Stamps, r.Replies = append(r.Commands, e.command), append(r.Stamps, e.stamp-epoch), append(r.Replies, e.applyTo(m))
 		if e.command == nil {
-			r.WriteSums = append(r.WriteSums, m.writes.atBarrier.Sum)
+			r.WriteSums = append(r.WriteSums, m.store.Writes.AtBarrier.Sum)
 		}
 	}
 	r.Digests, r.Scanned = digests(t, snapshot(m)), scanned(m)
@@ -161,7 +164,7 @@ func (w *world) perhapsOpaque(m *Machine, e event) command.Command {
 	if w.IntN(2) == 0 {
 		return putting(m, e.stamp, string(key), make([]byte, 1+w.IntN(1<<w.IntN(13))), 0)
 	}
-	d := startOn(NewDraft(), m, e.stamp, key)
+	d := startOn(draft.New(), m, e.stamp, key)
 	w.editList(d, key)
 	commit, _ := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
 	return commit
@@ -174,9 +177,9 @@ func (w *world) perhapsConditional(m *Machine, c command.Command, stamp command.
 		return c
 	}
 	var conditions claim.Conditions
-	records := slices.DeleteFunc(m.finder.Find(nil, c, stamp), func(f found) bool { return f.unnumbered })
+	records := slices.DeleteFunc(m.finder.Find(nil, c, stamp), func(f room.Found) bool { return f.Unnumbered })
 	for i, f := range records {
-		conditions.Rely(i, int64(f.paidBytes)+oneIf(w.IntN(4*len(records)) == 0))
+		conditions.Rely(i, int64(f.PaidBytes)+record.OneIf(w.IntN(4*len(records)) == 0))
 	}
 	if w.IntN(8) == 0 {
 		conditions.Before = w.stamp()

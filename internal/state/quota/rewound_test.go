@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 func TestARewoundWindowCountsOnce(t *testing.T) {
@@ -23,13 +26,13 @@ func TestARewoundWindowCountsOnce(t *testing.T) {
 		"a grant counts all day":        {1, hour, 2 * hour, []step{{hour, 9, "[1 0 0 82800000]"}, {3 * hour, 1, "[0 0 75600000 75600000]"}}},
 		"with most of a day left":       {10, 20_000, 23 * hour, []step{{22 * hour, 1, "[0 0 3600000 3600000]"}}},
 	} {
-		e := Entry{Kind: EntryWindow, Key: []byte("k"), Amount: c.used, Deadline: at(midnight + c.ends)}
-		e.Deadline = markRewound(e.Deadline, at(midnight+c.takenAt))
-		e.Deadline = markRewound(e.Deadline, at(midnight+c.ends-1)) // a second restore changes nothing
-		config := Config{Chunks: 1}
+		e := entry.Entry{Kind: record.KindWindow, Key: []byte("k"), Amount: c.used, Deadline: at(midnight + c.ends)}
+		e.Deadline = record.MarkRewound(e.Deadline, at(midnight+c.takenAt))
+		e.Deadline = record.MarkRewound(e.Deadline, at(midnight+c.ends-1)) // a second restore changes nothing
+		config := capacity.Config{Chunks: 1}
 		chunks := make([][]byte, config.SavedChunks())
 		chunks[0] = e.Append(nil)
-		m := restore(t, config, state{Moment{Clock: at(midnight + c.takenAt)}, chunks})
+		m := restore(t, config, state{entry.Moment{Clock: at(midnight + c.takenAt)}, chunks})
 		for _, step := range c.steps {
 			if got := apply(m, windowOf(step.n, 10, dayMs), at(midnight+step.at)).String(); got != step.want {
 				t.Errorf("%s: at %d ms, %d got %s, want %s", name, step.at, step.n, got, step.want)

@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 var seeds = flag.Int("seeds", 12_000, "how many random cases the property tests try")
@@ -19,7 +22,7 @@ type busyReplica struct {
 	t     *testing.T
 	w     *world
 	disk  []map[string][]byte
-	at    Moment
+	at    entry.Moment
 	since []event // the last cut
 
 	restarts int
@@ -35,35 +38,35 @@ func newBusyReplica(t *testing.T, w *world) *busyReplica {
 
 func (r *busyReplica) cut() {
 	r.at, r.since = r.Moment(), nil
-	changes := r.TakeChanges()
-	if spareBytes, intact := changes.listCopied(len(r.disk)); spareBytes < 0 || !intact {
+	taken := r.TakeChanges()
+	if spareBytes, intact := taken.ListCopied(len(r.disk)); spareBytes < 0 || !intact {
 		panic("the copied outcomes are damaged, or larger than they were counted")
 	}
-	acknowledged, filter := NewAcknowledged(r.at), FilterForChanges(r.at)
-	for _, block := range changes.Blocks {
+	acknowledged, filter := entry.NewAcknowledged(r.at), entry.FilterForChanges(r.at)
+	for _, block := range taken.Blocks {
 		for len(block) > 0 {
 			var name, value []byte
-			_, name, value, block = CutChange(block)
+			_, name, value, block = changes.Cut(block)
 			acknowledged.Note(name, value)
 		}
 	}
-	for _, block := range changes.Blocks {
+	for _, block := range taken.Blocks {
 		for len(block) > 0 {
-			chunk, name, value, rest := CutChange(block)
+			chunk, name, value, rest := changes.Cut(block)
 			if block = rest; !acknowledged.Has(name) {
 				r.disk[chunk][string(name)] = filter.Append(nil, name, value)
 			}
 		}
 	}
-	r.Recycle(changes)
+	r.Recycle(taken)
 }
 
 // read passes the disk through a filter, and may leave it as that leaves it.
-func (r *busyReplica) read(filter *Filter, merge bool) state {
+func (r *busyReplica) read(filter *entry.Filter, merge bool) state {
 	s := state{r.at, make([][]byte, len(r.disk))}
 	for chunk, saved := range r.disk {
 		for _, key := range slices.Sorted(maps.Keys(saved)) {
-			name, value, _ := CutEntry(saved[key])
+			name, value, _ := entry.Cut(saved[key])
 			left := filter.Append(nil, name, value)
 			if s.chunks[chunk] = append(s.chunks[chunk], left...); merge && left == nil {
 				delete(saved, key)
@@ -77,7 +80,7 @@ func (r *busyReplica) read(filter *Filter, merge bool) state {
 
 func (r *busyReplica) restart() {
 	r.restarts++
-	r.Machine = restore(r.t, worldConfig, r.read(FilterForChunks(r.at), false))
+	r.Machine = restore(r.t, worldConfig, r.read(entry.FilterForChunks(r.at), false))
 	for _, e := range r.since {
 		e.applyTo(r.Machine)
 	}
@@ -94,7 +97,7 @@ func TestCleanupIsInvisible(t *testing.T) {
 			if want, got := e.applyTo(still), e.applyTo(busy.Machine); !bytes.Equal(want, got) {
 				t.Fatalf("seed %d: %v gave %v, and %v on a replica that never cleans up", seed, e.command, got, want)
 			}
-			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(MaxChangeBytes(e.command.Decoded())) {
+			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(price.MaxChangeBytes(e.command.Decoded())) {
 				t.Fatalf("seed %d: %v made %d bytes of changes", seed, e.command, added)
 			}
 			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(itemizedAsIfLarge(e.command)) {
@@ -102,7 +105,7 @@ func TestCleanupIsInvisible(t *testing.T) {
 			}
 			if busy.since = append(busy.since, e); e.command == nil && w.IntN(2) == 0 || w.IntN(40) == 0 {
 				busy.cut()
-				want, got := stateOf(still), busy.read(FilterForState(busy.at), w.IntN(3) == 0)
+				want, got := stateOf(still), busy.read(entry.FilterForState(busy.at), w.IntN(3) == 0)
 				if !slices.Equal(digests(t, got), digests(t, want)) {
 					t.Fatalf("seed %d: saved %v\nbut the state at the cut was %v", seed, entries(got), entries(want))
 				}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // TestScripts tells the commands' meaning as stories. Each line of a "run" is
@@ -19,7 +20,7 @@ import (
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			s := script{Machine: NewMachine(Config{Chunks: 1}), t: t, stamp: epoch}
+			s := script{Machine: NewMachine(capacity.Config{Chunks: 1}), t: t, stamp: epoch}
 			for line := range strings.Lines(d.Input) {
 				s.run(strings.TrimSpace(line))
 			}
@@ -45,7 +46,7 @@ func (s *script) run(line string) {
 	case "format":
 		s.SetFormat(format.Number(number(rest)))
 	case "reload":
-		s.Machine = restore(s.t, s.config, snapshot(s.Machine))
+		s.Machine = restore(s.t, s.store.Config, snapshot(s.Machine))
 	case "books":
 		_, items := s.List(command.Listing{Of: command.Books, Prefix: []byte(rest), Count: 100}, s.stamp)
 		for _, item := range items {

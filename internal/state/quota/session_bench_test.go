@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // BenchmarkNumbersOutOfOrder has an edge deal its numbers to five replicas, so many at a time, whose batches are unequally late.
@@ -13,7 +14,7 @@ func BenchmarkNumbersOutOfOrder(b *testing.B) {
 	const replicas, perRound, lagRounds = 5, 320, 3
 	for _, turn := range []uint64{1, 32} {
 		b.Run(fmt.Sprint("turn=", turn), func(b *testing.B) {
-			m := NewMachine(Config{Chunks: 16})
+			m := NewMachine(capacity.Config{Chunks: 16})
 			defer m.Close()
 			cmd, n := parse("add k 1"), command.Numbering{Session: command.NewSessionID(epoch, 1)}
 			var log []byte

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // chainer sends the commands of one session through a proposer's admission.
@@ -18,7 +19,7 @@ type chainer struct {
 }
 
 func newChainer(t *testing.T) *chainer {
-	l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
+	l := newLanes(capacity.Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
 	l.m.SetFormat(format.Eight)
 	return &chainer{lanes: l, t: t, id: command.NewSessionID(l.now, 1)}
 }

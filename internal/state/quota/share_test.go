@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // fleet is some clients of one owner, each with a session.
@@ -45,7 +47,7 @@ func (f *fleet) work() (refused int) {
 func (l *lanes) pass(d time.Duration) {
 	l.now += command.Time(d)
 	l.m.Barrier(l.now)
-	for range l.m.config.Chunks {
+	for range l.m.store.Config.Chunks {
 		l.m.Sweep()
 	}
 }
@@ -64,11 +66,11 @@ func (l *lanes) fillShare(id command.SessionID) (number uint64) {
 // The mission's fleet under the default bounds, with both at a tenth.
 func TestAFleetCanRestartBesideASpenderWhoTookItsShare(t *testing.T) {
 	const clients = 4000
-	l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 3036 << 20 / 10, MaxSnapshotBytes: 2400 << 20 / 10})
+	l := newLanes(capacity.Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 3036 << 20 / 10, MaxSnapshotBytes: 2400 << 20 / 10})
 	for life := range 2 {
 		f := &fleet{lanes: l, owner: command.OwnerOf("gateway")}
 		refused := f.start(clients)
-		for range pageNumbers + 4 {
+		for range price.PageNumbers + 4 {
 			refused += f.work()
 			l.pass(time.Second)
 		}
@@ -80,7 +82,7 @@ func TestAFleetCanRestartBesideASpenderWhoTookItsShare(t *testing.T) {
 }
 
 func TestAnOwnerBeyondItsShareCannotKeepItsSessions(t *testing.T) {
-	l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 1 << 30})
+	l := newLanes(capacity.Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 1 << 30})
 	id := command.OwnerOf("spender").NewSessionID(l.now, 1)
 	last := l.fillShare(id)
 	lastCommand := numbered(longReply(2, 0), id, last, 0)

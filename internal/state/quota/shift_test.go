@@ -11,13 +11,15 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 const day = dayMs * command.Millisecond
 
-func eachEntry(t testing.TB, s state, each func(*Entry)) {
+func eachEntry(t testing.TB, s state, each func(*entry.Entry)) {
 	t.Helper()
-	if err := ReadEntries(slices.Concat(s.chunks...), func(e *Entry) error { each(e); return nil }); err != nil {
+	if err := entry.Read(slices.Concat(s.chunks...), func(e *entry.Entry) error { each(e); return nil }); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -25,13 +27,13 @@ func eachEntry(t testing.TB, s state, each func(*Entry)) {
 // shifted does what a restore does.
 func shifted(t testing.TB, s state, by command.Time) state {
 	t.Helper()
-	shift := Shift{By: by, Clock: s.at.Clock, LastWrite: s.at.Clock}
-	eachEntry(t, s, func(e *Entry) { shift.LastWrite = max(shift.LastWrite, e.Time) })
+	shift := entry.Shift{By: by, Clock: s.at.Clock, LastWrite: s.at.Clock}
+	eachEntry(t, s, func(e *entry.Entry) { shift.LastWrite = max(shift.LastWrite, e.Time) })
 	moved := state{s.at, make([][]byte, len(s.chunks))}
 	moved.at.Clock += by
 	for i, chunk := range s.chunks {
 		before := bytes.Clone(chunk)
-		err := ReadEntries(chunk, func(e *Entry) error {
+		err := entry.Read(chunk, func(e *entry.Entry) error {
 			kept, err := shift.Apply(e)
 			if kept {
 				moved.chunks[i] = e.Append(moved.chunks[i])
@@ -52,9 +54,9 @@ func hasTimeOfTheWorlds(b []byte) bool {
 		signed, _ := binary.Varint(b[at:])
 		var word [8]byte
 		copy(word[:], b[at:])
-		for _, n := range []command.Time{command.Time(unsigned), command.Time(signed), command.Time(le.Uint64(word[:]))} {
+		for _, n := range []command.Time{command.Time(unsigned), command.Time(signed), command.Time(record.Le.Uint64(word[:]))} {
 			for _, unit := range []command.Time{1, command.Millisecond} {
-				if n >= (epoch-command.Second)/unit && n < (epoch+2*markLife)/unit {
+				if n >= (epoch-command.Second)/unit && n < (epoch+2*record.MarkLife)/unit {
 					return true
 				}
 			}
@@ -64,10 +66,10 @@ func hasTimeOfTheWorlds(b []byte) bool {
 }
 
 // keepsDates reports that an entry may have times which a shift must leave.
-func keepsDates(e *Entry, by command.Time) bool {
-	record := e.remembered()
-	return record.contents(command.TypeBooks) != nil || e.Kind == EntryOnce && e.Deadline == command.Never ||
-		by > 0 && record.isOpenHold() // on a window
+func keepsDates(e *entry.Entry, by command.Time) bool {
+	held := e.Remembered()
+	return held.Contents(command.TypeBooks) != nil || e.Kind == record.KindOnce && e.Deadline == command.Never ||
+		by > 0 && held.IsOpenHold() // on a window
 }
 
 func TestAShiftedStateLoadsAndHasNoOldTime(t *testing.T) {
@@ -81,7 +83,7 @@ func TestAShiftedStateLoadsAndHasNoOldTime(t *testing.T) {
 		saved := stateOf(m)
 		for _, by := range []command.Time{-400 * day, -2 * command.Millisecond, 2 * command.Millisecond, 400 * day} {
 			moved := shifted(t, saved, by)
-			eachEntry(t, moved, func(e *Entry) {
+			eachEntry(t, moved, func(e *entry.Entry) {
 				if max(by, -by) > day && !keepsDates(e, by) && hasTimeOfTheWorlds(e.Append(nil)) {
 					t.Fatalf("seed %d: a shift by %d has left a time in %+v", seed, by, *e)
 				}
@@ -91,19 +93,6 @@ func TestAShiftedStateLoadsAndHasNoOldTime(t *testing.T) {
 				t.Fatalf("seed %d: after a shift by %d it has %v\nwant %v", seed, by, got, want)
 			}
 		}
-	}
-}
-
-func TestAShiftKnowsEveryKindOfEntryAndNoOther(t *testing.T) {
-	shift := Shift{By: command.Second}
-	for kind := range EntryKind(255) {
-		_, err := shift.Apply(&Entry{Kind: kind, Key: []byte{0}, Reply: command.AppendOK(nil)})
-		if known := kind.String() != "unknown"; known != (err == nil) {
-			t.Errorf("kind %d (%[1]v): %v", kind, err)
-		}
-	}
-	if _, err := shift.Apply(&Entry{Kind: EntryOnce, Reply: []byte{200}}); err == nil {
-		t.Error("a record of an unknown type was moved")
 	}
 }
 
@@ -168,7 +157,7 @@ func TestAPeriodThatComesRoundAgainHasOneAllowanceAndOneRow(t *testing.T) {
 	spend(100, at(4), "[1 0 10 ")
 	spend(100, at(5)+day, "[1 0 70 ")
 	var rows []int64
-	eachEntry(t, stateOf(m), func(e *Entry) {
+	eachEntry(t, stateOf(m), func(e *entry.Entry) {
 		for _, used := range e.Periods {
 			rows = append(rows, used)
 		}
@@ -181,7 +170,7 @@ func TestAPeriodThatComesRoundAgainHasOneAllowanceAndOneRow(t *testing.T) {
 // Another group is later restored from a newer backup of the time that was ahead.
 func TestARewoundPlanYieldsToLaterChangesAndToNoEarlierOne(t *testing.T) {
 	versionIn := func(s state) (version uint64) {
-		eachEntry(t, s, func(e *Entry) { version = max(version, e.Fingerprint) })
+		eachEntry(t, s, func(e *entry.Entry) { version = max(version, e.Fingerprint) })
 		return version
 	}
 	set := func(m *Machine, when command.Time) state {

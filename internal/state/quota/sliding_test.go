@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 func slideOf(n, limit, periodMs int64) command.Command {
@@ -40,12 +42,12 @@ func TestSlidingWindowStories(t *testing.T) {
 		"inspected": {{0, slide(6), "[1 4 0 1700]"}, {800, slide(1), "[1 3 0 1700]"}, {1700, parse("type k"), "sliding"},
 			{1700, parse("inspect k").Strict(), `["kind" "sliding" "ttl_ms" 800 "used" 1]`}},
 	} {
-		m := NewMachine(Config{Chunks: 1})
+		m := NewMachine(capacity.Config{Chunks: 1})
 		for i, s := range steps {
 			if got := apply(m, s.command, at(s.ms)).String(); got != s.want {
 				t.Errorf("%s, step %d: got %s, want %s", name, i, got, s.want)
 			}
-			m = restore(t, Config{Chunks: 1}, snapshot(m))
+			m = restore(t, capacity.Config{Chunks: 1}, snapshot(m))
 		}
 	}
 }
@@ -57,13 +59,13 @@ func TestASlidingWindowAgainstATrueLog(t *testing.T) {
 		n  int64
 	}
 	for seed := range uint64(200) {
-		random, m := rand.New(rand.NewPCG(seed, 0)), NewMachine(Config{Chunks: 1})
+		random, m := rand.New(rand.NewPCG(seed, 0)), NewMachine(capacity.Config{Chunks: 1})
 		limit, periodMs := 40+random.Int64N(1<<random.IntN(62)), 1+random.Int64N(1<<random.IntN(30))
 		period, now := command.Time(periodMs)*command.Millisecond, epoch
 		var log []grant
 		within := func(span command.Time) (sum int64) {
 			for _, g := range log {
-				sum += g.n * oneIf(g.at >= now-span)
+				sum += g.n * record.OneIf(g.at >= now-span)
 			}
 			return sum
 		}
@@ -84,7 +86,7 @@ func TestASlidingWindowAgainstATrueLog(t *testing.T) {
 			}
 			for _, early := range []int64{0, 1} {
 				if got[0] == 0 && got[2] > early {
-					retried := apply(restore(t, Config{Chunks: 1}, snapshot(m)), slideOf(n, limit, periodMs), now.PlusMs(got[2]-early))
+					retried := apply(restore(t, capacity.Config{Chunks: 1}, snapshot(m)), slideOf(n, limit, periodMs), now.PlusMs(got[2]-early))
 					if granted := retried.String()[1] == '1'; granted != (early == 0) {
 						t.Fatalf("seed %d: after %v, a retry that is %d ms early gets %v", seed, got, early, retried)
 					}

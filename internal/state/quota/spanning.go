@@ -3,7 +3,8 @@ package quota
 import (
 	"bytes"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -12,15 +13,15 @@ import (
 
 // SpanningHolds is Scan for the names of the joint holds that have not been closed, and may have keys in several slots.
 func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (next uint64, names [][]byte) {
-	var noLimits drawOrder
-	noLimits.arrange(m.keyspace, nil)
+	var noLimits money.DrawOrder
+	noLimits.Arrange(m.store, nil)
 	next = m.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
-		if space != spaceOnce {
+		if space != record.SpaceOnce {
 			return 0
 		}
 		// A record has only a hash of its limits' keys, which may be anywhere.
-		record := decodeRemembered(b)
-		if !record.isOpenHold() || record.end()+lapsedLife <= m.clock || record.fingerprint == noLimits.hash && m.budgetsShareASlot(record, store) {
+		held := record.DecodeRemembered(b)
+		if !held.IsOpenHold() || held.End()+record.LapsedLife <= m.store.Clock || held.Fingerprint == noLimits.Hash && m.budgetsShareASlot(held, store) {
 			return 0
 		}
 		names = append(names, bytes.Clone(name))
@@ -29,15 +30,15 @@ func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (ne
 	return next, names
 }
 
-func (ks *Machine) budgetsShareASlot(record remembered, store *slot.Store) bool {
+func (ks *Machine) budgetsShareASlot(held record.Remembered, store *slot.Store) bool {
 	found := slot.Any
-	var b budgetDraw
-	for left, rest := record.draws(); left > 0; left-- {
-		b, rest = cutBudgetDraw(rest)
-		if b == nil || ks.keyOfDraw(b) == nil {
+	var b record.BudgetDraw
+	for left, rest := held.Draws(); left > 0; left-- {
+		b, rest = record.CutBudgetDraw(rest)
+		if b == nil || ks.store.KeyOfDraw(b) == nil {
 			return false
 		}
-		found = found.With(store.OfKey(ks.keyOfDraw(b)))
+		found = found.With(store.OfKey(ks.store.KeyOfDraw(b)))
 	}
 	return found != slot.Crossed
 }
@@ -46,40 +47,14 @@ func (ks *Machine) budgetsShareASlot(record remembered, store *slot.Store) bool 
 func (m *Machine) UnclosedHolds(names [][]byte) (open, lapsed [][]byte) {
 	var key table.Key
 	for _, name := range names {
-		m.table.Hash(&key, spaceOnce, name)
-		switch record := decodeRemembered(m.table.Get(&key)); {
-		case !record.isOpenHold():
-		case record.end() > m.clock:
+		m.store.Hash(&key, record.SpaceOnce, name)
+		switch record := record.DecodeRemembered(m.store.Get(&key)); {
+		case !record.IsOpenHold():
+		case record.End() > m.store.Clock:
 			open = append(open, name)
 		default:
 			lapsed = append(lapsed, name)
 		}
 	}
 	return open, lapsed
-}
-
-// holdsElsewhere reports the record of a joint hold that was open at a split, on the side which has not got its keys. No close comes there.
-func (ks *keyspace) holdsElsewhere(record remembered) bool {
-	for b := range record.openBudgets {
-		if key := b.spelledKey(); key != nil {
-			return !ks.serves(key)
-		}
-	}
-	return false
-}
-
-// ownRecord returns a name's record, or none if that holds only keys which a split has released. Until then they may yet go to another child.
-func (ks *keyspace) ownRecord(name *table.Key) remembered {
-	record := decodeRemembered(ks.table.Get(name))
-	if ks.place.kept.slots == nil || ks.format < format.Nine {
-		return record
-	}
-	left := record
-	for b := range record.openBudgets {
-		if key := b.spelledKey(); key == nil || !ks.place.kept.lacks(spaceKeys, key) {
-			return record
-		}
-		left = remembered{}
-	}
-	return left
 }

@@ -9,6 +9,11 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // parseSpend reads "n key[=plan] ... [upto|force]".
@@ -98,7 +103,7 @@ func BenchmarkSpend(b *testing.B) {
 		"allowance": "spend 1 K=pro", "promotion, allowance and prepaid": "spend 1 K:promo K=pro K:b",
 	} {
 		b.Run(name, func(b *testing.B) {
-			m := NewMachine(Config{Chunks: 256, OffHeap: true, MaxMemoryBytes: 1 << 30})
+			m := NewMachine(capacity.Config{Chunks: 256, OffHeap: true, MaxMemoryBytes: 1 << 30})
 			defer m.Close()
 			apply(m, parse("plan set pro 1000000000 0 month1"), epoch)
 			commands := make([]command.Command, customers)
@@ -189,10 +194,10 @@ func TestAPeriodIsKeptUntilThreeMoreHaveEnded(t *testing.T) {
 	for ms := int64(0); ms < 100; ms += 10 {
 		apply(m, parse("spend 1 b=p"), at(ms))
 	}
-	if m.Barrier(at(129)); len(listedPeriods(m)) != 1+keptPeriods {
+	if m.Barrier(at(129)); len(listedPeriods(m)) != 1+books.KeptPeriods {
 		t.Errorf("the books have %v", listedPeriods(m))
 	}
-	m.Barrier(at(100+10*hoursInAnyMonth) + idGrace)
+	m.Barrier(at(100+10*books.HoursInAnyMonth) + record.IdGrace)
 	if sweepAll(m); m.Footprint() != empty {
 		t.Errorf("books that are not used still take room: %v", entries(stateOf(m)))
 	}
@@ -273,7 +278,7 @@ func TestSpendsWithAlteredBytes(t *testing.T) {
 				continue
 			}
 			valid++
-			if reply := apply(m, c, w.stamp()); !reply.Valid() || len(reply) > maxReplyBytes(unnumbered(c).Decoded().Parts) {
+			if reply := apply(m, c, w.stamp()); !reply.Valid() || len(reply) > price.MaxReplyBytes(unnumbered(c).Decoded().Parts) {
 				t.Fatalf("seed %d: %v gets %v", seed, c, reply)
 			}
 		}
@@ -296,16 +301,16 @@ func TestAnOpenCallUnderAPlanNeedsNoMarginForGrowth(t *testing.T) {
 	m.Barrier(at(1))
 	sweepAll(m)
 	for _, head := range []string{"hold %s 999 ", "close %s 30000 "} {
-		if need := m.finder.Find(nil, parse(fmt.Sprintf(head, "h")+"spend 9 missing=p"), at(2)).greatest(); need >= needSmallGrowth {
+		if need := m.finder.Find(nil, parse(fmt.Sprintf(head, "h")+"spend 9 missing=p"), at(2)).Greatest(); need >= store.NeedSmallGrowth {
 			t.Errorf("%son a key with only an allowance has need %d", head, need)
 		}
 		c := parse(fmt.Sprintf(head, "g") + "spend 9 k=p")
-		unpaid := recordsGrowth(c.Decoded().Parts).MemoryBytes
+		unpaid := price.RecordsGrowth(c.Decoded().Parts).MemoryBytes
 		for _, f := range m.finder.Find(nil, c, at(2)) {
-			unpaid -= int64(f.paidBytes + f.prepaidBytes)
+			unpaid -= int64(f.PaidBytes + f.PrepaidBytes)
 		}
 		before := m.Footprint()
-		if apply(m, c, at(2)); unpaid != 0 || !m.Footprint().within(before) {
+		if apply(m, c, at(2)); unpaid != 0 || !m.Footprint().Within(before) {
 			t.Errorf("%sasks a share for %d bytes, and takes the store from %v to %v", head, unpaid, before, m.Footprint())
 		}
 	}

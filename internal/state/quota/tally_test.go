@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -45,7 +46,7 @@ func TestWhatIsTallied(t *testing.T) {
 		"a 0/1, b 0/1, a:k*1 b:k*1 ": {"once id 100 debit a:k 1", "once id 100 debit a:k 1", "0#1/0 debit b:k 1", "0#1/0 debit b:k 1"},
 	} {
 		meter := meterOf("a", "b")
-		m := NewMachine(Config{Chunks: 1, Usage: meter})
+		m := NewMachine(capacity.Config{Chunks: 1, Usage: meter})
 		for _, line := range lines {
 			apply(m, parse(line), epoch)
 		}
@@ -59,7 +60,7 @@ func TestOfTwoCopiesOnlyTheFirstsProposerTallies(t *testing.T) {
 	hedged := []command.Command{parse("0#1/0 debit a:k 1")}
 	for replica, want := range []string{"a 0/1, a:k*1 ", "a 0/0, ", "a 0/0, "} {
 		meter := meterOf("a")
-		m := NewMachine(Config{Chunks: 1, Usage: meter})
+		m := NewMachine(capacity.Config{Chunks: 1, Usage: meter})
 		for proposer := range 2 {
 			var reply func(int, command.Reply)
 			if proposer == replica {
@@ -85,7 +86,7 @@ func BenchmarkTally(b *testing.B) {
 	}{{"granted", 1 << 60}, {"refused", 0}} {
 		for _, tenants := range []int{0, 100} {
 			b.Run(fmt.Sprint(balance.name, "/tenants=", tenants), func(b *testing.B) {
-				m, debits := NewMachine(Config{Chunks: 16, Usage: meterOf(names[:tenants]...)}), make([]command.Command, 1<<16)
+				m, debits := NewMachine(capacity.Config{Chunks: 16, Usage: meterOf(names[:tenants]...)}), make([]command.Command, 1<<16)
 				for i := range debits {
 					key := fmt.Sprint(names[i*37%len(names)], ":user-", i)
 					apply(m, parse(fmt.Sprint("set ", key, " ", balance.value)), epoch)
@@ -105,7 +106,7 @@ func BenchmarkTally(b *testing.B) {
 
 func TestAProbeIsNoVerdict(t *testing.T) {
 	meter := meterOf("a")
-	m := NewMachine(Config{Chunks: 1, Usage: meter})
+	m := NewMachine(capacity.Config{Chunks: 1, Usage: meter})
 	for _, kind := range []command.Kind{command.KindTake, command.KindWindow} {
 		apply(m, command.Op{Kind: kind, Key: []byte("a:k"), N: command.Probe, Limit: 5, PeriodMs: 1000}.Append(nil), epoch)
 	}

@@ -8,6 +8,9 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
@@ -19,7 +22,7 @@ func newTenantsLanes(tenants *tenant.Set) *lanes {
 	return l
 }
 
-func (l *lanes) usedBytes(i int) int64 { return l.m.ledger.used[i].MemoryBytes }
+func (l *lanes) usedBytes(i int) int64 { return l.m.store.Census.Ledger.Used[i].MemoryBytes }
 
 // grabs give the i-th command that takes room under a prefix, which has a counter named budget.
 var grabs = map[string]func(m *Machine, prefix string, i int) command.Command{
@@ -103,14 +106,14 @@ func TestAFullStoreKeepsEveryShare(t *testing.T) {
 				}
 			}
 			a, summary := l.admissions[0], l.m.Summary()
-			if reply := l.do(parse("add new 1")); reply.String() != replyFull.String() || a.Fullness(summary) < 1 {
+			if reply := l.do(parse("add new 1")); reply.String() != room.ReplyFull.String() || a.Fullness(summary) < 1 {
 				t.Errorf("at a fullness of %.2f, a key of nobody's gets %v", a.Fullness(summary), reply)
 			}
 			if l.grab("long keys", "c:", &i); l.usedBytes(2) < testShareBytes-1000 {
 				t.Errorf("the last tenant got only %d bytes", l.usedBytes(2))
 			}
-			if limits := &l.m.limits; !l.m.recordsFootprint().within(limits.renewals) {
-				t.Errorf("the records take %+v of %+v", l.m.recordsFootprint(), limits.renewals)
+			if limits := &l.m.store.Limits; !l.m.store.RecordsFootprint().Within(limits.Renewals) {
+				t.Errorf("the records take %+v of %+v", l.m.store.RecordsFootprint(), limits.Renewals)
 			}
 		})
 	}
@@ -131,8 +134,8 @@ func TestSharesThatDoNotFitAreOnlyLimits(t *testing.T) {
 		if l.grab("long keys", "b:", &i); (l.usedBytes(1) > shareBytes-1000) != fit {
 			t.Errorf("the second tenant got %d of %d", l.usedBytes(1), shareBytes)
 		}
-		if limits := &l.m.limits; !l.m.recordsFootprint().within(limits.records.plus(limits.inFlight)) {
-			t.Errorf("the records take %+v of %+v", l.m.recordsFootprint(), limits.records)
+		if limits := &l.m.store.Limits; !l.m.store.RecordsFootprint().Within(limits.Records.Plus(limits.InFlight)) {
+			t.Errorf("the records take %+v of %+v", l.m.store.RecordsFootprint(), limits.Records)
 		}
 	}
 }
@@ -143,8 +146,8 @@ func TestSharesGivenInAFullStoreCannotPassTheBound(t *testing.T) {
 	l.m.SetTenants(sharing(2<<20, "a:"))
 	sweepAll(l.m)
 	l.grab("long keys", "a:", &i)
-	if limits := &l.m.limits; !l.m.recordsFootprint().within(limits.renewals.plus(limits.inFlight)) {
-		t.Errorf("the records take %+v of %+v", l.m.recordsFootprint(), limits.renewals)
+	if limits := &l.m.store.Limits; !l.m.store.RecordsFootprint().Within(limits.Renewals.Plus(limits.InFlight)) {
+		t.Errorf("the records take %+v of %+v", l.m.store.RecordsFootprint(), limits.Renewals)
 	}
 }
 
@@ -174,7 +177,7 @@ func TestATenantAtItsLimitKeepsWhatItHas(t *testing.T) {
 	expect(0, repeat, "set a:0 5", "reserve a:budget h 1 999999", "settle a:budget h 1", "del a:1", "debit a:missing 1")
 	expect(command.CodeOOM, "add a:new 1")
 	l.m.SetTenants(sharing(testShareBytes, "a:"))
-	l.now += tombstoneLife // until then the settled hold keeps its room
+	l.now += record.TombstoneLife // until then the settled hold keeps its room
 	l.m.Barrier(l.now)
 	l.m.SweepAll()
 	expect(0, "add a:new 1")
@@ -187,7 +190,7 @@ func BenchmarkTenants(b *testing.B) {
 		for i := range count {
 			prefixes = append(prefixes, fmt.Sprintf("customer-%d:", i))
 		}
-		m, id := NewMachine(Config{Chunks: 1, MaxMemoryBytes: 4 << 30}), command.OwnerOf("edge").NewSessionID(epoch, 1)
+		m, id := NewMachine(capacity.Config{Chunks: 1, MaxMemoryBytes: 4 << 30}), command.OwnerOf("edge").NewSessionID(epoch, 1)
 		m.SetTenants(sharing(2<<20, prefixes...))
 		batchOf := func(format string) (batch []command.Command) {
 			for i := range 64 {
@@ -201,8 +204,8 @@ func BenchmarkTenants(b *testing.B) {
 				for i, c := range batch {
 					batch[i] = numbered(c, id, uint64(1e6+i), 1e6-1)
 				}
-				var allotment Allotment
-				var summary Summary
+				var allotment room.Allotment
+				var summary room.Summary
 				for i := 0; i < b.N; i += len(batch) {
 					m.Summarize(&summary)
 					a.Begin(&allotment, epoch, summary)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // A command is stamped before a deadline that both its keys have, and a write to one of them after it.
@@ -66,7 +67,7 @@ func TestOnlyACommitThatUsedTheTimeFailsAtABarrier(t *testing.T) {
 		commit, _ := drafted(draftOf(m, epoch, cmd), cmd)
 		m.Barrier(at(20))
 		a := m.NewAdmission(0, 1)
-		a.Begin(new(Allotment), at(20), m.Summary())
+		a.Begin(new(room.Allotment), at(20), m.Summary())
 		if d := a.Admit(commit.Decoded()); (d.Propose != nil) != survives || d.Refusal.NeedsRunner() == survives {
 			t.Errorf("%s: the log gets %v, and the runner %x", line, d.Propose, []byte(d.Refusal))
 		}

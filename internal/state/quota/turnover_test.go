@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // meteredBucket runs commands on one bucket, whose rate is a whole number of tokens in a millisecond.
@@ -37,7 +39,7 @@ func (b *meteredBucket) debt() (tokens int64) {
 
 // Calls come faster than the bucket allows, each holds four times what it uses on average, and they last up to ten seconds.
 func TestABusyBucketLimitsWhatCallsUseAndNotWhatTheyHold(t *testing.T) {
-	b := meteredBucket{Machine: NewMachine(Config{Chunks: 1}), perMs: 16, burst: 960_000}
+	b := meteredBucket{Machine: NewMachine(capacity.Config{Chunks: 1}), perMs: 16, burst: 960_000}
 	random, ending, used := rand.New(rand.NewPCG(1, 0)), map[int][]int{}, int64(0)
 	for call := range 900 * 25 {
 		if b.nowMs += 40; b.hold(call, 3000) {
@@ -118,8 +120,8 @@ func TestATurnoverIsSavedAndTakesRoomWhileItsBucketLasts(t *testing.T) {
 	b.hold(1, 20)
 	before := b.Footprint()
 	b.Machine = restore(t, worldConfig, snapshot(b.Machine))
-	if b.turnovers != 1 || b.Footprint() != before {
-		t.Errorf("once loaded, %d buckets count, and the state takes %v and not %v", b.turnovers, b.Footprint(), before)
+	if b.store.Census.Turnovers != 1 || b.Footprint() != before {
+		t.Errorf("once loaded, %d buckets count, and the state takes %v and not %v", b.store.Census.Turnovers, b.Footprint(), before)
 	}
 	b.nowMs = 40
 	b.do("", 5)

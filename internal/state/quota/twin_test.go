@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // batchedWorld gives runs of commands one stamp, as a batch does, and often replaces or ends a counter among its holds.
@@ -42,19 +43,19 @@ func (w *batchedWorld) event() event {
 // twinOf returns a machine that is loaded from the state of another.
 func twinOf(t testing.TB, m *Machine) *Machine {
 	t.Helper()
-	twin := NewMachine(m.config)
-	twin.SetFormat(m.format)
+	twin := NewMachine(m.store.Config)
+	twin.SetFormat(m.store.Format)
 	return load(t, twin, stateOf(m))
 }
 
 // budgetsOf lists what each counter of a world has free, and its open holds. No digest covers those.
 func budgetsOf(m *Machine, keys int) (budgets []string) {
 	for k := range keys {
-		var c cell
-		m.table.Hash(&m.partKey, spaceKeys, []byte{'a' + byte(k)})
-		m.stamp = 0
-		m.peek(&c, &m.partKey)
-		budgets = append(budgets, fmt.Sprintf("%s beside %d holds", c.balance.AppendDecimal(nil), m.countOpenHolds(&c)))
+		var c record.Cell
+		m.store.Hash(&m.store.PartKey, record.SpaceKeys, []byte{'a' + byte(k)})
+		m.txn.Stamp = 0
+		m.txn.Peek(&c, &m.store.PartKey)
+		budgets = append(budgets, fmt.Sprintf("%s beside %d holds", c.Balance.AppendDecimal(nil), m.store.CountOpenHolds(&c)))
 	}
 	return budgets
 }
@@ -100,13 +101,13 @@ func TestAfterAnyHistoryOfFormat8ALoadedMachineAnswersAsTheLiveOne(t *testing.T)
 		apply(m, parse("plan set b 8 2 100"), epoch)
 		for range 30 {
 			if e := w.event(); e.applyTo(m) != nil {
-				draftOf(m, e.stamp, e.command).m.free()
+				draftOf(m, e.stamp, e.command).M.Store.Close()
 			}
 		}
 		m.Barrier(0)
 		before := budgetsOf(m, w.keys)
 		m.SetFormat(format.Nine)
-		mended += int(oneIf(!slices.Equal(before, budgetsOf(m, w.keys))))
+		mended += int(record.OneIf(!slices.Equal(before, budgetsOf(m, w.keys))))
 		if err := followWithTwins(t, w, m, 4); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}

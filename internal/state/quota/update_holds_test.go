@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // heldKeys has two of which a joint hold's record keeps only a digest.
@@ -79,8 +80,8 @@ func TestAnUpdateFailsIfACounterDisagreesWithTheRecordsOfItsHolds(t *testing.T) 
 	m := NewMachine(worldConfig)
 	apply(m, parse("set k 10"), epoch)
 	apply(m, parse("reserve k r 5 1000"), epoch)
-	record := m.holdKey([]byte("k"), []byte("r"))
-	m.discard(spaceHolds, &record)
+	held := m.store.HoldKey([]byte("k"), []byte("r"))
+	m.store.Discard(record.SpaceHolds, &held)
 	m.TakeChanges()
 	if updateFrom(m, m) == nil {
 		t.Error("it did not notice")

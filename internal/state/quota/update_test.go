@@ -8,23 +8,27 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // changesOf folds what a machine has changed since they were last taken, as a delta does.
 func changesOf(m *Machine) [][]byte {
-	last := make([]map[string][]byte, m.config.SavedChunks())
+	last := make([]map[string][]byte, m.store.Config.SavedChunks())
 	for chunk := range last {
 		last[chunk] = map[string][]byte{}
 	}
-	changes := m.TakeChanges()
-	changes.listCopied(len(last))
-	for _, block := range changes.Blocks {
+	taken := m.TakeChanges()
+	taken.ListCopied(len(last))
+	for _, block := range taken.Blocks {
 		for len(block) > 0 {
-			chunk, name, value, rest := CutChange(block)
+			chunk, name, value, rest := changes.Cut(block)
 			last[chunk][string(name)], block = value, rest
 		}
 	}
-	chunks, filter := make([][]byte, len(last)), FilterForChanges(m.Moment())
+	chunks, filter := make([][]byte, len(last)), entry.FilterForChanges(m.Moment())
 	for chunk, values := range last {
 		for _, name := range slices.Sorted(maps.Keys(values)) {
 			chunks[chunk] = filter.Append(chunks[chunk], []byte(name), values[name])
@@ -36,8 +40,8 @@ func changesOf(m *Machine) [][]byte {
 // derivedOf describes what no entry holds.
 func derivedOf(m *Machine, keys int) string {
 	m.SweepAll()
-	return fmt.Sprint(budgetsOf(m, keys), m.table.Usage(spaceKeys).Records, m.table.Usage(spaceOnce), m.removedKeys, m.opaque, m.turnovers, m.datedBuckets, m.slidings,
-		m.budgetDraws, m.planSum.Load(), len(m.advances.roots), m.deadlines.nodes, m.jointHolds.count, m.sessions.SnapshotBytes, m.claims.Footprint)
+	return fmt.Sprint(budgetsOf(m, keys), m.store.Usage(record.SpaceKeys).Records, m.store.Usage(record.SpaceOnce), m.store.RemovedKeys, m.store.Census.Opaque, m.store.Census.Turnovers, m.store.Census.DatedBuckets, m.store.Census.Slidings,
+		m.store.Census.BudgetDraws, m.store.PlanSum.Load(), len(m.store.Advances.Roots), m.store.Deadlines.Nodes, m.store.JointHolds.Count, m.sessions.SnapshotBytes, m.store.Claims.Footprint)
 }
 
 // updateAfterAGap has a machine miss a part of a random history. Once it is updated, it must be like one that has missed nothing.
@@ -65,7 +69,7 @@ func updateAfterAGap(t *testing.T, seed uint64) error {
 			if want := e.applyTo(live); i < shared && !slices.Equal(want, e.applyTo(behind)) {
 				return fmt.Errorf("only the machine that has missed nothing answers %v with %v", e.command, want)
 			}
-			if len(live.spoiled) > 0 {
+			if len(live.txn.Spoiled) > 0 {
 				return nil // it would differ from a loaded one too
 			}
 			if w.IntN(10) == 0 {
@@ -103,8 +107,8 @@ func entriesBeyond(s, other state) []string {
 
 func (w *world) listCommit(m *Machine, stamp command.Time) command.Command {
 	key := []byte(pick(w, "a", "b"))
-	d := startOn(NewDraft(), m, stamp, key)
-	defer d.m.free()
+	d := startOn(draft.New(), m, stamp, key)
+	defer d.M.Store.Close()
 	for range 1 + w.IntN(4) {
 		w.editList(d, key)
 	}

@@ -5,16 +5,18 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 // readsOfKeyA is what a client could learn of the key at a time, and its version then. It asks a copy of the machine.
 func readsOfKeyA(t *testing.T, m *Machine, now command.Time) (reads string, version command.Version) {
 	twin := twinOf(t, m)
 	defer twin.Close()
-	twin.table.Hash(&twin.partKey, spaceKeys, []byte("a"))
-	now = max(now, twin.timeOfKey([]byte("a")), twin.clock) + removalStep // so that all have one time
-	twin.stamp = now
-	version = twin.version(&twin.partKey)
+	twin.store.Hash(&twin.store.PartKey, record.SpaceKeys, []byte("a"))
+	now = max(now, twin.store.TimeOfKey([]byte("a")), twin.store.Clock) + txn.RemovalStep // so that all have one time
+	twin.txn.Stamp = now
+	version = twin.txn.Version(&twin.store.PartKey)
 	apply(twin, parse("plan set look 1000 9 month1"), now) // a plan is no part of the key
 	look, _ := apply(twin, parse("spend 0 a=look"), now).Spent()
 	return fmt.Sprint(apply(twin, parse("multi type a; get a"), now), look.Available), version

@@ -5,6 +5,12 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 func versionOf(t *testing.T, m *Machine, line string, stamp command.Time) command.Version {
@@ -19,7 +25,7 @@ func versionOf(t *testing.T, m *Machine, line string, stamp command.Time) comman
 
 // contentsAt is what a key holds, whatever its time or its mark.
 func contentsAt(m *Machine, key string, stamp command.Time) int64 {
-	return valuesAt(m, stamp, Reads{{Kind: command.KindExpectKey, Key: []byte(key)}})[0]
+	return valuesAt(m, stamp, eval.Reads{{Kind: command.KindExpectKey, Key: []byte(key)}})[0]
 }
 
 // writesKeyA reports a write that may have left the value as it was.
@@ -48,11 +54,11 @@ func TestAVersionNeverComesBack(t *testing.T) {
 				m = restore(t, worldConfig, stateOf(m))
 			}
 			m.Sweep()
-			m.table.Hash(&m.partKey, spaceKeys, []byte("a"))
-			if m.stamp = 0; m.version(&m.partKey) == watched && changed {
+			m.store.Hash(&m.store.PartKey, record.SpaceKeys, []byte("a"))
+			if m.txn.Stamp = 0; m.txn.Version(&m.store.PartKey) == watched && changed {
 				t.Fatalf("seed %d: after %v the key has changed, and still has version %v", seed, e.command, watched)
 			}
-			kept, undone = kept+int(oneIf(m.version(&m.partKey) == watched)), undone+int(oneIf(changed && same))
+			kept, undone = kept+int(record.OneIf(m.txn.Version(&m.store.PartKey) == watched)), undone+int(record.OneIf(changed && same))
 		}
 	}
 	if kept < 1000 || undone < 1000 {
@@ -130,7 +136,7 @@ func TestAReaderOfABucketLeavesItsVersion(t *testing.T) {
 
 func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 	t.Parallel()
-	watchedKinds := map[EntryKind]int{}
+	watchedKinds := map[record.Kind]int{}
 	for seed := range worldSeeds(2500) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range w.IntN(12) {
@@ -142,23 +148,23 @@ func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 			c := w.op(pick(w, command.KindInspect, command.KindInspect, command.KindGet, command.KindPTTL, command.KindWatch))
 			return pick(w, c, c.Strict(), groupOf(command.KindMulti, c, w.op(command.KindGet)))
 		})
-		var c cell
-		m.stamp = m.timeOfReads(ReadsOf(read), stamp) // the latest time that the reader can reach
-		m.table.Hash(&m.partKey, spaceKeys, []byte("a"))
+		var c record.Cell
+		m.txn.Stamp = eval.TimeOfReads(m.store, eval.ReadsOf(read), stamp) // the latest time that the reader can reach
+		m.store.Hash(&m.store.PartKey, record.SpaceKeys, []byte("a"))
 		// A key, a hold or a sliding window's count that ends by then counts as a write.
-		m.fetch(&c, &m.partKey)
-		c.now = max(c.now, c.last+removalStep) // the WATCH below takes that step
-		advances := m.advancesOn([]byte("a"))
-		meetsEndOfAdvance := m.deadlines.sumAfter(advances, m.clock) != m.deadlines.sumAfter(advances, c.now)
-		if !read.IsRead() || meetsEndOfAdvance || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) || m.meetsEndOfCount(&c) {
+		m.txn.Fetch(&c, &m.store.PartKey)
+		c.Now = max(c.Now, c.Last+txn.RemovalStep) // the WATCH below takes that step
+		advances := m.store.AdvancesOn([]byte("a"))
+		meetsEndOfAdvance := m.store.Deadlines.SumAfter(advances, m.store.Clock) != m.store.Deadlines.SumAfter(advances, c.Now)
+		if !read.IsRead() || meetsEndOfAdvance || c.Deadline() <= c.Now+txn.DraftStep || m.store.MeetsEndOfHold(&c) || m.store.MeetsEndOfCount(&c) {
 			continue
 		}
-		watchedKinds[c.kind]++
+		watchedKinds[c.Kind]++
 		if apply(m, read, stamp); versionOf(t, m, "watch a 0", stamp) != watched {
-			t.Fatalf("seed %d: %v changed the version of a %v", seed, read, c.kind)
+			t.Fatalf("seed %d: %v changed the version of a %v", seed, read, c.Kind)
 		}
 	}
-	for _, kind := range []EntryKind{EntryNothing, EntryCounter, EntryBucket, EntryWindow, EntrySliding} {
+	for _, kind := range []record.Kind{record.KindNothing, record.KindCounter, record.KindBucket, record.KindWindow, record.KindSliding} {
 		if watchedKinds[kind] == 0 {
 			t.Errorf("no %v was watched", kind)
 		}
@@ -180,22 +186,22 @@ func TestAMarkOutlivesBarriersAndRestarts(t *testing.T) {
 		}
 	}
 	m.Barrier(at(178_001))
-	if sweepAll(m); m.table.Records() != 2 {
-		t.Errorf("%d records are left a minute after the last WATCH", m.table.Records())
+	if sweepAll(m); m.store.Records() != 2 {
+		t.Errorf("%d records are left a minute after the last WATCH", m.store.Records())
 	}
 }
 
 func TestAWatchThatFindsNoRoomGoesOnWithout(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(capacity.Config{Chunks: 1})
 	a := m.NewAdmission(0, 1)
-	a.Begin(new(Allotment), epoch, m.Summary())
-	a.refused = needNew
+	a.Begin(new(room.Allotment), epoch, m.Summary())
+	a.Refused = store.NeedNew
 	a.Consult(m.Finder())
 	d := a.Admit(parse("0#1/0 multi watch k 1").Decoded())
 	if d.Refusal != nil || d.Propose == nil {
 		t.Fatalf("it was refused with %v", d.Refusal)
 	}
-	if apply(m, d.Propose, epoch); m.table.Records() != 0 || m.Sessions() != 0 {
+	if apply(m, d.Propose, epoch); m.store.Records() != 0 || m.Sessions() != 0 {
 		t.Errorf("%v took room in a full store", d.Propose)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // world makes random histories in which things collide: a few keys, names and
@@ -28,7 +29,7 @@ type client struct {
 	number, acked uint64
 }
 
-var worldConfig = Config{Chunks: 2, FeedBytes: 1024, SessionHorizon: 40 * time.Millisecond}
+var worldConfig = capacity.Config{Chunks: 2, FeedBytes: 1024, SessionHorizon: 40 * time.Millisecond}
 
 // event is a command, or a barrier if it has none.
 type event struct {

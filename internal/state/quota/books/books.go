@@ -1,0 +1,159 @@
+package books
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+)
+
+// A key that is spent under a plan has books: what it has used in its latest periods. They are a record among the
+// ids, and only commands on the key touch them. The counter itself knows nothing of them, so no top-up, expiry
+// or deletion of it can cancel an allowance or lose what was used.
+//
+// Nothing is entered while it is only held, and a close is entered in the period in which it runs. So a
+// period's figures only rise, and are final once the agreed clock has passed its end.
+
+// KeptPeriods is how many later periods must end before one is forgotten.
+const KeptPeriods = 3
+
+// Books of hours, days or weeks outlast the month of their last use. Otherwise a
+// move to a monthly plan would open a period with the start of one that has been invoiced.
+const HourMs, HoursInAnyMonth = 3600_000, 32 * 24
+
+// Period is what a key has used in one, by who paid. Its times are Unix milliseconds.
+type Period struct {
+	Start, End int64
+	// Others were the SPEND's keys without a plan.
+	Allowance, Balance, Others int64
+}
+
+func (p *Period) Used() int64 {
+	return record.SumOrMost(record.SumOrMost(p.Allowance, p.Balance), p.Others)
+}
+
+func (p *Period) append(dst []byte) []byte {
+	for _, n := range [...]int64{p.Start, p.End - p.Start, p.Allowance, p.Balance, p.Others} {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+func (p *Period) decode(r *command.Reader) {
+	p.Start = int64(r.Uvarint())
+	p.End, p.Allowance, p.Balance, p.Others = p.Start+int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+}
+
+// Books are the contents of that record.
+type Books struct {
+	Open Period // the latest, which may have ended
+	// carried counts against the open period's allowance, though an earlier one used it. See leadIn.
+	carried int64
+	// LongestMs is that of the calendar with the longest periods under which the open one has been used.
+	LongestMs int64
+	aside     asidePeriods
+	// ahead is how much sooner than once a period its allowances have come, in parts of a wholePeriod. It is less than half of one.
+	ahead int64
+	// Unalerted is 100 less the percentage of the allowance that was gone when they were last written. See noteThreshold.
+	Unalerted int64
+	// closed are the periods before it in which anything was used, encoded, the latest first.
+	closed []byte
+	// Lent is what SPENDs whose last key this is have drawn of an allowance that others held, and still lack. See placeDebt and repay.
+	Lent int64
+	// InFormat8 is not stored. It says by which rules they turn and are written.
+	InFormat8 bool
+}
+
+// The shape of books is one byte: twice the number of their periods aside, and one if lent follows those.
+// If longShape is added, ahead and unalerted come first.
+const longShape, mostShape = 0x78, 0x7f
+
+// pastBytes is the room of the closed periods and those aside. One of the latter takes three bytes or more.
+const (
+	pastBytes = KeptPeriods*maxPeriodBytes + maxAsideBytes - 1 - 9
+	_         = uint(longShape/2 - 1 - pastBytes/3)
+	_         = uint(mostShape - longShape - 2*mostAside - 1)
+)
+
+const (
+	maxPeriodBytes = 2*7 + 3*9
+	MaxBooksBytes  = record.MarkedHeadBytes + 9 + 7 + maxAsideBytes + (1+KeptPeriods)*maxPeriodBytes
+)
+
+// Decode takes no bytes as empty books. It copies what it keeps.
+func (b *Books) Decode(contents []byte) {
+	r := command.NewReader(contents)
+	b.carried, b.LongestMs = int64(r.Uvarint()), int64(r.Uvarint())
+	shape := r.Uvarint()
+	b.aside, b.Lent, b.ahead, b.Unalerted = b.aside[:0], 0, 0, 0
+	if shape <= mostShape {
+		if shape >= longShape {
+			shape, b.ahead, b.Unalerted = shape-longShape, int64(r.Uvarint()), int64(r.Uvarint())
+		}
+		b.aside.decode(&r, shape/2)
+		if shape%2 == 1 {
+			b.Lent = int64(r.Uvarint())
+		}
+	} else {
+		b.aside.decodeInFormat8(&r, shape)
+	}
+	b.Open.decode(&r)
+	b.closed = append(b.closed[:0], r.Rest()...)
+}
+
+func (b *Books) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.carried)), uint64(b.LongestMs))
+	if b.InFormat8 {
+		dst = b.aside.appendInFormat8(dst)
+	} else {
+		if shape := byte(2*len(b.aside)) + byte(record.OneIf(b.Lent > 0)); b.ahead == 0 && b.Unalerted == 0 {
+			dst = append(dst, shape)
+		} else {
+			dst = append(dst, longShape+shape, byte(b.ahead), byte(b.Unalerted))
+		}
+		if dst = b.aside.append(dst); b.Lent > 0 {
+			dst = binary.AppendUvarint(dst, uint64(b.Lent))
+		}
+	}
+	return append(b.Open.append(dst), b.closed...)
+}
+
+// Periods yields those in which anything was used, the latest first.
+func (b *Books) Periods(yield func(Period) bool) {
+	more := b.Open.Used() == 0 || yield(b.Open)
+	for r := command.NewReader(b.closed); more && !r.Done(); {
+		var p Period
+		p.decode(&r)
+		more = yield(p)
+	}
+}
+
+// Drawn is how much of the open period's allowance is gone.
+func (b *Books) Drawn() int64 { return record.SumOrMost(b.carried, b.Open.Allowance) }
+
+// closeOpen puts another period in the place of the open one.
+func (b *Books) closeOpen(next Period) {
+	closed, count := make([]byte, 0, MaxBooksBytes), 0
+	for p := range b.Periods {
+		if count++; count <= KeptPeriods {
+			closed = p.append(closed)
+		}
+	}
+	b.Open, b.closed = next, append(b.closed[:0], closed...)
+}
+
+// PeriodsAt returns those in a record of books, unless it has ended by then.
+func PeriodsAt(first record.Remembered, at command.Time) []Period {
+	if first.Deadline <= at {
+		return nil
+	}
+	var b Books
+	b.Decode(first.Contents(command.TypeBooks))
+	return slices.Collect(b.Periods)
+}
+
+// AppendRow is given a time before which no command on the key can run any more.
+func (p *Period) AppendRow(dst command.Reply, at command.Time) command.Reply {
+	return command.AppendInts(dst, p.Start, p.End, record.OneIf(command.Time(0).PlusMs(p.End) <= at), p.Used(), p.Allowance, p.Balance, p.Others)
+}

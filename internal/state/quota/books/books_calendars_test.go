@@ -1,0 +1,24 @@
+package books
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+)
+
+func TestTheLargestBooksFitTheirPrice(t *testing.T) {
+	const most, yearMs = math.MaxInt64, 366 * 24 * HourMs
+	now := int64(1)<<42 - 9*yearMs
+	b := Books{carried: most, LongestMs: yearMs, Lent: most, ahead: wholePeriod/2 - 1, Unalerted: 100}
+	b.aside = asidePeriods{{now + 3*yearMs, now + 2*yearMs, most}, {now, now - yearMs, most}}
+	for range 1 + KeptPeriods {
+		b.closeOpen(Period{now, now + 2*yearMs, most, most, most})
+	}
+	var read Books
+	encoded := b.Append(nil)
+	if read.Decode(encoded); record.MarkedHeadBytes+len(encoded) > MaxBooksBytes || fmt.Sprint(read) != fmt.Sprint(b) {
+		t.Errorf("%v take %d bytes, and are read as %v", b, len(encoded), read)
+	}
+}

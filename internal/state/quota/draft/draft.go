@@ -1,0 +1,603 @@
+package draft
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
+	"github.com/tallyhouse/tallyhouse/internal/state/collection"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// MaxDraftBytes is the most that a Draft copies of opaque values and remembered replies.
+const MaxDraftBytes = 512 << 10
+
+// Draft is a private copy of a few records, in which a runner runs commands away from
+// the machine. Each sees what those before it wrote, and ends as a commit of its own.
+//
+//	Begin, and Load for each command     with the machine
+//	Start, then reads and writes, Commit  for each command, on any one goroutine
+//
+// It has an engine of its own, so ordinary commands do in it what they do anywhere.
+type Draft struct {
+	M *eval.Engine
+	// inGroup means that an id may be kept in other groups too.
+	inGroup bool
+	// forgets is the counter of the machine that it is a draft of.
+	forgets *atomic.Uint64
+	// contents are the opaque values. The table has only their places here.
+	contents      [][]byte
+	pages         draftPages
+	loadedBytes   int
+	maxValueBytes int
+	// stamp is that of the next command, and LoadedAt the latest time for which records were copied.
+	stamp, LoadedAt command.Time
+	standIns        standIns
+
+	// Of the command in hand, whose time is m.stamp.
+	expected eval.Reads
+	facts    []byte // theirs
+	writes   []write
+	usedTime bool
+	lives    draftLives
+	// repeated means that the part which was applied last was a repeat.
+	repeated bool
+	borrowed borrowedBalances
+	insists  command.Insistence
+	// lead is by how much the time of its first script comes before its own, and leadLeft that of the next.
+	lead, leadLeft command.Time
+	// versions are those that its keys began with, and watched expects the ones that it depends on.
+	versions []command.Version
+	watched  eval.Reads
+	scratch  []byte
+}
+
+// write is an ordinary command, or else a KindPut.
+type write struct {
+	command command.Command
+	put     command.Op
+	// A put of a head is followed by the pages that replacedHead lacks.
+	replacedHead collection.Head
+	pages        []collection.Placed
+	// replacedBytes is the size of the collection that had that head.
+	replacedBytes int
+}
+
+// New returns a draft that can be used again and again.
+func New() *Draft {
+	d := &Draft{M: eval.NewEngine(capacity.Config{Chunks: 1}), standIns: standIns{map[string]command.Time{}, map[[2]string]bool{}, map[store.AdvanceKey]advancesSeen{}}}
+	d.M.Txn.DraftValues, d.pages.byKey = d, map[string][]*collection.Page{}
+	d.lives.begun = map[string]bool{}
+	return d
+}
+
+// Begin empties the draft, to follow a machine at that stamp.
+func (d *Draft) Begin(from *store.Store, stamp command.Time) {
+	d.M.Store.Follow(from)
+	d.inGroup, d.forgets = from.Place.Judges, &from.Place.DraftedForgets
+	d.stamp, d.LoadedAt = min(stamp, command.LatestStamp), 0
+	clear(d.contents)
+	d.pages.begin(from.Config)
+	clear(d.standIns.endingAt)
+	clear(d.standIns.left)
+	clear(d.standIns.advances)
+	d.contents, d.loadedBytes, d.maxValueBytes = d.contents[:0], 0, from.Config.MaxValueBytes()
+}
+
+// Load copies the records of a command, for a Start with the same arguments. If the draft is full
+// before it has them all, it returns those that it took to fill it.
+//
+// Holds are copied as they stand at one time, which for the first command is its own. A later
+// command may run when one more has ended, and then its commit fails.
+func (d *Draft) Load(from *store.Store, reads eval.Reads, ticks int) (tooMany eval.Reads) {
+	earliest := eval.TimeOfReads(from, reads, d.stamp) + command.Time(ticks)*txn.DraftStep
+	d.LoadedAt = max(d.LoadedAt, earliest)
+	d.M.Txn.Stamp = d.LoadedAt
+	defer d.summarizeAdvances(from, reads)
+	for i := range reads {
+		switch op := &reads[i]; op.Kind {
+		case command.KindExpectKey:
+			d.loadKey(from, op.Key, earliest)
+		case command.KindExpectHold:
+			d.loadHold(from, op)
+		case command.KindExpectID:
+			d.loadID(from, op.Key)
+		}
+		if d.loadedBytes > MaxDraftBytes || d.pages.loadedBytes > MaxDraftPagesBytes {
+			return reads[:i+1]
+		}
+	}
+	return nil
+}
+
+// loadKey is for a command that runs at that time or later.
+func (d *Draft) loadKey(from *store.Store, name []byte, earliest command.Time) {
+	key := d.key(name)
+	if d.M.Store.Get(key) != nil {
+		return
+	}
+	var c record.Cell
+	from.Hash(&from.PartKey, record.SpaceKeys, name)
+	if from.Load(&c, &from.PartKey); c.Deadline() <= from.Clock {
+		return
+	}
+	if c.Kind.IsOpaque() {
+		if c.Deadline() <= earliest {
+			c.Data = nil
+		}
+		from.CheckWhole(&from.PartKey)
+		if d.loadedBytes += len(c.Data); c.Kind == record.KindPaged {
+			d.pages.load(from, name, c.Data)
+		}
+		c.Data = d.keep(bytes.Clone(c.Data))
+	}
+	if c.Holds.Root != 0 {
+		d.summarizeHolds(from, name, &c.Value)
+	}
+	d.M.Store.Put(&record.Cell{Value: c.Value, Key: key})
+}
+
+func (d *Draft) loadID(from *store.Store, id []byte) {
+	from.Hash(&from.PartKey, record.SpaceOnce, id)
+	if b := from.Get(&from.PartKey); b != nil {
+		d.M.Store.Hash(&d.M.Store.PartKey, record.SpaceOnce, id)
+		d.M.Store.PutRemembered(&d.M.Store.PartKey, record.DecodeRemembered(b))
+		d.loadedBytes += len(b)
+		d.loadDraws(from, id, record.DecodeRemembered(b))
+	}
+}
+
+// key is valid until the draft's next use.
+func (d *Draft) key(name []byte) *table.Key {
+	d.M.Store.Hash(&d.M.Store.PartKey, record.SpaceKeys, name)
+	return &d.M.Store.PartKey
+}
+
+// keep returns what the table holds in place of an opaque value.
+func (d *Draft) keep(data []byte) []byte {
+	d.contents = append(d.contents, data)
+	return record.Le.AppendUint32(nil, uint32(len(d.contents)-1))
+}
+
+func (d *Draft) ContentsOf(v *record.Value) []byte {
+	if len(d.M.Txn.Out) > command.MaxCommandBytes {
+		return nil // a runner aborts a command with such a reply
+	}
+	return d.contents[record.Le.Uint32(v.Data)]
+}
+
+// Start begins a command, which may use only records that it names and that were loaded.
+// Each command has a time of its own, by which more may have ended than for the last.
+//
+// ticks is how often the command will call Tick.
+func (d *Draft) Start(reads eval.Reads, ticks int) {
+	m := d.M
+	clear(d.writes)
+	d.expected, d.writes, d.usedTime, d.versions, d.watched = reads, d.writes[:0], false, d.versions[:0], nil
+	d.lead = command.Time(ticks) * txn.DraftStep
+	m.Txn.Stamp, d.leadLeft = eval.TimeOfReads(m.Store, reads, d.stamp)+d.lead, d.lead
+	m.Txn.EndHolds()
+	d.stamp, d.insists, d.repeated = d.stamp+txn.DraftStep, 0, false
+	d.facts, d.pages.putBytes = d.facts[:0], 0
+	d.lives.reset()
+	d.borrowed = borrowedBalances{}
+	for i := range reads {
+		op, start := &reads[i], len(d.facts)
+		d.facts = m.Committer.SpellFacts(d.facts, op)
+		if op.Flags, op.Facts = command.FlagFacts, d.facts[start:]; op.Kind == command.KindExpectKey {
+			key := d.key(op.Key)
+			d.versions = append(d.versions, m.Txn.Version(key))
+			m.Committer.RecordDeadlines(key)
+		}
+	}
+}
+
+// StartEmptyBeside begins a command that finds no records, at the time of another draft's.
+func (d *Draft) StartEmptyBeside(other *Draft) {
+	d.Begin(other.M.Store, other.M.Txn.Stamp)
+	d.Start(nil, 0)
+}
+
+// Insist sets how long the command's commit insists.
+func (d *Draft) Insist(i command.Insistence) { d.insists = i }
+
+// Now is the command's time. Once that has been asked for, its commit can run at no other.
+func (d *Draft) Now() command.Time {
+	d.usedTime = true
+	return d.M.Txn.Stamp
+}
+
+// ScriptTime is what TIME answers. A transaction takes effect at one time, but it may be a pipeline
+// of scripts that each name an entry by TIME. So they are told the microseconds that lead up to it.
+func (d *Draft) ScriptTime() command.Time { return d.Now() - d.leadLeft }
+
+// Tick moves ScriptTime on.
+func (d *Draft) Tick() { d.leadLeft, d.stamp = d.leadLeft-txn.DraftStep, d.stamp+txn.DraftStep }
+
+// EndedEarly reports that the command has had the time for more ticks than it came to.
+func (d *Draft) EndedEarly() bool { return d.leadLeft > 0 }
+
+// HasVersion reports whether one of the command's keys began with a version that was watched.
+// If not, the command must end with nothing done, and nothing else read.
+func (d *Draft) HasVersion(key []byte, watched command.Version) bool {
+	found := d.firstVersion(key)
+	if found.Time == watched.Time {
+		d.expectVersion(key)
+		return found == watched && found.Time != txn.Unwatched
+	}
+	// Any other version would do as well, so the writers of a busy key cannot keep this commit failing.
+	for i := range d.expected {
+		d.expected[i].Flags, d.expected[i].Facts = 0, nil
+	}
+	d.watched = eval.Reads{{Kind: command.KindExpectVersion, Flags: command.FlagNX, Key: key, N: int64(watched.Time)}}
+	return false
+}
+
+func (d *Draft) firstVersion(key []byte) command.Version {
+	i, _ := slices.BinarySearchFunc(d.expected, command.Op{Kind: command.KindExpectKey, Key: key}, eval.CompareReads)
+	return d.versions[i]
+}
+
+func (d *Draft) expectVersion(key []byte) {
+	d.watched = append(d.watched, command.Op{Kind: command.KindExpectVersion, Key: key, N: int64(d.firstVersion(key).Time)})
+}
+
+// MaxValueBytes is the longest value that Put takes.
+func (d *Draft) MaxValueBytes() int { return d.maxValueBytes }
+
+// Writes counts the writes of the command so far.
+func (d *Draft) Writes() int { return len(d.writes) }
+
+// Apply runs an ordinary command that is no transaction, and appends its reply.
+func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
+	m := d.M
+	if c.Kind() == command.KindForget {
+		d.forgets.Add(1)
+		if d.inGroup {
+			return append(dst, command.CrossSlot...)
+		}
+	}
+	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
+		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")
+	}
+	d.noteBorrowed(c)
+	c = c.WithoutStrict()
+	d.noteDependence(c)
+	d.repeated = d.isRepeat(c)
+	switch j := m.Store.DecodeAlone(c); {
+	case j.Mode == command.ModeRead, d.repeated:
+		m.Evaluator.Write(j.Parts) // which changes nothing, since Start has dealt with all that has ended
+		if c.Kind() == command.KindAll {
+			d.lookAtBuckets(c)
+		}
+	case j.Parts[0].SetsExpiry() && d.copiesOpaque(c):
+		d.expireOpaque(&j.Parts[0].Op)
+	default:
+		m.Evaluator.Write(j.Parts)
+		d.writes = append(d.writes, write{command: c})
+	}
+	dst, m.Txn.Out = append(dst, m.Txn.Out...), m.Txn.Out[:0]
+	return dst
+}
+
+// lookAtBuckets has the buckets of a repeated TH.ALL remember its time, since its reply says what was left in them then.
+func (d *Draft) lookAtBuckets(all command.Command) {
+	for op := range all.Ops() {
+		if op.Kind == command.KindTake {
+			op.N, op.Flags = 0, 0
+			d.applySilently(op)
+		}
+	}
+}
+
+// IsHeldUp reports whether a command that is no transaction comes too late to be applied.
+func (d *Draft) IsHeldUp(c command.Command) bool { return d.M.Txn.IsHeldUp(c) }
+
+// IsPastGrace reports whether a command of that date comes too late for an id or a hold.
+func (d *Draft) IsPastGrace(date command.Time) bool {
+	return !record.IdKept(date, max(d.M.Txn.Stamp, d.M.Store.Clock))
+}
+
+// noteDependence sees what a command depends on, besides the values of its keys.
+func (d *Draft) noteDependence(c command.Command) {
+	isOnce := c.Kind() == command.KindOnce
+	if isOnce {
+		d.noteTimeOfOnce(c)
+	}
+	for op := range c.Ops() {
+		if !isOnce {
+			d.noteTimeOf(&op)
+		}
+		if op.Kind == command.KindWatch {
+			d.expectVersion(op.Key)
+		}
+	}
+}
+
+// isRepeat reports whether a command only gives again the reply of an id, or of holds that are open.
+// The commit leaves such a one out, and so needs no room for it.
+func (d *Draft) isRepeat(c command.Command) (repeats bool) {
+	if c.Kind() == command.KindOnce {
+		return d.remembers(c)
+	}
+	for op := range c.Ops() {
+		if op.Kind == command.KindReserve {
+			key := d.peek(op.Key)
+			if repeats = d.M.Checker.JudgeReserve(&op, &key).Repeat; !repeats {
+				return false
+			}
+		} else if c.Kind() != command.KindAll || d.M.Store.Rules.GrantsAnyRepeat {
+			return false
+		}
+	}
+	return repeats
+}
+
+// remembers reports whether a TH.ONCE is a repeat.
+func (d *Draft) remembers(once command.Command) bool {
+	m := d.M
+	r := command.NewReader(once)
+	id, _ := r.Once()
+	m.Store.Hash(&m.Store.PartKey, record.SpaceOnce, id)
+	earliest, _ := m.Txn.ArrivalOf(once)
+	first := record.DecodeRemembered(m.Store.Get(&m.Store.PartKey))
+	return first.Deadline > earliest && !(first.IsOpenHold() && once.JointKind() != 0)
+}
+
+func (d *Draft) copiesOpaque(c command.Command) bool {
+	for op := range c.Ops() {
+		if (op.ShowsValue() || op.SetsExpiry()) && d.peek(op.Key).Kind.IsOpaque() {
+			return true
+		}
+	}
+	return false
+}
+
+// expireOpaque makes a KindPut of an op that sets an expiry, since a commit must carry what it saves.
+func (d *Draft) expireOpaque(op *command.Op) {
+	c := d.peek(op.Key)
+	d.M.Evaluator.Execute(op, &c)
+	switch set, _, _ := d.M.Txn.Out.CutInt(); {
+	case !c.Exists():
+		d.Delete(op.Key)
+	case set == 1 && c.Kind == record.KindPaged:
+		d.PutCollection(op.Key, d.M.Txn.ShownKind(&c), d.Pages(op.Key), c.ExpiresMs)
+	case set == 1: // even to what it was, for WATCH
+		d.Put(op.Key, c.Kind, d.ContentsOf(&c.Value), c.ExpiresMs)
+	}
+}
+
+func (d *Draft) peek(key []byte) (c record.Cell) {
+	d.M.Txn.Peek(&c, d.key(key))
+	return c
+}
+
+// Get returns a key's value. A counter is the string that spells it, and a bucket or a window has no data.
+// For the contents of a collection, use Pages.
+func (d *Draft) Get(key []byte) (kind record.Kind, data []byte, expiresMs int64) {
+	switch c := d.peek(key); {
+	case c.Kind == record.KindCounter:
+		d.seeBalance(key)
+		return record.KindString, c.Balance.AppendDecimal(nil), c.ExpiresMs
+	case c.Kind.IsOpaque():
+		return d.M.Txn.ShownKind(&c), d.ContentsOf(&c.Value), c.ExpiresMs
+	default:
+		return c.Kind, nil, record.CeilMs(c.Ends)
+	}
+}
+
+// Put sets a key to a value of an opaque kind, and keeps data. A string that spells an integer makes a counter.
+func (d *Draft) Put(key []byte, kind record.Kind, data []byte, expiresMs int64) {
+	if kind == record.KindString {
+		if n, ok := eval.SpelledInt(data); ok {
+			d.putCounter(key, n, expiresMs)
+			return
+		}
+		if c := d.peek(key); d.IsWideCounter(key) && bytes.Equal(data, c.Balance.AppendDecimal(nil)) {
+			d.keepCounter(key, c.ExpiresMs, expiresMs)
+			return
+		}
+	}
+	d.emptyEarlierPuts(key)
+	put := command.Op{Kind: command.KindPut, Key: bytes.Clone(key), Hold: data, N: int64(kind), TTLMs: expiresMs}
+	d.writes = append(d.writes, write{put: put})
+	d.runPut(put)
+}
+
+// emptyEarlierPuts is for a key that gets a whole new value. Only a TH.ONCE depends on what
+// an earlier write put. Otherwise a key's last value is all that need be sent.
+func (d *Draft) emptyEarlierPuts(key []byte) {
+	replaced := d.writesSinceShown(key)
+	for i := range replaced {
+		if earlier := &replaced[i]; bytes.Equal(earlier.put.Key, key) {
+			if earlier.put.N == command.OpaquePaged {
+				earlier.put.N = int64(collection.Head(earlier.put.Hold).Type())
+			}
+			earlier.put.Hold, earlier.pages = nil, nil
+		}
+	}
+}
+
+// runPut does in the draft what a KindPut will do in the machine.
+func (d *Draft) runPut(put command.Op) {
+	c := d.peek(put.Key)
+	if c.Kind.IsOpaque() {
+		d.contents[record.Le.Uint32(c.Data)] = nil
+	}
+	if put.TTLMs != 0 && (put.TTLMs != c.ExpiresMs || put.TTLMs == d.lives.endMs && len(d.writes) == 1) {
+		d.noteExpiry(put.Key, put.TTLMs)
+	} else if put.TTLMs != 0 && put.TTLMs == d.lives.endMs && !d.lives.begun[string(put.Key)] {
+		d.fixEnds() // it may have kept the old end, or have begun a life that ends with that
+	}
+	put.Hold = d.keep(put.Hold)
+	d.M.Evaluator.PutOpaque(&put, d.key(put.Key))
+}
+
+// putCounter keeps a counter for its last millisecond, in which SET with that expiry would delete it.
+func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
+	if expiresMs != 0 {
+		d.noteExpiry(key, expiresMs)
+	}
+	set := command.Op{Kind: command.KindSet, Key: key, N: n}
+	switch c := d.peek(key); {
+	case expiresMs == 0:
+	case !d.hasFixedEnds():
+		set.TTLMs = expiresMs - d.nowMs()
+	case expiresMs != c.NowMs():
+		set.Flags, set.TTLMs = command.FlagAt, expiresMs
+	default:
+		if set.Flags = command.FlagKeepTTL; c.ExpiresMs != expiresMs {
+			d.Put(key, record.KindString, nil, expiresMs)
+		}
+	}
+	d.applySilently(set)
+}
+
+// HasOpenHolds reports whether a key is a counter with open holds, or is missing and has advances.
+// They would be lost if it got any value but an integer, or another name.
+func (d *Draft) HasOpenHolds(key []byte) bool {
+	c := d.peek(key)
+	return !d.M.Store.Rules.IgnoresOpenHolds && (d.M.Store.CountOpenHolds(&c) > 0 || c.Is(record.KindCounter) && d.M.Store.Deadlines.SumAfter(d.M.Store.AdvancesOn(key), c.Now).Positive())
+}
+
+// IsWideCounter reports whether a key holds a counter that does not fit in 64 bits, which no op can set.
+func (d *Draft) IsWideCounter(key []byte) bool {
+	c := d.peek(key)
+	return c.Kind == record.KindCounter && c.Balance.Hi != int64(c.Balance.Lo)>>63
+}
+
+// keepCounter writes to a counter, and changes at most its expiry.
+func (d *Draft) keepCounter(key []byte, oldMs, expiresMs int64) {
+	switch expiresMs {
+	case oldMs:
+		d.applySilently(command.Op{Kind: command.KindAdd, Key: key})
+	case 0:
+		d.applySilently(command.Op{Kind: command.KindPersist, Key: key})
+	default:
+		d.fixEnds()
+		d.applySilently(command.Op{Kind: command.KindExpire, Key: key, Flags: command.FlagAt, TTLMs: expiresMs})
+	}
+}
+
+// Delete removes a key.
+func (d *Draft) Delete(key []byte) { d.applySilently(command.Op{Kind: command.KindDel, Key: key}) }
+
+func (d *Draft) applySilently(op command.Op) {
+	c, start := op.Append(nil), len(d.M.Txn.Out)
+	if op.Kind == command.KindSet {
+		d.noteBorrowed(c)
+	}
+	d.M.Evaluator.Write(d.M.Store.DecodeAlone(c).Parts)
+	d.writes, d.M.Txn.Out = append(d.writes, write{command: c}), d.M.Txn.Out[:start]
+}
+
+// Commit appends the command's commit, or reports false if that would be too large.
+// A commit has its command's number, and then its reply. Otherwise it answers OK.
+func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (commit command.Command, ok bool) {
+	reads := d.expected
+	if _, inner, _ := c.Numbering(); inner.Kind() == command.KindOnce && d.repeated {
+		// Its reply rests on the id alone, so the writers of a busy key cannot keep it failing.
+		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID || command.IsMarkedID(op.Key) })
+	}
+	return d.appendCommit(dst, c, reply, reads, d.writes)
+}
+
+// Abort is Commit without the writes. They stay in the draft, which is then wrong about
+// their keys. If even the reads are too many, the reply stands whatever they find.
+func (d *Draft) Abort(dst []byte, c command.Command, reads eval.Reads, reply command.Reply) command.Command {
+	if commit, ok := d.appendCommit(dst, c, reply, reads, nil); ok {
+		return commit
+	}
+	return d.AbortUnread(dst, c, reads, reply)
+}
+
+// AbortUnread is Abort for a reply that does not depend on any record. It still names one key, the
+// same in every run, so that all replicas put this commit and any other in one order.
+func (d *Draft) AbortUnread(dst []byte, c command.Command, reads eval.Reads, reply command.Reply) command.Command {
+	d.usedTime, d.watched = false, nil
+	commit, _ := d.appendCommit(dst, c, reply, eval.Reads{{Kind: reads[0].Kind, Key: reads[0].Key, N: eval.AnyValue}}, nil)
+	return commit
+}
+
+const (
+	maxCommitBytes = command.MaxCommandBytes - command.MaxNumberingBytes
+	// errorReplyBytes is more than any error takes with which a runner aborts.
+	errorReplyBytes = 512
+)
+
+// appendCommit pools the facts if there is no room to spell them out. So whether
+// reads are too many, which no commit could check, does not depend on a draft that may be old.
+func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads eval.Reads, writes []write) (commit command.Command, ok bool) {
+	if commit, ok = d.appendParts(dst, c, reply, reads, writes); ok {
+		return commit, true
+	}
+	return d.appendParts(dst, c, reply, reads.Pooled(), writes)
+}
+
+func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, reads eval.Reads, writes []write) (commit command.Command, ok bool) {
+	head := command.CommitHead{Stamp: d.M.Txn.Stamp, Timeless: !d.usedTime, Insists: d.insists, Reply: command.AppendOK(nil)}
+	if d.usedTime {
+		head.Lead = d.lead
+	}
+	if d.usedTime && len(writes) > 0 {
+		head.Lives = d.livesOfCommit()
+	}
+	if n, inner, numbered := c.Numbering(); numbered {
+		head.Identity, head.Reply = d.Identity(inner), reply
+		dst = n.Append(dst)
+	}
+	reads = append(slices.Clip(reads), d.watched...)
+	start, ops := len(dst), len(reads)
+	for i := range writes {
+		ops += len(writes[i].pages)
+	}
+	dst = command.AppendCommit(dst, head, ops+len(writes))
+	for _, op := range reads {
+		dst = op.Append(dst)
+	}
+	// Reads that left no room for an error would get one unchecked, from a draft that may be old.
+	readsFit := len(dst)-start-len(head.Reply)+errorReplyBytes <= maxCommitBytes
+	for _, w := range writes {
+		if len(dst)-start > command.MaxCommandBytes {
+			break
+		}
+		if w.command == nil {
+			w.put = d.withLife(w.put)
+			dst, ops = w.appendPuts(dst), ops+1
+		} else {
+			r := command.NewReader(w.command)
+			dst, ops = append(dst, w.command...), ops+r.CountOps()
+		}
+	}
+	return dst, readsFit && ops <= command.MaxOps && len(dst)-start <= maxCommitBytes && len(reply) <= command.MaxCommandBytes
+}
+
+func (d *Draft) Identity(c command.Command) uint64 {
+	d.scratch = append(d.scratch[:0], c...)
+	return d.M.Store.IdentityOfCall(d.scratch)
+}
+
+// Amend is Put for a counter whose new value was worked out from its present one, and spells an integer or is unchanged.
+// It commits the difference. A SET would replace a balance that holds have taken below zero, and lose those holds.
+func (d *Draft) Amend(key, data []byte, expiresMs int64) {
+	c := d.peek(key)
+	if n, ok := eval.SpelledInt(data); ok {
+		for difference := int128.Of(n).Sub(c.Balance); difference != (int128.Int{}); {
+			part := difference.Clamped()
+			d.applySilently(command.Op{Kind: command.KindAdd, Key: key, N: part})
+			difference = difference.Sub(int128.Of(part))
+		}
+	}
+	d.keepCounter(key, c.ExpiresMs, expiresMs)
+}
+
+// Format is that of the machine which the draft follows.
+func (d *Draft) Format() format.Number { return d.M.Store.Format }

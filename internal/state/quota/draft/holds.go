@@ -1,0 +1,78 @@
+package draft
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+)
+
+// standIns is what a Draft knows of the nodes that stand for the holds of its counters.
+type standIns struct {
+	// endingAt has, by key, the deadline of the earlier of the two.
+	endingAt map[string]command.Time
+	// left has the keys and names of the joint holds that have been given nodes of their own.
+	left     map[[2]string]bool
+	advances map[store.AdvanceKey]advancesSeen
+}
+
+// summarizeHolds gives a value that was copied a tree of the draft's own. One node stands
+// for all the holds that have ended by the command's time, and one for those that have not.
+func (d *Draft) summarizeHolds(from *store.Store, key []byte, v *record.Value) {
+	past := from.Deadlines.SumUpTo(v.Holds.Root, from.Clock)
+	ending := from.Deadlines.SumUpTo(v.Holds.Root, d.LoadedAt).Sub(past)
+	open, root := from.Deadlines.CountAfter(v.Holds.Root, d.LoadedAt), record.NodeID(0)
+	if open > 0 {
+		root = d.M.Store.Deadlines.Insert(root, command.Never, from.Deadlines.Sum(v.Holds.Root).Sub(past).Sub(ending), open)
+	}
+	if ending.Positive() {
+		root = d.M.Store.Deadlines.Insert(root, d.LoadedAt, ending, from.Deadlines.CountAfter(v.Holds.Root, from.Clock)-open)
+	}
+	v.Balance, d.standIns.endingAt[string(key)] = v.Balance.Add(past), d.LoadedAt
+	d.M.Store.Deadlines.Install(&v.Holds, root)
+}
+
+// singleOut takes one of a counter's holds out of the node that stands for it, and gives it its own.
+// No node stands for a stray, which the draft then adopts where the machine would.
+func (d *Draft) singleOut(from *store.Store, c *record.Cell, h record.Hold) {
+	standIn := d.standIns.endingAt[string(c.Key.Name)]
+	if h.Deadline > standIn {
+		standIn = command.Never
+	}
+	if !from.Deadlines.HasEnd(from.ValueOf(c.Key.Name).Holds.Root, h.Deadline) || !d.M.Store.Deadlines.HasEnd(c.Holds.Root, standIn) {
+		return
+	}
+	others := d.M.Store.Deadlines.Remove(c.Holds.Root, standIn, h.Amount)
+	d.M.Store.Deadlines.Install(&c.Holds, d.M.Store.Deadlines.Add(others, h.Deadline, h.Amount))
+	d.M.Store.Put(c)
+}
+
+// loadHold copies a tombstone, or an open hold.
+func (d *Draft) loadHold(from *store.Store, op *command.Op) {
+	var c record.Cell
+	d.M.Txn.Fetch(&c, d.key(op.Key))
+	source, key := from.HoldKey(op.Key, op.Hold), d.M.Store.HoldKey(op.Key, op.Hold)
+	switch h, open := from.FindHold(&source, &c); {
+	case d.M.Store.Get(&key) != nil: // an earlier command has had it copied
+	case open:
+		d.M.Store.PutHold(&key, h)
+		d.singleOut(from, &c, h)
+	case h.IsClosed(from.Clock):
+		d.M.Store.PutHold(&key, h)
+	}
+}
+
+// loadDraws singles out what the record of an id holds of the counters that have been copied.
+func (d *Draft) loadDraws(from *store.Store, id []byte, held record.Remembered) {
+	for b := range held.HeldBudgets {
+		key := from.KeyOfDraw(b)
+		part := [2]string{string(key), string(id)}
+		if key == nil || d.standIns.left[part] {
+			continue
+		}
+		var c record.Cell
+		if d.M.Store.Load(&c, d.key([]byte(part[0]))); c.Owns(b.Hold(held.End()), c.Now) {
+			d.standIns.left[part] = true
+			d.singleOut(from, &c, b.Hold(held.End()))
+		}
+	}
+}

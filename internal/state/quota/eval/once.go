@@ -1,0 +1,45 @@
+package eval
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// once runs a TH.ONCE that is not held up.
+func (e *Evaluator) once(p command.Parts) {
+	earliest, _ := e.txn.ArrivalOf(p[0].Bytes)
+	key, ttlMs, body := e.store.KeyOf(&p[0].Op), p[0].TTLMs, p[1:]
+	cmd, now := body[0].Bytes, max(e.txn.Stamp, e.store.Clock)
+	switch first := e.store.OwnRecord(key); {
+	case first.Reply == nil || first.Deadline <= earliest && !first.Pins(e.store.Clock):
+		start := len(e.txn.Out)
+		if !e.WritePlainly(body) {
+			e.Write(body)
+		}
+		if len(e.txn.Out)-start > record.MaxOnceReplyBytes { // only in a commit, and no runner makes such a one
+			e.txn.Out = command.AppendError(e.txn.Out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
+		}
+		first = record.Remembered{Deadline: now.PlusMs(ttlMs), Fingerprint: e.store.Fingerprint(cmd), Reply: e.txn.Out[start:]}
+		e.store.PutRemembered(key, first)
+		e.store.ChangedOnce(key, first)
+	case e.store.IsFingerprintOf(first.Fingerprint, cmd):
+		e.txn.Out = append(e.txn.Out, first.Reply...)
+	default:
+		e.txn.Out = command.AppendError(e.txn.Out, command.CodeErr, txn.TextOtherCommand)
+	}
+}
+
+// appendIDFacts appends all that the outcome of a TH.ONCE depends on. The time is always
+// among that, so that a commit which is held up fails, and its command is judged anew.
+func (cm *Committer) appendIDFacts(dst []byte, key *table.Key) []byte {
+	now := max(cm.txn.Stamp, cm.store.Clock)
+	if b := cm.store.Get(key); b != nil && record.IdKept(record.DecodeRemembered(b).Deadline, now) {
+		dst = append(dst, b...)
+	}
+	if cm.store.OwnRecord(key).Pins(cm.store.Clock) {
+		dst = append(dst, 1)
+	}
+	return record.Le.AppendUint64(dst, uint64(now))
+}

@@ -1,0 +1,319 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// The table's name spaces.
+const (
+	SpaceKeys table.Space = iota
+	SpaceHolds
+	SpaceOnce
+	SpaceSessions // holds nothing: sessions only borrow its hash, to find their chunk
+	SpaceOutcomes // only in the names of entries
+	SpaceClaims   // likewise
+
+	SpaceEvents table.Space = 15 // likewise
+)
+
+// Value is what a key holds.
+type Value struct {
+	// Kind is KindCounter, KindBucket, KindWindow, KindSliding, an opaque kind, or KindNothing for a
+	// missing key. A key that was removed stays as nothing until the agreed
+	// clock passes its time, so that its time cannot run backwards.
+	Kind Kind
+	Last command.Time // of the latest write
+
+	// Marked says that the key is watched, and has not changed since its time: see cell.go.
+	Marked   bool
+	MarkEnds command.Time // only for a missing key
+
+	// A counter.
+	Balance   int128.Int
+	ExpiresMs int64 // the last millisecond of its life, as in Redis; zero for none
+	Holds     HoldSet
+
+	// A bucket or window.
+	Ends   command.Time // when it is full again, or over
+	Amount int64        // a window's use; for a bucket see meter/bucket.go
+	Since  command.Time // zero until a joint hold draws on it: see since.go
+
+	// A bucket.
+	Worth    Worth
+	Turnover Turnover
+
+	// An opaque value has this and expiresMs. It points into the table or a command. For a sliding window see sliding.go.
+	Data []byte
+}
+
+// EndsByItself reports whether it is a bucket or a window.
+func (v *Value) EndsByItself() bool {
+	return v.Kind == KindBucket || v.Kind == KindWindow || v.Kind == KindSliding
+}
+
+// RemembersTime reports whether the key's time is its version, and so matters after the agreed clock has passed it.
+func (v *Value) RemembersTime() bool { return v.Marked || v.Kind.IsOpaque() }
+
+// Deadline is the first time at which the value is gone.
+func (v *Value) Deadline() command.Time {
+	switch {
+	case v.Kind == KindNothing:
+		return max(v.Last, v.MarkEnds)
+	case v.EndsByItself():
+		return v.Ends
+	case v.ExpiresMs != 0:
+		return command.Millisecond.PlusMs(v.ExpiresMs)
+	}
+	return command.Never
+}
+
+// In the table a value is a tag, its time, and one 64-bit word; then whatever
+// else its kind or the tag calls for. A plain counter takes 17 bytes.
+const (
+	TagKindMask = 0x0f
+	TagWide     = 0x10 // the balance needs 128 bits
+	tagTurnover = 0x10 // of a bucket, and only in the table
+	TagExpires  = 0x20
+	TagHolds    = 0x40
+	TagSince    = 0x40 // of a bucket or window; in the table it comes last
+	TagTime     = 0x80 // only in entries, which leave out a time that no longer matters
+	TagMarked   = 0x80 // only in the table
+
+	PlainValueBytes = 1 + 8 + 8
+	MaxValueBytes   = PlainValueBytes + 8 + 8 // leaving out HoldSetBytes, which holds pay for
+	HoldSetBytes    = 8 + 4 + 8 + 8
+)
+
+// A packed counter has a balance of up to 137 billion either way, and expires
+// before the year 2109. Its word holds the balance and the top of the expiry.
+const (
+	tagPacked         = TagKindMask // no kind has this number; only in the table
+	packedBalanceBits = 38
+	packedExpiryBits  = 42
+	packedValueBytes  = PlainValueBytes + 2
+)
+
+var Le = binary.LittleEndian
+
+func AppendUint56(dst []byte, n uint64) []byte {
+	return append(Le.AppendUint32(dst, uint32(n)), byte(n>>32), byte(n>>40), byte(n>>48))
+}
+
+// Uint56 takes bytes that are missing as zeros.
+func Uint56(b []byte) uint64 {
+	var word [8]byte
+	copy(word[:7], b)
+	return Le.Uint64(word[:])
+}
+
+// packs reports whether the value is a counter whose balance and expiry fit in
+// ten bytes together, and that has nothing else. That saves six bytes.
+func (v *Value) packs() bool {
+	const spareBits = 64 - packedBalanceBits
+	balance := int64(v.Balance.Lo)
+	return v.ExpiresMs != 0 && uint64(v.ExpiresMs) < 1<<packedExpiryBits && v.Holds.Generation == 0 &&
+		v.Kind == KindCounter && v.Balance.Fits() && balance<<spareBits>>spareBits == balance
+}
+
+// IsPlainCounter reports whether an encoded value is a counter that time cannot change.
+func IsPlainCounter(b []byte) bool { return IsPlain(b, KindCounter) }
+
+// IsPlain reports whether an encoded value is of that kind, and has nothing else in its tag.
+func IsPlain(b []byte, kind Kind) bool { return len(b) > 0 && b[0] == byte(kind) }
+
+// HasTurnover reports whether an encoded value is a bucket that counts its [Turnover].
+func HasTurnover(b []byte) bool { return b[0]&^(TagMarked|TagSince) == byte(KindBucket)|tagTurnover }
+
+// TimeOfValue is that of an encoded value, or zero for nil.
+func TimeOfValue(b []byte) command.Time {
+	if b == nil {
+		return 0
+	}
+	return command.Time(Le.Uint64(b[1:]))
+}
+
+func DecodePlainCounter(b []byte) (last command.Time, balance int64) {
+	return command.Time(Le.Uint64(b[1:])), int64(Le.Uint64(b[9:]))
+}
+
+func EncodePlainCounter(b []byte, last command.Time, balance int64) {
+	Le.PutUint64(b[1:], uint64(last))
+	Le.PutUint64(b[9:], uint64(balance))
+}
+
+// PlainLimit is what a charge changes in a plain bucket or window.
+type PlainLimit struct {
+	Last, Ends command.Time
+	Amount     int64
+}
+
+func DecodePlainLimit(b []byte) PlainLimit {
+	return PlainLimit{Ends: command.Time(Le.Uint64(b[17:])), Amount: int64(Le.Uint64(b[9:])), Last: TimeOfValue(b)}
+}
+
+func (l PlainLimit) Encode(b []byte) {
+	Le.PutUint64(b[17:], uint64(l.Ends))
+	Le.PutUint64(b[9:], uint64(l.Amount))
+	Le.PutUint64(b[1:], uint64(l.Last))
+}
+
+func WorthOfPlainBucket(b []byte) Worth { return Worth(Le.Uint64(b[25:])) }
+
+// TableLayout is layout, or the packed form where that will do.
+func (v *Value) TableLayout() (tag byte, size int) {
+	if v.packs() {
+		return tagPacked, packedValueBytes
+	}
+	return v.layout()
+}
+
+func (v *Value) layout() (tag byte, size int) {
+	tag, size = byte(v.Kind), PlainValueBytes
+	if v.Since != 0 {
+		tag, size = tag|TagSince, size+SinceBytes
+	}
+	if v.Turnover != 0 {
+		return tag | tagTurnover, size + 8 + 8 + TurnoverBytes
+	}
+	if v.Kind == KindBucket {
+		return tag, size + 8 + 8
+	}
+	if v.Kind == KindWindow || v.Kind == KindSliding {
+		return tag, size + 8 + len(v.Data)
+	}
+	if v.Kind.IsOpaque() {
+		return tag, size + len(v.Data)
+	}
+	if !v.Balance.Fits() {
+		tag, size = tag|TagWide, size+8
+	}
+	if v.ExpiresMs != 0 {
+		tag, size = tag|TagExpires, size+8
+	}
+	if v.Holds.Generation != 0 {
+		tag, size = tag|TagHolds, size+HoldSetBytes
+	}
+	return tag, size
+}
+
+// Encode fills b, whose tag and size come from TableLayout.
+func (v *Value) Encode(b []byte, tag byte) {
+	if b[0] = tag; v.Marked {
+		b[0] |= TagMarked
+	}
+	Le.PutUint64(b[1:], uint64(v.Last))
+	if v.Kind == KindNothing {
+		Le.PutUint64(b[9:], uint64(v.MarkEnds))
+		return
+	}
+	if v.EndsByItself() {
+		Le.PutUint64(b[9:], uint64(v.Amount))
+		if Le.PutUint64(b[17:], uint64(v.Ends)); v.Kind == KindBucket {
+			Le.PutUint64(b[25:], uint64(v.Worth))
+		} else if v.Kind == KindSliding {
+			copy(b[25:], v.Data)
+		}
+		if v.Turnover != 0 {
+			AppendUint56(b[:33], uint64(v.Turnover))
+		}
+		if v.Since != 0 {
+			Le.PutUint64(b[len(b)-SinceBytes:], uint64(v.Since))
+		}
+		return
+	}
+	if tag == tagPacked {
+		Le.PutUint64(b[9:], v.Balance.Lo<<(64-packedBalanceBits)|uint64(v.ExpiresMs)>>16)
+		Le.PutUint16(b[17:], uint16(v.ExpiresMs))
+		return
+	}
+	if v.Kind.IsOpaque() {
+		Le.PutUint64(b[9:], uint64(v.ExpiresMs))
+		copy(b[PlainValueBytes:], v.Data)
+		return
+	}
+	Le.PutUint64(b[9:], v.Balance.Lo)
+	b = b[PlainValueBytes:]
+	if tag&TagWide != 0 {
+		Le.PutUint64(b, uint64(v.Balance.Hi))
+		b = b[8:]
+	}
+	if tag&TagExpires != 0 {
+		Le.PutUint64(b, uint64(v.ExpiresMs))
+		b = b[8:]
+	}
+	if tag&TagHolds != 0 {
+		Le.PutUint64(b, v.Holds.Word())
+		Le.PutUint32(b[8:], uint32(v.Holds.Root))
+		Le.PutUint64(b[12:], uint64(v.Holds.Soonest))
+		Le.PutUint64(b[20:], uint64(v.Holds.Latest))
+	}
+}
+
+// Decode reads what encode wrote. Nil is a missing key.
+func (v *Value) Decode(b []byte) {
+	*v = Value{}
+	if b == nil {
+		return
+	}
+	tag, word := b[0]&^TagMarked, int64(Le.Uint64(b[9:]))
+	v.Kind, v.Last, v.Marked = Kind(tag&TagKindMask), TimeOfValue(b), b[0]&TagMarked != 0
+	b = b[PlainValueBytes:]
+	if v.Kind == KindNothing {
+		v.MarkEnds = command.Time(word)
+		return
+	}
+	if v.EndsByItself() {
+		if rest := len(b) - SinceBytes; tag&TagSince != 0 {
+			v.Since, tag, b = command.Time(Le.Uint64(b[rest:])), tag&^TagSince, b[:rest]
+		}
+		if v.Amount, v.Ends = word, command.Time(Le.Uint64(b)); v.Kind == KindBucket {
+			v.Worth = Worth(Le.Uint64(b[8:]))
+		}
+		if tag == byte(KindSliding) {
+			v.Kind, v.Data = KindSliding, b[8:]
+		} else if tag&tagTurnover != 0 {
+			v.Turnover = Turnover(Uint56(b[16:]))
+		}
+		return
+	}
+	if tag == tagPacked {
+		v.Kind, v.Balance = KindCounter, int128.Of(word>>(64-packedBalanceBits))
+		v.ExpiresMs = (word<<16 | int64(Le.Uint16(b))) & (1<<packedExpiryBits - 1)
+		return
+	}
+	if v.Kind.IsOpaque() {
+		v.ExpiresMs, v.Data = word, b
+		return
+	}
+	v.Balance = int128.Of(word)
+	if tag&TagWide != 0 {
+		v.Balance.Hi, b = int64(Le.Uint64(b)), b[8:]
+	}
+	if tag&TagExpires != 0 {
+		v.ExpiresMs, b = int64(Le.Uint64(b)), b[8:]
+	}
+	if tag&TagHolds != 0 {
+		v.Holds = HoldSet{Root: NodeID(Le.Uint32(b[8:])), Soonest: command.Time(Le.Uint64(b[12:])), Latest: command.Time(Le.Uint64(b[20:]))}
+		v.Holds.Generation, v.Holds.Borrowed = SplitHoldsWord(Le.Uint64(b))
+	}
+}
+
+// MayDisownAt is zero for a hold that has lapsed by its key's own time, since nobody will count it again.
+func (v *Value) MayDisownAt(h Hold) command.Time {
+	if h.Deadline <= v.Last {
+		return 0
+	}
+	return min(h.Deadline, v.Deadline())
+}
+
+// FirstEnd is when the sweeper may first find something to reclaim from a value.
+func (v *Value) FirstEnd() command.Time {
+	if v.Holds.Root != 0 {
+		return min(v.Deadline(), v.Holds.Soonest)
+	}
+	return v.Deadline()
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"maps"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// What a joint hold has of a key's allowance or overdraft is an advance. It is not taken from the counter,
+// which so has only its own money. No command that reads, replaces or ends a counter need know of it.
+//
+// The records of the holds are all that is stored. advances has a tree of their amounts for each key, and
+// follows every change of such a record: see replaceID. So it is the same in a machine that has just been loaded.
+type advances struct {
+	Roots    map[AdvanceKey]record.NodeID
+	mostKeys int
+	// Counters says where the counter of a long key is, while a hold has both an advance on it and some of its balance.
+	Counters map[record.KeyDigest]table.Position
+}
+
+func newAdvances() advances {
+	return advances{Roots: map[AdvanceKey]record.NodeID{}, Counters: map[record.KeyDigest]table.Position{}}
+}
+
+// AdvanceKey is a short key behind its length, or else a zero and a KeyDigest, since a record may have only that.
+type AdvanceKey [1 + len(record.KeyDigest{})]byte
+
+func AdvanceKeyOf(key []byte) (k AdvanceKey) {
+	if len(key) >= len(k) {
+		return advanceKeyOfDigest(record.DigestOfKey(key))
+	}
+	k[0] = byte(copy(k[1:], key))
+	return k
+}
+
+func advanceKeyOfDigest(d record.KeyDigest) (k AdvanceKey) {
+	copy(k[1:], d[:])
+	return k
+}
+
+func advanceKeyOfDraw(b record.BudgetDraw) AdvanceKey {
+	if key := b.SpelledKey(); key != nil {
+		return AdvanceKeyOf(key)
+	}
+	return advanceKeyOfDigest(b.Digest())
+}
+
+func (a *advances) Set(key AdvanceKey, root record.NodeID) {
+	const fewKeys = 1024
+	if root != 0 {
+		a.Roots[key] = root
+		a.mostKeys = max(a.mostKeys, len(a.Roots))
+		return
+	}
+	delete(a.Roots, key)
+	if key[0] == 0 {
+		delete(a.Counters, record.KeyDigest(key[1:]))
+	}
+	if len(a.Roots) < fewKeys && a.mostKeys > 4*fewKeys { // a map never shrinks by itself
+		*a = advances{Roots: maps.Collect(maps.All(a.Roots)), Counters: maps.Collect(maps.All(a.Counters))}
+	}
+}
+
+// enterAdvances is for a record that comes into the table, even if its hold has lapsed.
+func (s *Store) enterAdvances(record record.Remembered) {
+	for b := range record.OpenBudgets {
+		if b.Advanced() > 0 {
+			key := advanceKeyOfDraw(b)
+			s.Advances.Set(key, s.Deadlines.Add(s.Advances.Roots[key], record.End(), b.Advanced()))
+		}
+	}
+}
+
+// removeAdvances is for one that leaves it.
+func (s *Store) removeAdvances(record record.Remembered) {
+	for b := range record.OpenBudgets {
+		if b.Advanced() > 0 {
+			key := advanceKeyOfDraw(b)
+			s.Advances.Set(key, s.Deadlines.Remove(s.Advances.Roots[key], record.End(), b.Advanced()))
+		}
+	}
+}
+
+// gatherAdvances moves a record's nodes down in the pool, for the sweeper.
+func (s *Store) gatherAdvances(record record.Remembered) {
+	for b := range record.OpenBudgets {
+		if b.Advanced() > 0 {
+			key := advanceKeyOfDraw(b)
+			s.Advances.Set(key, s.Deadlines.gather(s.Advances.Roots[key], record.End()))
+		}
+	}
+}
+
+// AdvancesOn returns a key's tree.
+func (s *Store) AdvancesOn(key []byte) record.NodeID {
+	if len(s.Advances.Roots) == 0 {
+		return 0
+	}
+	return s.Advances.Roots[AdvanceKeyOf(key)]
+}
+
+// SumAfter is what the holds that are open at a time have together.
+func (t *DeadlineTrees) SumAfter(root record.NodeID, at command.Time) int128.Int {
+	return t.Sum(root).Sub(t.SumUpTo(root, at))
+}
+
+// LoadAdvances is for a SPEND. If that sees a lapse, the key takes its time, so that no later command finds the hold open.
+func (s *Store) LoadAdvances(c *record.Cell) {
+	root := s.AdvancesOn(c.Key.Name)
+	c.Advanced = s.Deadlines.SumAfter(root, c.Now)
+	if c.Last < c.Now && c.Advanced != s.Deadlines.SumAfter(root, max(s.Clock, c.Last)) {
+		c.Change()
+	}
+}
+
+// Suits reports whether a cell holds that kind, or may come to. A missing key whose allowance is held is a budget.
+func (s *Store) Suits(c *record.Cell, kind record.Kind) bool {
+	return c.Kind == kind || !c.Exists() && (kind == record.KindCounter || !s.Deadlines.SumAfter(s.AdvancesOn(c.Key.Name), c.Now).Positive())
+}

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// collector is the part of the sweeper that goes round the table, a page at a time.
+type collector struct {
+	store  *Store
+	Pace   sweepPace
+	Cursor uint64
+	// mostListed is the most expiries that a lap has met.
+	mostListed int64
+	// amidGarbage means that the last page had much, and allQuiet that sweepWhereDue last found none due.
+	amidGarbage, allQuiet bool
+	// leftToCommands is for how many more steps Sweep may count on commands to keep up with expiries.
+	leftToCommands int
+
+	// Of the page in hand: how many records it has, and which are garbage,
+	// each as a space and then a name.
+	Visited int
+	garbage []byte
+	// ends is the soonest at which any of the others can become garbage.
+	ends command.Time
+	// holds have not lapsed, but their keys may have dropped them. Those are looked up
+	// together, so that the cache misses overlap.
+	holds []sweptHold
+	keys  [32]table.Key
+}
+
+// sweptHold points into the table. A part of a joint hold has no name, since it has no record.
+type sweptHold struct {
+	key, name []byte
+	record.Hold
+}
+
+// advance goes a little further in a lap that is owed. In a whole one it also deletes all that was listed and had ended.
+func (s *collector) advance() {
+	from, lap := s.Cursor, s.store.Table.Cursors()
+	if skipped := s.skipQuiet(s.Pace.OwedLaps); skipped == 0 {
+		s.sweepPage(LongPageRecords)
+	}
+	if s.store.Expiries.Count > 0 {
+		before, laps := s.store.RecordsFootprint(), float64((s.Cursor-from-1)%lap+1)/float64(lap)
+		s.mostListed = max(s.mostListed, s.store.Expiries.Count)
+		s.deleteExpiredUpTo(1 + int(laps*float64(s.mostListed)))
+		s.Pace.reclaimed(before.Minus(s.store.RecordsFootprint()))
+	}
+}
+
+// A page is long, since finding its records means reading a segment of each of many chunks.
+// But to delete one takes far longer than to visit it, and commands wait meanwhile. So it is short amid much garbage.
+const LongPageRecords, ShortPageRecords = 1024, 256
+
+// sweepWhereDue sweeps the next page that may have garbage. If none may, it sweeps a short one, for the little that the outlook misses.
+func (s *collector) sweepWhereDue(records int) (reclaimed int) {
+	if s.allQuiet = s.skipQuiet(1) == 1; s.allQuiet {
+		return s.sweepPage(ShortPageRecords)
+	}
+	return s.sweepPage(records)
+}
+
+// sweepPage sweeps about so many records.
+func (s *collector) sweepPage(records int) (reclaimed int) {
+	before := s.store.RecordsFootprint()
+	if s.amidGarbage {
+		records = ShortPageRecords
+	}
+	s.Visited, s.garbage, s.ends = 0, s.garbage[:0], command.Never
+	next := s.store.Table.Sweep(s.Cursor, records, s.noteGarbage)
+	s.visitHolds()
+	laps := s.moveOn(next, s.ends)
+	for found := command.NewReader(s.garbage); !found.Done(); reclaimed++ {
+		s.reclaim(table.Space(found.Byte()), found.Bytes())
+	}
+	s.amidGarbage = reclaimed*LongPageRecords > s.Visited*ShortPageRecords
+	s.Pace.advanced(laps)
+	s.store.Place.SheddingLaps -= laps
+	s.Pace.reclaimed(before.Minus(s.store.RecordsFootprint()))
+	return reclaimed
+}
+
+func (s *collector) noteGarbage(space table.Space, name, b []byte) {
+	if s.Visited++; space == record.SpaceHolds && record.IsPageName(name) {
+		return // it goes with its key
+	}
+	if s.IsGarbage(space, b) || s.store.Place.Kept.Lacks(space, name) {
+		s.add(space, name)
+	} else if space == record.SpaceHolds && !record.DecodeHold(b).IsTombstone() {
+		key, _ := record.SplitHoldName(name)
+		s.holds = append(s.holds, sweptHold{key, name, record.DecodeHold(b)})
+	} else {
+		s.ends = min(s.ends, s.unlistedEnd(space, b))
+	}
+	if space == record.SpaceOnce && s.wastesNodes() {
+		record := record.DecodeRemembered(b)
+		s.store.gatherAdvances(record)
+		for part := range record.HeldBudgets {
+			s.holds = append(s.holds, sweptHold{key: s.store.KeyOfDraw(part), Hold: part.Hold(record.End())})
+		}
+	}
+}
+
+// visitHolds notes those that were dropped, and moves the nodes of the others together.
+func (s *collector) visitHolds() {
+	for holds := range slices.Chunk(s.holds, len(s.keys)) {
+		for i, h := range holds {
+			s.store.Table.Hash(&s.keys[i], record.SpaceKeys, h.key)
+			s.store.Table.Expect(&s.keys[i])
+		}
+		s.store.Table.FetchExpected()
+		for i, h := range holds {
+			s.visitHold(h, &s.keys[i])
+		}
+	}
+	s.holds = s.holds[:0]
+}
+
+func (s *collector) visitHold(h sweptHold, key *table.Key) {
+	var owner record.Value
+	owner.Decode(s.store.Table.Get(key))
+	owned := owner.Owns(h.Hold, s.store.Clock)
+	if owned && s.wastesNodes() {
+		owner.Holds.Root = s.store.Deadlines.gather(owner.Holds.Root, h.Deadline)
+		s.store.putValue(key, &owner) // of the same size, so no record moves
+	}
+	switch {
+	case h.name == nil:
+	case owned:
+		s.ends = min(s.ends, owner.MayDisownAt(h.Hold))
+	default:
+		s.add(record.SpaceHolds, h.name)
+	}
+}
+
+func (s *collector) add(space table.Space, name []byte) {
+	s.garbage = command.AppendBytes(append(s.garbage, byte(space)), name)
+}
+
+// IsGarbage reports whether a record itself shows that there is anything to reclaim from it.
+func (s *collector) IsGarbage(space table.Space, b []byte) bool {
+	switch {
+	case space == record.SpaceHolds:
+		return record.DecodeHold(b).Deadline <= s.store.Clock
+	case space == record.SpaceOnce:
+		return !record.IdKept(record.DecodeRemembered(b).Deadline, s.store.Clock)
+	case record.IsPlainCounter(b):
+		return false
+	}
+	var v record.Value
+	v.Decode(b)
+	return v.Deadline() <= s.store.Clock || v.Holds.Soonest <= s.store.Clock && s.store.Deadlines.earliest(v.Holds.Root) <= s.store.Clock
+}
+
+// unlistedEnd is when a record that is no open hold becomes garbage, unless expiries will see to it.
+func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time) {
+	switch space {
+	case record.SpaceHolds:
+		ends = record.DecodeHold(b).Deadline
+	case record.SpaceOnce:
+		first := record.DecodeRemembered(b)
+		if ends = first.Deadline.Plus(record.IdGrace); first.IsOpenHold() {
+			return ends
+		}
+	default:
+		var v record.Value
+		v.Decode(b)
+		return v.FirstEnd()
+	}
+	if s.store.Expiries.hasAllAt(ends) {
+		return command.Never
+	}
+	return ends
+}
+
+// reclaim deletes a record that has ended, or gives a counter its lapsed holds back.
+func (s *collector) reclaim(space table.Space, name []byte) {
+	key := &s.store.PartKey
+	if s.store.Table.Hash(key, space, name); space != record.SpaceKeys {
+		s.store.Discard(space, key)
+		return
+	}
+	var c record.Cell
+	if s.store.Load(&c, key); s.store.Place.Kept.Lacks(space, name) {
+		s.store.Deadlines.Free(c.Holds.Root)
+		c.Value = record.Value{}
+	}
+	if s.store.ForgetIfEnded(&c); c.Holds.Root != 0 {
+		s.store.LapseHolds(&c, s.store.Clock)
+	}
+	c.KnownEnd = command.Never // its stretch has started afresh without it
+	s.store.Put(&c)
+}
+
+// sweepNodes frees at most so many nodes of holds that have lapsed or were dropped.
+func (s *collector) sweepNodes(most int) {
+	before := s.store.UnpaidNodeBytes()
+	s.store.Deadlines.reclaimNodes(most)
+	s.Pace.reclaimed(price.Footprint{MemoryBytes: before - s.store.UnpaidNodeBytes()})
+}

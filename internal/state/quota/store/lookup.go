@@ -1,0 +1,43 @@
+package store
+
+import "github.com/tallyhouse/tallyhouse/internal/state/table"
+
+// Other packages reach the table only through these, so every record that comes or goes is counted and listed here.
+
+// Hash aims a key at a name, which it does not copy.
+func (s *Store) Hash(key *table.Key, space table.Space, name []byte) {
+	s.Table.Hash(key, space, name)
+}
+
+// Get returns a record's value, or nil. It is valid until any record is stored or deleted.
+func (s *Store) Get(key *table.Key) []byte { return s.Table.Get(key) }
+
+// CheckWhole must precede the use of a long value, of which Get checks only the start.
+func (s *Store) CheckWhole(key *table.Key) { s.Table.CheckWhole(key) }
+
+// Reseal must follow a change to the bytes that Get has returned.
+func (s *Store) Reseal(key *table.Key) { s.Table.Reseal(key) }
+
+// FetchExpected brings the records of the commands in hand into the cache, all at once.
+func (s *Store) FetchExpected() { s.Table.FetchExpected() }
+
+// Records counts those of every space.
+func (s *Store) Records() int64 { return s.Table.Records() }
+
+// Usage says what the records of one space take.
+func (s *Store) Usage(space table.Space) table.Usage { return s.Table.Usage(space) }
+
+// AnyCrowded reports whether some chunk has far more than its share.
+func (s *Store) AnyCrowded() bool { return s.Table.AnyCrowded() }
+
+// WalkAll shows every record to visit, which must change none.
+func (s *Store) WalkAll(visit func(space table.Space, name, b []byte)) {
+	for at := s.Table.Walk(0, visit); at != 0; {
+		at = s.Table.Walk(at, visit)
+	}
+}
+
+// ScanPage shows the records that this group serves, from a place on, until visit has had enough.
+func (s *Store) ScanPage(place uint64, visit func(space table.Space, name, b []byte) (enough bool)) (next uint64) {
+	return s.Table.Scan(place, func(space table.Space, name, b []byte) bool { return s.shows(space, name) && visit(space, name, b) })
+}

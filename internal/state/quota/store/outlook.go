@@ -1,0 +1,103 @@
+package store
+
+import (
+	"cmp"
+	"math/bits"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// outlook tells the sweeper where it would find nothing. So a store that fills up with lasting
+// records does not pay for visiting them over and over.
+//
+// It divides a lap into stretches, and has for each a time before which none of its records
+// becomes garbage. That leaves out those which expiries has listed.
+type outlook struct {
+	quietUntil []command.Time
+	shift      int // from a cursor to its stretch
+	// doubtedLaps is how far the sweeper must go without it, since there may be garbage anywhere.
+	doubtedLaps float64
+	// lostHolds may have become garbage early since it was last doubted, and could be anywhere.
+	lostHolds int64
+}
+
+func newOutlook(config capacity.Config, t *table.Table) outlook {
+	stretches := 16 * uint64(config.Chunks)
+	return outlook{quietUntil: make([]command.Time, stretches), shift: bits.TrailingZeros64(t.Cursors() / stretches)}
+}
+
+func (o *outlook) Doubt() { o.doubtedLaps, o.lostHolds = 1, 0 }
+
+// LoseHolds is for so many that their counter may disown before the agreed clock has reached their ends.
+func (s *Store) LoseHolds(count uint32) {
+	if s.Outlook.lostHolds += int64(count); s.Outlook.lostHolds > s.Table.Records()/LittleOfALap {
+		s.Outlook.Doubt()
+	}
+}
+
+func (o *outlook) stretchOf(cursor uint64) uint64 { return cursor >> o.shift }
+
+func (o *outlook) startOf(stretch uint64) uint64 { return stretch << o.shift }
+
+// NoteEnd must be told of a record that may become garbage sooner than it would have.
+func (s *Store) NoteEnd(at table.Position, ends command.Time) {
+	until := s.quietUntil(at)
+	*until = min(*until, ends)
+}
+
+func (s *Store) quietUntil(at table.Position) *command.Time {
+	return &s.Outlook.quietUntil[s.Outlook.stretchOf(s.Table.CursorOf(at))]
+}
+
+// isQuiet reports whether the sweeper can leave a stretch out.
+func (s *collector) isQuiet(stretch uint64) bool {
+	return s.store.Outlook.quietUntil[stretch] > s.store.Clock && s.trustsOutlook()
+}
+
+func (s *collector) trustsOutlook() bool {
+	return s.store.Outlook.doubtedLaps <= 0 && !s.wastesNodes() && s.store.Expiries.ending(s.store.Clock) <= s.store.Table.Records()/LittleOfALap
+}
+
+// LittleOfALap is a part of the store, as one in so many, that is small beside the garbage which a lap may leave.
+const LittleOfALap = 16 * capacity.ShortestLap
+
+// wastesNodes reports that moving the nodes of holds together would free enough to be worth a lap.
+func (s *collector) wastesNodes() bool {
+	return s.store.Deadlines.scattered() && s.store.Deadlines.bytes()-s.store.Deadlines.Nodes*NodeBytes > s.store.Limits.Records.MemoryBytes/LittleOfALap
+}
+
+// skipQuiet passes over the quiet stretches at whose start the sweeper stands, for up to that part of a lap,
+// rounded up to a stretch. It returns the part that it has skipped.
+func (s *collector) skipQuiet(mostLaps float64) (laps float64) {
+	o, stretches := &s.store.Outlook, uint64(len(s.store.Outlook.quietUntil))
+	first, skipped := o.stretchOf(s.Cursor), uint64(1)
+	if s.Cursor != o.startOf(first) || !s.isQuiet(first) {
+		return 0
+	}
+	for most := uint64(mostLaps * float64(stretches)); skipped < most && o.quietUntil[(first+skipped)&(stretches-1)] > s.store.Clock; {
+		skipped++
+	}
+	s.Cursor, laps = o.startOf((first+skipped)%stretches), float64(skipped)/float64(stretches)
+	s.Pace.advanced(laps)
+	return laps
+}
+
+// moveOn follows a page from the cursor up to next, where what is left becomes garbage no sooner than ends.
+// Each stretch that began in the page starts afresh. It returns the part of a lap by which it has moved the cursor.
+func (s *collector) moveOn(next uint64, ends command.Time) (laps float64) {
+	o, from, lap := &s.store.Outlook, s.Cursor, s.store.Table.Cursors()
+	next = cmp.Or(next, lap)
+	if last := o.stretchOf(next); next != lap && o.startOf(last) > from && s.isQuiet(last) {
+		next = o.startOf(last) // from where it can be skipped
+	}
+	for i := o.stretchOf(from); o.startOf(i) < next; i++ {
+		if o.startOf(i) >= from || ends < o.quietUntil[i] {
+			o.quietUntil[i] = ends
+		}
+	}
+	laps = float64(next-from) / float64(lap)
+	s.Cursor, o.doubtedLaps = next%lap, o.doubtedLaps-laps
+	return laps
+}

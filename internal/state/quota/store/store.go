@@ -1,0 +1,102 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// Store is the records in memory: keys, holds, TH.ONCE ids and claims. It says what they hold
+// at the agreed clock and how much room they take, and lists their changes. It runs no command.
+type Store struct {
+	Config   capacity.Config
+	Fixed    price.Footprint // the config's
+	Limits   capacity.Limits
+	HashKeys HashKeys
+	Table    *table.Table
+	Clock    command.Time // the agreed clock: the highest stamp of any barrier
+	Format   format.Number
+	Rules    rules // the format's
+	Claims   claimBoard
+	Feed     *events.Feed // nil without Config.FeedBytes
+	Place    place
+
+	// Changes lists what commands have changed, for a checkpoint.
+	Changes changes.Log
+	Writes  writeSums
+
+	// Derived, and different from replica to replica.
+	Deadlines             DeadlineTrees
+	Advances              advances
+	RemovedKeys           int64 // records of KindNothing
+	Expiries              expiries
+	dropped               []droppedPages // oldest first
+	PagesPut              int            // since the sweeper last kept pace
+	OpenHolds, JointHolds Endings        // if there is a feed
+	Outlook               outlook
+	PlanSum               *atomic.Uint64 // chunks are loaded side by side
+	Census                census
+
+	// Scratch space.
+	Lookahead         lookahead
+	PartKey, partHold table.Key
+	PlanKey           planKey
+	holdName          []byte
+	Descents          descents
+	Encoded           []byte
+}
+
+// New returns an empty one, in the newest format.
+func New(config capacity.Config) *Store {
+	records := table.New(config.Table())
+	ks := &Store{
+		Config: config, Fixed: config.FixedFootprint(), Limits: config.Limits(), Table: records, Format: format.Supported.Newest,
+		Deadlines: DeadlineTrees{NodePool: NodePool{table: records}}, Census: census{config: config, table: records},
+		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, Outlook: newOutlook(config, records), PlanSum: new(atomic.Uint64),
+		Advances: newAdvances(), Changes: changes.NewLog(config.OffHeap),
+	}
+	if config.FeedBytes > 0 {
+		ks.Feed = events.NewFeed(config.FeedBytes)
+	}
+	return ks
+}
+
+// Discard deletes the record of a hold or an id.
+func (s *Store) Discard(space table.Space, key *table.Key) {
+	if space == record.SpaceHolds {
+		s.unlistHold(key)
+	} else {
+		s.replaceID(key, record.Remembered{})
+	}
+	s.Table.Delete(key)
+}
+
+// SetFormat says which format is in force from now on.
+func (s *Store) SetFormat(f format.Number) {
+	s.Format, s.Rules = f, RulesOf(f)
+	if s.Feed != nil {
+		s.Feed.InFormat8, s.Feed.AlertsShareRoom = s.Rules.HasEventsOfFormat8, s.Rules.alertsShareRoom
+	}
+}
+
+// Follow empties a draft's store, and puts it where another stands.
+func (s *Store) Follow(from *Store) {
+	s.Table.Clear()
+	s.Changes.Recycle(s.Changes.Take(nil, 0))
+	s.Deadlines = DeadlineTrees{NodePool: NodePool{table: s.Table}}
+	clear(s.Advances.Roots)
+	clear(s.Advances.Counters)
+	s.SetHashKeys(&from.HashKeys)
+	s.SetFormat(from.Format)
+	s.Clock, s.Place.Kept = from.Clock, from.Place.Kept
+}
+
+// Close gives its memory back.
+func (s *Store) Close() { s.Table.Close() }

@@ -1,0 +1,35 @@
+package txn
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+)
+
+// This file says what is an event, and saves the feed with the rest of the state. store/lapses.go does the same for holds.
+//
+// A budget has run out when it would have nothing even if all its holds came back. So an estimate raises no alarm.
+
+// NoteRefusal is for a check that had no room.
+func (t *Txn) NoteRefusal(op *command.Op, now command.Time, balance int128.Int, otherKeys ...[]byte) {
+	if !t.store.HasFeed() || op.N == 0 || !AsksForQuota(op) {
+		return
+	}
+	event := events.Event{Kind: events.Refused, Time: now, Key: op.Key, Amount: op.N, Left: balance.Clamped()}
+	if record.Needs[op.Kind] != record.KindCounter {
+		event.Kind, event.Limit, event.PeriodMs = events.Limited, op.Limit, op.PeriodMs
+	}
+	t.store.Feed.Note(&event, otherKeys...)
+}
+
+// NotePlainAdd is for the short cut, which also takes an add that runs as a write.
+func (t *Txn) NotePlainAdd(op *command.Op, mode command.Mode, last command.Time, left int64) {
+	if mode == command.ModeAdd {
+		t.store.NoteBlindAdd(op, last, left)
+	} else if left <= 0 && left-op.N > 0 {
+		t.store.NoteExhaustion(op.Key, max(t.Stamp, t.store.Clock, last), int128.Of(left))
+	} else {
+		t.store.NoteAddWithoutFunds(op, max(t.Stamp, t.store.Clock, last), left)
+	}
+}

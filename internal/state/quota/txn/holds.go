@@ -1,0 +1,118 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// DropBorrowedHolds is for a SET. Such holds would give the new balance what it never had.
+func (t *Txn) DropBorrowedHolds(c *record.Cell) {
+	if expiresMs := c.ExpiresMs; c.Holds.Borrowed && c.Balance.Less(int128.Int{}) {
+		t.Clear(c)
+		c.ExpiresMs = expiresMs
+	}
+}
+
+// OpenedHold points into the command in hand.
+type OpenedHold struct {
+	Key, Name []byte
+	Joint     bool
+}
+
+// AddHold puts a hold in its counter's set.
+func (t *Txn) AddHold(c *record.Cell, names OpenedHold, deadline command.Time, amount int64) record.Hold {
+	if c.Holds.Root == 0 {
+		c.Holds.Generation = t.store.GenerationAt(c.Now)
+		t.noteNewSet(c)
+	}
+	h := record.Hold{Deadline: deadline, Amount: amount, Generation: c.Holds.Generation}
+	t.opened = append(t.opened, names)
+	t.store.Deadlines.Enter(&c.Holds, h)
+	return h
+}
+
+// dropHolds forgets all holds, and gives nothing back. Their records stay for a while, and
+// no later set gets their generation: see RemovalStep. But this very command could open one
+// that does, so the holds that it has opened itself, and not settled, are removed at once.
+func (t *Txn) dropHolds(c *record.Cell) {
+	if c.Holds.Root == 0 {
+		return
+	}
+	t.noteDrop(c)
+	t.store.LoseHolds(t.store.Deadlines.Count(c.Holds.Root))
+	t.store.Deadlines.Free(c.Holds.Root)
+	c.Holds = record.HoldSet{}
+	others := t.opened[:0]
+	for _, h := range t.opened {
+		if !bytes.Equal(h.Key, c.Key.Name) {
+			others = append(others, h)
+			continue
+		}
+		if h.Joint {
+			t.disown(h)
+			continue
+		}
+		key := t.store.HoldKey(h.Key, h.Name)
+		if b := t.store.Get(&key); b != nil && !record.DecodeHold(b).IsTombstone() {
+			t.store.Remove(record.SpaceHolds, &key)
+		}
+	}
+	t.opened = others
+}
+
+// disown is for a counter that is dropped by the very command that drew on it: see dropHolds.
+// A command may drop many, so it lists the record among the changes only at its end.
+func (t *Txn) disown(h OpenedHold) {
+	var name table.Key
+	t.store.Hash(&name, record.SpaceOnce, h.Name)
+	held, b := t.store.CopyOfDraw(&name, h.Key)
+	if b == nil {
+		return
+	}
+	b.Set(record.Draw{Amount: b.Draw().Amount, Advanced: b.Advanced()})
+	t.putDisowned(&name, held)
+}
+
+func (t *Txn) putDisowned(name *table.Key, record record.Remembered) {
+	t.store.PutRemembered(name, record)
+	if !slices.ContainsFunc(t.disowned, func(other []byte) bool { return bytes.Equal(other, name.Name) }) {
+		t.disowned = append(t.disowned, name.Name)
+	}
+}
+
+// DrawnLimit is a draw that the command in hand has saved, and how far from the end of its record that begins.
+type DrawnLimit struct {
+	Key, Name []byte
+	FromEnd   int
+}
+
+// dropDraws is disown for a limit. One that is made again at this very time would pass for the same.
+func (t *Txn) dropDraws(c *record.Cell) {
+	for _, d := range t.Drawn {
+		if !bytes.Equal(d.Key, c.Key.Name) {
+			continue
+		}
+		var name table.Key
+		t.store.Hash(&name, record.SpaceOnce, d.Name)
+		if held := record.DecodeRemembered(bytes.Clone(t.store.Get(&name))); held.IsOpenHold() {
+			record.LimitDraw(held.Reply[len(held.Reply)-d.FromEnd:]).GiveUpRefund()
+			t.putDisowned(&name, held)
+		}
+	}
+}
+
+// EndHolds follows a whole command.
+func (t *Txn) EndHolds() {
+	for _, id := range t.disowned {
+		t.store.Hash(&t.store.PartKey, record.SpaceOnce, id)
+		if b := t.store.Get(&t.store.PartKey); b != nil {
+			t.store.ChangedOnce(&t.store.PartKey, record.DecodeRemembered(b))
+		}
+	}
+	t.opened, t.Drawn, t.disowned = t.opened[:0], t.Drawn[:0], t.disowned[:0]
+}
