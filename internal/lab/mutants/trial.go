@@ -125,12 +125,16 @@ func (t *trials) sound() variant { return variant{build: t.shared} }
 // passesWithoutBugs runs a test on the sound product, once for all bugs. A test
 // that always fails has caught nothing.
 func (t *trials) passesWithoutBugs(name string) error {
-	run, _ := t.controls.LoadOrStore(name, sync.OnceValue(func() error {
+	run, begun := t.controls.LoadOrStore(name, sync.OnceValue(func() error {
 		if out, passed := t.test(t.sound(), name, 1); !passed {
 			return fmt.Errorf("%s fails with no bug planted too: %.300s", name, out)
 		}
 		return nil
 	}))
+	if begun { // another trial runs it, perhaps for minutes, so this one lends its core
+		<-t.cores
+		defer func() { t.cores <- struct{}{} }()
+	}
 	return run.(func() error)()
 }
 
