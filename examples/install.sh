@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Installs the examples' Python, Node, Go, Java and Rust packages, Envoy, h2spec, SeaweedFS and two
-# releases of Redis into .tools/. SeaweedFS and Redis need micromamba, as does Rust if Cargo is missing.
+# Installs the examples' Python, Node, Go, Java and Rust packages, Envoy, h2spec, SeaweedFS, two releases of
+# Redis and the linters into .tools/. SeaweedFS, Redis and ShellCheck need micromamba, as does Rust if Cargo is missing.
 # What cannot be installed is reported, and its test then skips; with CI=true
 # it is an error. nginx comes from the system: see examples/README.md.
+# shellcheck disable=SC2317 # the installers are called by name
 set -uo pipefail
-cd "$(dirname "$0")"
+cd "$(dirname "$0")" || exit
 tools=$(cd .. && pwd)/.tools
 
 pip_install() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r "$2"; }
@@ -48,6 +49,9 @@ provide limiters-go go_download limiters/go/go.mod & started+=($!)
 provide limiters-java maven_install limiters/java/pom.xml & started+=($!)
 provide clients-go go_download clients/go/go.mod & started+=($!)
 provide limiters-rust cargo_install limiters/rust/main.rs & started+=($!)
+provide lint-python pip_install ../scripts/linters/requirements.txt & started+=($!)
+provide lint-node npm_install ../scripts/linters/package.json & started+=($!)
+provide shellcheck conda_install ../scripts/linters/shellcheck.txt & started+=($!)
 
 status=0
 for job in "${started[@]}"; do wait "$job" || status=1; done

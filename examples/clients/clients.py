@@ -6,6 +6,7 @@ import inspect
 import os
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 from urllib.parse import parse_qsl, unquote, urlsplit
 
 import redis
@@ -60,7 +61,7 @@ def connect(query):
     settings = dict(parse_qsl(query))
     library = redis.asyncio if settings["library"] == "redis-py-asyncio" else redis
     addrs = [(host, int(port)) for host, port in (addr.split(":") for addr in settings["addrs"].split(","))]
-    options = {"socket_timeout": int(settings.get("timeout", 60)), "socket_connect_timeout": 60}
+    options: dict[str, Any] = {"socket_timeout": int(settings.get("timeout", 60)), "socket_connect_timeout": 60}
     if "secret" in settings:
         options.update(username="limiter", password=settings["secret"], ssl=True)
     if "careful" in settings:

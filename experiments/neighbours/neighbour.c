@@ -31,6 +31,7 @@ static void *spin(void *core) {
 		while (now() < end) {}
 		usleep(-log(erand48(seed)) * 1e4 * (1 - duty));
 	}
+	return NULL;
 }
 
 int main(int argc, char **argv) {

@@ -11,7 +11,18 @@ edges too, and disks are wiped. In the end everything is killed, started and rea
 Each write also adds 1 to a counter of its own, its mark, which tells whether it ran.
 A failed run keeps its folder.
 """
-import collections, itertools, json, os, random, shutil, signal, socket, subprocess, sys, tempfile, threading, time
+import collections
+import itertools
+import json
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
 
 BINARY, SEED, SECONDS = sys.argv[1], int(sys.argv[2]), float(sys.argv[3])
 REPLICAS = int(sys.argv[4]) if len(sys.argv) > 4 else 5
@@ -19,7 +30,9 @@ ACCOUNTS, OPENING = [f"account:{i}" for i in range(6)], 10**6
 REFUSALS = ("TRYAGAIN", "LOADING", "CLUSTERDOWN")
 RAN, DID_NOT, MAYBE = "ran", "did not run", "may have run"
 folder = tempfile.mkdtemp(prefix=f"outside-{SEED}-")
-record, broken, ids, stop = [], [], itertools.count(1), threading.Event()
+record: list = []
+broken: list[str] = []
+ids, stop = itertools.count(1), threading.Event()
 
 
 class Error(str):
@@ -354,7 +367,7 @@ finally:
     for p in replicas + edges:
         p.child.kill()
         p.child.wait()
-tally = collections.defaultdict(collections.Counter)
+tally: dict = collections.defaultdict(collections.Counter)
 for op in record:
     tally[op["kind"]].update(op.get("fates") or [op["fate"] or op["what"]])
 for kind in sorted(tally):

@@ -7,13 +7,24 @@ The replicas' folders go under FOLDER. RESULT names a result of the scenario, su
 "merges-random-keys", and the run is ended once the last of them is there. It needs root, to see
 which system call another process's thread is in, and Linux on amd64.
 """
-import collections, glob, json, os, shutil, signal, subprocess, sys, tempfile, threading, time, urllib.request
+import collections
+import glob
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
 
 CALLS = {17: "read", 18: "write", 46: "truncate", 74: "sync", 75: "sync", 77: "truncate", 3: "close",
          257: "open", 263: "remove", 264: "rename", 316: "rename"}
 BY_NAME = (257, 263, 264, 316)  # their first argument is no open file
 HTTP_PORT = (int(os.environ.get("PORTS", 61)) + 2) * 100
-seconds = collections.defaultdict(lambda: collections.defaultdict(float))
+seconds: dict = collections.defaultdict(lambda: collections.defaultdict(float))
 
 
 def read(path):
@@ -104,7 +115,8 @@ def sample_counters(root):
 def describe(span):
     """Sums up some seconds: means for the counters, and the longest of each kind of call."""
     span = [seconds[at] for at in span]
-    mean = lambda name: sum(s[name] for s in span) / len(span)
+    def mean(name):
+        return sum(s[name] for s in span) / len(span)
     longest = {name: max(s.get(name, 0) for s in span) for name in {name for s in span for name in s if name.startswith("in ")}}
     calls = " ".join(f"{name[3:]}={ms:.0f}" for name, ms in sorted(longest.items(), key=lambda c: -c[1])[:3] if ms)
     return (f"log {1000 * mean('sync_seconds') / max(mean('syncs'), 1):.1f} MB {mean('MB'):.0f}/{mean('state_written_bytes') / 2**20:.0f}/{mean('requests') / 1000:.0f}k "
@@ -130,7 +142,8 @@ def report(name, path):
 def main():
     split = sys.argv.index("--")
     root, results = tempfile.mkdtemp(dir=sys.argv[1]), sys.argv[2:split]
-    find = lambda name: glob.glob(f"{root}/*/{name}.gz")
+    def find(name):
+        return glob.glob(f"{root}/*/{name}.gz")
     for sampler in sample_calls, sample_counters:
         threading.Thread(target=sampler, args=(root,), daemon=True).start()
     run = subprocess.Popen(sys.argv[split + 1:], env=dict(os.environ, TMPDIR=root), stdout=subprocess.DEVNULL, start_new_session=True)

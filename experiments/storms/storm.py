@@ -23,7 +23,12 @@ One machine may be too small to make a storm. Then run the same steps on several
 capacity=RATE for all of them together, and --generator, --generators and --start-at.
 Each prints the shares of its own part.
 """
-import argparse, json, os, subprocess, tempfile, time
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
 
 WORKLOAD = os.path.dirname(os.path.abspath(__file__)) + "/../../workloads/burst.json"
 # With --start-at, each step has this many seconds to itself.

@@ -21,6 +21,7 @@ import org.springframework.data.redis.core.ReactiveStringRedisTemplate;
 import org.springframework.data.redis.core.script.RedisScript;
 import redis.clients.jedis.JedisPool;
 
+@SuppressWarnings("deprecation") // Bucket4j takes a JedisPool.
 public class Limiters {
     static final int LIMIT = 5;
     static final URI URL = URI.create(System.getenv("REDIS_URL"));

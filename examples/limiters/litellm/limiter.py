@@ -6,6 +6,8 @@
 Each limit has room for five requests. PORT and REDIS_URL come from the environment.
 """
 
+# ruff: noqa: E402 - LiteLLM is imported only once it cannot reach the network.
+
 import asyncio
 import collections
 import os
@@ -38,7 +40,7 @@ from litellm.proxy.proxy_server import general_settings, proxy_logging_obj as pr
 LIMITS = {"requests": {"rpm_limit": 5}, "tokens": {"tpm_limit": 5500}, "parallel": {"max_parallel_requests": 5}}
 REQUEST = {"model": "gpt-4o", "messages": [{"role": "user", "content": "hi"}], "max_tokens": 1000}
 
-running = collections.defaultdict(list)
+running: dict[str, list] = collections.defaultdict(list)
 
 
 async def serve_request(limit, key, admitted):

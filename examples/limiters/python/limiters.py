@@ -2,13 +2,14 @@
 
 import functools
 import os
+from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import django
 import flask
 import flask_limiter
 import limits
-import redis  # now, or limits may find it half imported by Django's thread
+import redis  # noqa: F401 - now, or limits may find it half imported by Django's thread
 from django.conf import settings
 
 URL, LIMIT = os.environ["REDIS_URL"], 5
@@ -61,7 +62,7 @@ class DjangoRatelimit:
         return max(LIMIT - self.usage(key, False)["count"], 0)
 
 
-LIBRARIES = {
+LIBRARIES: dict[str, Callable] = {
     "limits-fixed": functools.partial(Limits, limits.strategies.FixedWindowRateLimiter),
     "limits-sliding": functools.partial(Limits, limits.strategies.SlidingWindowCounterRateLimiter),
     "limits-moving": functools.partial(Limits, limits.strategies.MovingWindowRateLimiter),

@@ -16,7 +16,7 @@ if [ -z "$only" ]; then
 	# A tenant whose share is full makes replicas log its commands with conditions.
 	secret=0123456789abcdef
 	ids=(0 1 2 3 4) users=(--users "$work/users.yaml") login=(--user ops --secret-file "$work/secret")
-	curl+=(-u "ops:$secret") cli+=(--user ops --pass $secret --no-auth-warning)
+	curl+=(-u "ops:$secret") cli+=(--user ops --pass "$secret" --no-auth-warning)
 	(umask 077 && echo $secret >"$work/secret")
 	printf '%s\n' 'users:' '  - {name: ops, role: admin, secret_file: secret}' \
 		'tenants:' '  - {name: tight, prefixes: ["load:tight:"], share: 2KiB}' >"$work/users.yaml"
@@ -45,7 +45,7 @@ start() {
 write() {
 	local verb since words database
 	while read -r verb since words; do
-		[ "$verb" = write ] && ((since <= format)) || continue
+		if [ "$verb" != write ] || ((since > format)); then continue; fi
 		read -ra words <<<"${words//@/$1:}"
 		if database=0 && [ "${words[0]}" = DB3 ]; then database=3 words=("${words[@]:1}"); fi
 		"${cli[@]}" -p $edge -n $database "${words[@]}" </dev/null >"$work/reply" 2>&1 || { echo "${words[*]}: $(<"$work/reply")"; exit 1; }

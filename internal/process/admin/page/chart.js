@@ -13,7 +13,7 @@ function shape(name, attributes, ...children) {
 
 // series is a list of {field, name, tone, area}. limit, if given, is drawn and
 // sets the scale.
-export function drawChart(svg, points, { series, format, limit }) {
+export function drawChart(svg, points, { series, format, limit = undefined }) {
   const { width, height } = svg.getBoundingClientRect();
   const step = (width - margin.left - margin.right) / points.length;
   const highest = Math.max(...series.flatMap(s => points.map(p => p[s.field] ?? 0)));

@@ -17,7 +17,7 @@ export const bytes = orDash(n => {
 });
 
 export function duration(seconds) {
-  for (const [unit, size] of [["d", 86400], ["h", 3600], ["min", 60]]) {
+  for (const [unit, size] of Object.entries({ d: 86400, h: 3600, min: 60 })) {
     if (seconds >= 2 * size) return `${Math.floor(seconds / size)} ${unit}`;
   }
   return `${Math.ceil(seconds)} s`;

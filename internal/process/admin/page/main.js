@@ -92,11 +92,11 @@ function drawCharts(points, report) {
   });
 }
 
-const spanButtons = document.querySelectorAll("nav button");
+const spanButtons = document.querySelector("nav").querySelectorAll("button");
 for (const button of spanButtons) {
   button.addEventListener("click", () => {
     shownSeconds = Number(button.dataset.seconds);
-    spanButtons.forEach(other => other.setAttribute("aria-pressed", other === button));
+    spanButtons.forEach(other => other.setAttribute("aria-pressed", String(other === button)));
     draw();
   });
 }
