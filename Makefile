@@ -4,8 +4,9 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 BINARY = bin/tallyhouse
+CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: build release test-release build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-power faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build release test-release build-hooks test lint unit test-all lint-modules lint-systems lint-languages tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-power faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -17,7 +18,7 @@ release:
 	@scripts/release $(VERSION)
 
 # The one that deploy/release_test.go tries.
-test-release:
+test-release: build
 	@ARCHES=$$(go env GOARCH) scripts/release 0.0.0-test
 
 # The binary with the flags that fault tests need.
@@ -30,25 +31,22 @@ test: lint unit
 lint:
 	CGO_ENABLED=0 scripts/lint
 
+# Under -short, rapid cuts its cases to a fifth and their steps to half. These give its usual 100 and 30,
+# which some tests need. With one seed, a commit always gets the same verdict.
+# Many packages start clusters of real processes, so each gets four cores.
 unit:
-	@CGO_ENABLED=0 scripts/test short
+	@CGO_ENABLED=0 RAPID_CHECKS=500 RAPID_STEPS=60 RAPID_SEED=$${RAPID_SEED:-1} \
+		go test -short -vet=off -timeout 15m -p $$((($(CORES) + 3) / 4)) $(if $(CI),-count 1) ./...
 
-# Targets in one pair of quotes run side by side, because none of them judges timing.
-test-all:
-	@scripts/phases 'tools test-release lint-others kubernetes spec-quick race-build test-simulated' test-race test-alone test-rounds mutants
+# Every test under the race detector, the simulator, the planted bugs, and the other linters.
+# For a part, name it: make test-all ARGS='-run Split test/groups', or ARGS=-failed
+test-all: tools
+	@go run ./internal/lab/suite $(ARGS)
 
-lint-others:
-	CGO_ENABLED=0 scripts/lint others
+lint-modules lint-systems lint-languages:
+	CGO_ENABLED=0 scripts/lint $(@:lint-%=%)
 
-# This only fills Go's cache, so that no test that judges timing runs beside the compiler.
-race-build:
-	@go list -race -export -deps -test ./... >/dev/null || true
-
-# scripts/test says what each of these is.
-test-simulated test-race test-alone test-rounds:
-	@scripts/test $(@:test-%=%)
-
-# Envoy, h2spec, SeaweedFS, and the Redis clients that the examples use, into .tools.
+# Envoy, h2spec, SeaweedFS, the Redis clients that the examples use, and the linters, into .tools.
 tools:
 	@examples/install.sh
 

@@ -5,11 +5,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -207,18 +204,5 @@ func binary(t *testing.T) string {
 	if path := os.Getenv("FAULTS_BINARY"); path != "" {
 		return path
 	}
-	return build(t)
-}
-
-func build(t *testing.T) string {
-	// go test reuses a pass until something changes that the test has opened.
-	for _, dir := range []string{"../../cmd", "../../internal"} {
-		filepath.WalkDir(dir, func(string, fs.DirEntry, error) error { return nil })
-	}
-	path := filepath.Join(t.TempDir(), "tallyhouse")
-	args := []string{"build", "-tags=testhooks", "-buildvcs=false", "-o", path, "../../cmd/tallyhouse"}
-	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-		t.Fatalf("building tallyhouse: %v\n%s", err, out)
-	}
-	return path
+	return localtest.PlainBinary(t)
 }

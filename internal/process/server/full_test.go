@@ -101,6 +101,8 @@ func randomName() string {
 }
 
 // Bounds are raised one replica at a time, and clients go on asking for new keys meanwhile.
+//
+//suite:cores 6
 func TestNewKeysNeedRoomOnEveryReplica(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

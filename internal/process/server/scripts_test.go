@@ -37,6 +37,8 @@ redis.call('EXPIRE', KEYS[1], 3600)
 return used + 1`)
 
 // Each place must be given once. A call that ran twice would leave one out, and a lost write would repeat one.
+//
+//suite:cores 6
 func TestAScriptAdmitsExactlyItsLimitThroughFailures(t *testing.T) {
 	longtest.Mark(t)
 	const callers, edges, limit = 64, 4, 30_000
@@ -125,6 +127,8 @@ func TestAScriptHasTheRightsOfBothItsCallerAndItsEdge(t *testing.T) {
 }
 
 // A replica that has just thawed has none of the keys, and must not take that for an empty store.
+//
+//suite:cores 6
 func TestAFlushMissesNoKeyThatWasAcknowledged(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
@@ -160,6 +164,7 @@ func randomValue(size int) string {
 	return string(value)
 }
 
+//suite:cores 6
 func TestLongValuesStayInsideTheBoundsAndSurvive(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

@@ -70,6 +70,8 @@ func sessionClient(t *testing.T, p *local.Process) func(command.Command) command
 }
 
 // The session's replies are several times what a replica queues for a peer.
+//
+//suite:cores 6
 func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

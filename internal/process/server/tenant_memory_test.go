@@ -29,6 +29,7 @@ func listTenants(t *testing.T, path string, count int) {
 	must(t, os.Rename(path+".new", path))
 }
 
+//suite:cores 6
 func TestTenantsStayInsideTheMemoryBound(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

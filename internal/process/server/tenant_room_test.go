@@ -170,6 +170,7 @@ func (c *tenancy) bePolite() (stop func()) {
 	return func() { cancel(); running.Wait() }
 }
 
+//suite:cores 6
 func TestAHostileTenantStopsAtItsShare(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

@@ -45,6 +45,7 @@ func withoutCoordinator(t *testing.T, prepare func(*local.Process)) (others []*l
 	return others, coordinator
 }
 
+//suite:cores 6
 func TestCommutingCommandsNeedNoCoordinator(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

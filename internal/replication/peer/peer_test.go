@@ -163,6 +163,7 @@ func TestAFrameThatIsTooLargeIsLostAndHarmsNoOther(t *testing.T) {
 	}
 }
 
+//suite:cores 6
 func TestLargestFrameFitsThroughASmallQueue(t *testing.T) {
 	longtest.Mark(t)
 	a, b := startPair(t, Config{QueueBytes: 1000}, Config{})

@@ -104,6 +104,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
+//suite:cores 6
 func TestNoRequestFailsAndCountersStayExactAsReplicasFail(t *testing.T) {
 	longtest.Mark(t)
 	cluster := localtest.Start(t, local.Config{Replicas: 5, Edges: 1})

@@ -44,9 +44,22 @@ func built(t testing.TB, build func() (string, error)) string {
 	return path
 }
 
+// PrebuiltVariable may name a folder that Prebuild has filled. Tests then build nothing.
+const PrebuiltVariable = "PREBUILT_STORES"
+
+// Prebuild puts what Binary or PlainBinary would return in a folder. It must run in the root of the repository.
+func Prebuild(dir string, race bool) error {
+	return compile(".", filepath.Join(dir, binaryName(race)), race)
+}
+
+func binaryName(race bool) string { return fmt.Sprint("tallyhouse-test-race-", race) }
+
 // build leaves the executable in bin/, where the tests of all packages share
 // it: the first to take the lock links it, and the rest find it up to date.
 func build(race bool) (string, error) {
+	if dir := os.Getenv(PrebuiltVariable); dir != "" {
+		return filepath.Join(dir, binaryName(race)), nil
+	}
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
@@ -54,19 +67,22 @@ func build(race bool) (string, error) {
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
 	dependOnSources(root)
 
-	path := filepath.Join(root, "bin", fmt.Sprint("tallyhouse-test-race-", race))
+	path := filepath.Join(root, "bin", binaryName(race))
 	unlock, err := lock(path + ".lock")
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
+	return path, compile(root, path, race)
+}
 
+func compile(root, path string, race bool) error {
 	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-tags=testhooks", "-buildvcs=false", "-o", path, "./cmd/tallyhouse")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building tallyhouse: %w\n%s", err, out)
+		return fmt.Errorf("building tallyhouse: %w\n%s", err, out)
 	}
-	return path, nil
+	return nil
 }
 
 func hasRaceDetector() bool {
