@@ -39,7 +39,7 @@ func (e *Evaluator) inspect(op *command.Op, c *record.Cell) {
 		kind = "books"
 	}
 	reply.text("kind", kind)
-	reply.number("ttl_ms", int128.Of(c.Ttl(command.KindPTTL)))
+	reply.number("ttl_ms", int128.Of(c.TTL(command.KindPTTL)))
 	switch {
 	case c.Kind == record.KindCounter:
 		reply.number("balance", c.Balance)

@@ -38,7 +38,7 @@ func (e *Evaluator) executeRedis(op *command.Op, c *record.Cell) {
 	case command.KindExpire:
 		e.expire(op, c)
 	case command.KindTTL, command.KindPTTL:
-		e.txn.Out = command.AppendInt(e.txn.Out, c.Ttl(op.Kind))
+		e.txn.Out = command.AppendInt(e.txn.Out, c.TTL(op.Kind))
 	case command.KindPersist:
 		e.txn.Out = command.AppendInt(e.txn.Out, record.OneIf(c.ExpiresMs != 0))
 		if c.ExpiresMs != 0 {

@@ -66,8 +66,8 @@ func (c *Cell) SkipsExpire(op *command.Op) bool {
 		op.Flags.Any(command.FlagLT) && expires && ms >= c.ExpiresMs
 }
 
-// Ttl answers TTL and PTTL. A bucket lives until it is full, and a window until it is over.
-func (c *Cell) Ttl(kind command.Kind) int64 {
+// TTL answers TTL and PTTL. A bucket lives until it is full, and a window until it is over.
+func (c *Cell) TTL(kind command.Kind) int64 {
 	var ms int64
 	switch {
 	case !c.Exists():

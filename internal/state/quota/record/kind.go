@@ -67,3 +67,13 @@ func (k Kind) TypeName() string {
 	}
 	return k.String()
 }
+
+// Needs gives the kind of value that an op works on, if it cares. An op that is left
+// out runs on a value of any kind, and never answers WRONGTYPE.
+var Needs = [command.OpKindsEnd]Kind{
+	command.KindAdd: KindCounter, command.KindDebit: KindCounter, command.KindReserve: KindCounter, command.KindSettle: KindCounter,
+	command.KindGet: KindCounter, command.KindGetDel: KindCounter, command.KindIncrBy: KindCounter,
+	command.KindExpire: KindCounter, command.KindPersist: KindCounter,
+	command.KindTake: KindBucket, command.KindThrottle: KindBucket,
+	command.KindWindow: KindWindow, command.KindSlide: KindSliding,
+}

@@ -26,21 +26,13 @@ func CeilMs(d command.Time) int64 {
 	return int64((d-1)/command.Millisecond) + 1
 }
 
+// CommitHead decodes the head of a command of KindCommit.
 func CommitHead(commit command.Command) command.CommitHead {
 	r := command.NewReader(commit[1:])
 	return r.CommitHead()
 }
 
-// Needs gives the kind of value that an op works on, if it cares. An op that is left
-// out runs on a value of any kind, and never answers WRONGTYPE.
-var Needs = [command.OpKindsEnd]Kind{
-	command.KindAdd: KindCounter, command.KindDebit: KindCounter, command.KindReserve: KindCounter, command.KindSettle: KindCounter,
-	command.KindGet: KindCounter, command.KindGetDel: KindCounter, command.KindIncrBy: KindCounter,
-	command.KindExpire: KindCounter, command.KindPersist: KindCounter,
-	command.KindTake: KindBucket, command.KindThrottle: KindBucket,
-	command.KindWindow: KindWindow, command.KindSlide: KindSliding,
-}
-
+// OneIf is 1 for true, and 0 for false.
 func OneIf(b bool) int64 {
 	if b {
 		return 1

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/meter"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -106,4 +107,14 @@ func (s *Store) KeepsMark(c *record.Cell) bool {
 		return false
 	}
 	return !c.Exists() || c.Kind != record.KindWindow && c.Deadline() > c.Now && !s.MeetsEndOfHold(c)
+}
+
+// MeetsEndOfCount reports whether a count of a sliding window ends by the command's time, and had not by the key's or the agreed clock.
+func (s *Store) MeetsEndOfCount(c *record.Cell) bool {
+	if c.Kind != record.KindSliding {
+		return false
+	}
+	earliest := *c
+	earliest.Now = max(s.Clock, c.Last)
+	return meter.SlidingUse(&earliest) != meter.SlidingUse(c)
 }

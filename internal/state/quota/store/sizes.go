@@ -2,7 +2,6 @@ package store
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/meter"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -31,16 +30,6 @@ func (s *Store) Keys() int64 { return s.Table.Usage(record.SpaceKeys).Records - 
 func (cs *census) countDatedBucket(key *table.Key, sign int64) {
 	cs.DatedBuckets += sign
 	cs.countForTenant(record.SpaceKeys, key.Position(), key.Name, price.SinceFootprint.Times(sign))
-}
-
-// MeetsEndOfCount reports whether a count of a sliding window ends by the command's time, and had not by the key's or the agreed clock.
-func (s *Store) MeetsEndOfCount(c *record.Cell) bool {
-	if c.Kind != record.KindSliding {
-		return false
-	}
-	earliest := *c
-	earliest.Now = max(s.Clock, c.Last)
-	return meter.SlidingUse(&earliest) != meter.SlidingUse(c)
 }
 
 // countSliding counts the room of a sliding window's data that comes or goes.

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
-// This file says what is an event, and saves the feed with the rest of the state. store/lapses.go does the same for holds.
+// What is an event is decided here, and in money/events.go for checks and store/lapses.go for holds.
 //
 // A budget has run out when it would have nothing even if all its holds came back. So an estimate raises no alarm.
 
