@@ -181,7 +181,14 @@ func (l *Local) Run(m *quota.Machine, cmd command.Command, stamp command.Time) (
 	return l.run(m, newTask(Request{Command: cmd}), stamp)
 }
 
-func (l *Local) run(m *quota.Machine, t *task, stamp command.Time) command.Reply {
+// Commit runs a command as a runner would, and returns what that would propose, or nil. It does not change the machine.
+func (l *Local) Commit(m *quota.Machine, cmd command.Command, stamp command.Time) command.Command {
+	t := newTask(Request{Command: cmd})
+	l.draft(m, t, stamp)
+	return slices.Clone(t.commit)
+}
+
+func (l *Local) draft(m *quota.Machine, t *task, stamp command.Time) {
 	if l.w == nil {
 		l.w = newWorker()
 	}
@@ -190,6 +197,10 @@ func (l *Local) run(m *quota.Machine, t *task, stamp command.Time) command.Reply
 		j.load(l.w.draft, m, stamp)
 		j.run(l.w)
 	}
+}
+
+func (l *Local) run(m *quota.Machine, t *task, stamp command.Time) command.Reply {
+	l.draft(m, t, stamp)
 	if t.commit == nil {
 		return t.reply
 	}
