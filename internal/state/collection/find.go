@@ -48,6 +48,7 @@ func (c *Collection) findOne(f *Found) {
 		if len(c.pages) > 1 && !p.mayHave(hash) {
 			continue
 		}
+		c.Steps += max(p.len()-pageEntries, 0) / 2 // only a collection that is stored whole has so many in a page
 		for i := range p.len() {
 			if e := p.entry(i); bytes.Equal(e.Name, f.Name) {
 				*f = Found{e, c.start(page) + i}

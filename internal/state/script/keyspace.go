@@ -21,11 +21,14 @@ type keyspace struct {
 	// work counts the bytes of values that have been read and written.
 	work    int
 	scratch []byte
+	// whole has, by name, the collections of one page that the call has read, so that it indexes and pays for each once.
+	whole map[string][]*collection.Page
 }
 
 // open takes the database to be that of the call's first key. Keys of others are out of reach.
 func (k *keyspace) open(call command.Call) {
 	k.prefix, k.names, k.access = nil, k.names[:0], k.access[:0]
+	k.whole = nil
 	for key, access := range call.Keys() {
 		if len(k.names) == 0 {
 			_, name := command.SplitKey(key)
@@ -57,17 +60,34 @@ var entryKinds = [...]quota.EntryKind{
 	values.List: quota.EntryList, values.SortedSet: quota.EntrySortedSet, values.Set: quota.EntrySet,
 }
 
+// pagesOf counts all of a single page when the call first meets it. Otherwise a command counts what it uses.
+func (k *keyspace) pagesOf(name []byte) (pages []*collection.Page, counted bool) {
+	if pages = k.draft.Pages(k.stored(name)); len(pages) != 1 {
+		return pages, false
+	}
+	if known := k.whole[string(name)]; known != nil && bytes.Equal(known[0].Data, pages[0].Data) {
+		return known, false
+	}
+	if k.work += len(pages[0].Data); len(pages[0].Data) > shortPageBytes {
+		if k.whole == nil {
+			k.whole = map[string][]*collection.Page{}
+		}
+		k.whole[string(name)] = pages
+	}
+	return pages, true
+}
+
+// shortPageBytes take less time to index again than to remember.
+const shortPageBytes = 256
+
 // The rest is values.Keyspace.
 
 func (k *keyspace) Get(name []byte) values.Value {
 	kind, data, expiresMs := k.draft.Get(k.stored(name))
 	t := slices.Index(entryKinds[:], kind)
 	if t >= 0 && values.Type(t).IsCollection() {
-		pages := k.draft.Pages(k.stored(name))
-		if len(pages) == 1 { // of a larger one, a command counts what it uses
-			k.work += len(pages[0].Data)
-		}
-		return values.Value{Type: values.Type(t), Pages: pages, ExpiresMs: expiresMs}
+		pages, counted := k.pagesOf(name)
+		return values.Value{Type: values.Type(t), Pages: pages, Counted: counted, ExpiresMs: expiresMs}
 	}
 	if k.work += len(data); t >= 0 {
 		wide := kind == quota.EntryString && k.draft.IsWideCounter(k.stored(name))

@@ -38,9 +38,9 @@ func on(t Type, run func(*call) error) func(*call) error {
 	}
 }
 
-// close counts the work on a collection of several pages. The Keyspace has counted all of any other.
+// close counts the work on a collection, unless the Keyspace has counted all of it.
 func (c *call) close() {
-	if c.entries != nil && len(c.value.Pages) > 1 {
+	if c.entries != nil && c.value.Pages != nil && !c.value.Counted {
 		c.ks.Spend(c.entries.Steps)
 	}
 }

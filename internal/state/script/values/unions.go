@@ -77,7 +77,7 @@ func (c *call) readUnionInputs(keys [][]byte) (inputs []unionInput, err error) {
 		for _, e := range source.Range(0, source.Len()) {
 			input.members = append(input.members, member{e.Name, scoreOf(e) + float64(oneIf(v.Type == Set))})
 		}
-		if inputs = append(inputs, input); len(v.Pages) > 1 {
+		if inputs = append(inputs, input); !v.Counted {
 			c.ks.Spend(stepsPerUnionMember * source.Len())
 		}
 	}

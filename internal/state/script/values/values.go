@@ -35,6 +35,8 @@ type Value struct {
 	Data      []byte             // of a string; never changed in place
 	Pages     []*collection.Page // of a collection; likewise
 	ExpiresMs int64              // Unix time; zero is never
+	// Counted is true of a collection whose bytes the Keyspace has just counted as work, which covers any command on it.
+	Counted bool
 	// Wide is true of a counter past 64 bits, which would be a mere string under another name.
 	Wide bool
 	// Held is true of a counter with open holds, which may be missing. Only a counter can have those, and only under its own name.
