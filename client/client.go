@@ -2,13 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -61,11 +64,23 @@ func Dial(ctx context.Context, addresses []string, options ...Option) (*Client, 
 
 // Once returns calls that run once for the id, from whichever process they are
 // made. A repeat within ttl changes nothing and gets the first call's answer.
-// Using the id for a different call is an error that matches [ErrInvalid].
+// Using the id for a different call is an error that matches [ErrInvalid]. For a payment, use [Client.TopUp].
 //
 // A user that is limited to a prefix of keys must begin its ids with that prefix.
 func (c *Client) Once(id string, ttl time.Duration) Once {
 	return Once{commands{connection: c.connection, once: true, onceID: id, onceTTL: ttl}}
+}
+
+// TopUp adds n to a counter, once for the id, which should be that of the payment. The id is remembered for
+// seven days, since payment providers repeat a webhook for three, or for the replicas' --max-id-life if that is shorter.
+func (c *Client) TopUp(ctx context.Context, id, key string, n int64) error {
+	err := c.Once(id, command.TopUpIDLife).Add(ctx, key, n)
+	if refused, ok := errors.AsType[*Error](err); ok && refused.cause != nil {
+		if mostMs, ok := command.LongestIDLifeMs(strings.TrimPrefix(refused.cause.Error(), "ERR ")); ok {
+			return c.Once(id, duration(mostMs)).Add(ctx, key, n)
+		}
+	}
+	return err
 }
 
 // Ready reports whether the client is connected to a replica that can serve.

@@ -122,12 +122,12 @@ func ExampleClient_All() {
 }
 
 // A payment's webhook may arrive twice, at different servers.
-func ExampleClient_Once() {
+func ExampleClient_TopUp() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()
 
 	for range 2 {
-		if err := c.Once("payment-8841", 24*time.Hour).Add(ctx, "budget:acme", 500); err != nil {
+		if err := c.TopUp(ctx, "payment-8841", "budget:acme", 500); err != nil {
 			log.Fatal(err)
 		}
 	}

@@ -77,6 +77,10 @@ func (r Reply) IsTooLongLived() bool {
 	return bytes.HasPrefix(v.Bytes, []byte(textTooLongLived)) || bytes.HasPrefix(v.Bytes, []byte(textKeptTooLong))
 }
 
+// TopUpIDLife is the life of a top-up's id, unless its caller names one or the replicas allow less.
+// Payment providers repeat a webhook for three days, and this is the most that replicas allow by default.
+const TopUpIDLife = 7 * 24 * time.Hour
+
 // LongestIDLifeMs returns the limit that an error's text names, if that refuses an id for its life.
 func LongestIDLifeMs(text string) (ms int64, ok bool) {
 	_, err := fmt.Sscanf(text, textTooLongLived+"an id lives at most %d ms", &ms)

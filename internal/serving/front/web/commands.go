@@ -124,7 +124,7 @@ func takeOperation(args arguments) (check operation, known bool) {
 
 // runOnce honours the request's Idempotency-Key, if it has one.
 func (a api) runOnce(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
-	reply, err := a.runOnceFor(r, user, cmd, defaultIdempotencyTTL.Milliseconds())
+	reply, err := a.runOnceFor(r, user, cmd, idLifeOf(cmd).Milliseconds())
 	// Only the replicas know their limit. One below the default takes its place.
 	if refused, ok := errors.AsType[*ask.Error](err); ok && r.Header.Get("Idempotency-TTL-Ms") == "" {
 		if mostMs, ok := command.LongestIDLifeMs(refused.Text); ok {

@@ -503,7 +503,7 @@ components:
     IdempotencyTTL:
       name: Idempotency-TTL-Ms
       in: header
-      description: How long the key is remembered. The default is one hour, and the most is the replicas' --max-id-life.
+      description: How long the key is remembered. The default is seven days for a top-up, a set or a delete, and otherwise one hour. The most is the replicas' --max-id-life.
       schema: {$ref: "#/components/schemas/Milliseconds"}
 
   responses:

@@ -166,10 +166,20 @@ func integer(name, digits string) (int64, error) {
 
 const (
 	maxIdempotencyKeyBytes = 255
-	// Remembered replies live inside the memory bound, so the default covers
-	// retries, not days.
+	// Remembered replies live inside the memory bound, so the default for
+	// spending covers retries, not days.
 	defaultIdempotencyTTL = time.Hour
 )
+
+// idLifeOf is for a request that sets no time. What a spender may not do, such as a top-up, may come of a payment's webhook.
+func idLifeOf(cmd command.Command) time.Duration {
+	for op := range cmd.Ops() {
+		if op.Access() > command.AccessSpend {
+			return command.TopUpIDLife
+		}
+	}
+	return defaultIdempotencyTTL
+}
 
 // onceHead returns the start of a TH.ONCE if the request has an
 // Idempotency-Key, and otherwise nothing. ttlMs is for a request that sets no time.
