@@ -19,7 +19,7 @@ type Receipt struct {
 	Checks []Decision
 }
 
-// Hold sees that the amounts of 1 to 64 checks are held under a name, for at least ttl from now.
+// Hold sees that the amounts of 1 to 64 checks, or 16 with a [Slide], are held under a name, for at least ttl from now.
 // The checks are [Debit], [Spend], [Take], [Window] and [Slide], each on a different key. It charges only what is
 // not held yet, on all keys or none. So the same call opens, repeats, raises and extends a
 // hold, and a raise that is refused leaves it as it was.
