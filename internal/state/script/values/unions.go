@@ -77,14 +77,19 @@ func (c *call) readUnionInputs(keys [][]byte) (inputs []unionInput, err error) {
 		for _, e := range source.Range(0, source.Len()) {
 			input.members = append(input.members, member{e.Name, scoreOf(e) + float64(oneIf(v.Type == Set))})
 		}
-		if inputs = append(inputs, input); !v.Counted {
+		if inputs = append(inputs, input); len(v.Pages) > 1 {
 			c.ks.Spend(stepsPerUnionMember * source.Len())
+		} else if !v.Counted {
+			c.ks.Spend(size / unionBytesPerStep)
 		}
 	}
 	return inputs, nil
 }
 
 const stepsPerUnionMember = 64
+
+// unionBytesPerStep is for an input of one page, which is short.
+const unionBytesPerStep = 4
 
 // parseUnionOptions sets the inputs' weights, and returns how to combine two scores.
 func parseUnionOptions(args [][]byte, inputs []unionInput) (aggregate func(a, b float64) float64, err error) {
