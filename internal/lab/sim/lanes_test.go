@@ -13,11 +13,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// settling returns a transaction that is short, and may yet change much.
-func settling(holds int) command.Command {
-	cmd := command.AppendGroup(nil, command.KindMulti, holds)
-	for i := range holds {
-		cmd = command.Op{Kind: command.KindSettle, Key: fmt.Appendf(nil, "%08d", i), Hold: []byte("h")}.Append(cmd)
+// looking returns a transaction that is short and needs no room for records, and may yet change much.
+func looking(windows int) command.Command {
+	cmd := command.AppendGroup(nil, command.KindMulti, windows)
+	for i := range windows {
+		cmd = command.Op{Kind: command.KindSlide, Key: fmt.Appendf(nil, "%08d", i), Limit: 1, PeriodMs: 1}.Append(cmd)
 	}
 	return cmd
 }
@@ -26,7 +26,7 @@ func settling(holds int) command.Command {
 func TestNoLanePassesItsPartUnderTheLeastBounds(t *testing.T) {
 	t.Parallel()
 	const many = 12 // a replica dares to have several in flight only after a while
-	large, tooLarge := settling(500), settling(command.MaxOps)
+	large, tooLarge := looking(407), looking(command.MaxOps)
 	for _, replicas := range []int{5, 7} {
 		rng := rand.New(rand.NewPCG(1, 1))
 		shape := randomShape(rng).withRealBounds(rng)
@@ -48,7 +48,7 @@ func TestNoLanePassesItsPartUnderTheLeastBounds(t *testing.T) {
 			}
 			w.runUntil(recoveryLimit, func() bool {
 				for _, m := range w.machines {
-					u := field(reflect.ValueOf(m.process.node), "intake", "unsettled")
+					u := field(reflect.ValueOf(m.process.node), "path", "intake", "unsettled")
 					if bytes, part := field(u, "bytes").Int(), field(u, "laneBytes").Int(); bytes > part {
 						w.failf("a lane may add %d bytes, and its part is %d", bytes, part)
 					}
