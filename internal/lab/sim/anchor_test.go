@@ -176,7 +176,7 @@ func TestAnAnchorCountsThoughItIsNotAlwaysHeard(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inEachFormat(t, func(t *lagTrial) {
+			inFormatsFrom(t, format.First, func(t *lagTrial) { // later ones guard this twice
 				t.strictStart = true
 				t.rebootMost(4, func(*machine) {})
 				for _, m := range t.machines[:3] {

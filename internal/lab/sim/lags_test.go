@@ -30,7 +30,11 @@ func withLagTrialIn(t *testing.T, f format.Number, acts func(*lagTrial)) {
 
 // inEachFormat is withLagTrial, in each format in which clients are served.
 func inEachFormat(t *testing.T, acts func(*lagTrial)) {
-	for f := format.Supported.Served; f <= format.Supported.Newest; f++ {
+	inFormatsFrom(t, format.Supported.Served, acts)
+}
+
+func inFormatsFrom(t *testing.T, first format.Number, acts func(*lagTrial)) {
+	for f := first; f <= format.Supported.Newest; f++ {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { withLagTrialIn(t, f, acts) })
 	}
 }

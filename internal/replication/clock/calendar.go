@@ -27,8 +27,6 @@ type Calendar struct {
 	lag command.Time
 	// wokeAt is when the steady clock last missed a suspension, or zero.
 	wokeAt time.Duration
-	// offset is how far the calendar was beyond the steady clock at the last look, or zero.
-	offset command.Time
 }
 
 // Recall takes what an earlier process left: the Lag that it saved, and what
@@ -46,13 +44,6 @@ func (c *Calendar) ForgetLag() { c.lag = 0 }
 // JustWoke reports that the machine was suspended so lately that what it has heard of its peers may be from before.
 func (c *Calendar) JustWoke(now time.Duration) bool {
 	return c.wokeAt != 0 && now-c.wokeAt < timeouts.MoreClocks
-}
-
-// Steps takes each look at the two clocks, and reports whether the calendar has jumped forward since the last.
-func (c *Calendar) Steps(wall command.Time, now time.Duration) bool {
-	before := c.offset
-	c.offset = wall - command.Time(now)
-	return before != 0 && c.offset > before+mostJump
 }
 
 // Read returns what to believe of a calendar that shows wall.

@@ -34,8 +34,6 @@ type Keeper struct {
 	unsaved bool
 	// foundAt is the time when it was found, after it was last lost, or zero.
 	foundAt command.Time
-	// jumpedAt is when the calendar last jumped forward, or zero.
-	jumpedAt time.Duration
 	// What the log has been told.
 	saidHeld, saidStuck bool
 }
@@ -51,9 +49,6 @@ func (t *Keeper) Peers() *Clock { return &t.clock }
 // look takes the calendar first, so that a pause between the two does not look like a jump forward.
 func (t *Keeper) look() (shown, believed command.Time, now time.Duration) {
 	shown, now = t.clocks.Wall(), t.clocks.Now()
-	if t.calendar.Steps(shown, now) {
-		t.jumpedAt = now
-	}
 	return shown, t.calendar.Read(shown, now), now
 }
 

@@ -112,6 +112,18 @@ func TestACommandThatWaitsForRoomKeepsItsPlaceAndHoldsUpNobodyElse(t *testing.T)
 	})
 }
 
+// The read needs no room, so only its connection's order holds it back.
+func TestAReadDoesNotPassAWriteThatWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	inEachFormat(t, func(t *testing.T, s *smallShares) {
+		long := "a:" + strings.Repeat("x", 500)
+		s.send(0, "a", 0, manyKeys(long, 50), command.Op{Kind: command.KindGet, Key: []byte(long + "0")}.Append(nil))
+		if got, want := s.finish(), `a OK, a "7"`; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	})
+}
+
 func TestAScriptMayStoreAValueThatTakesHalfAShare(t *testing.T) {
 	t.Parallel()
 	inEachFormat(t, func(t *testing.T, s *smallShares) {
