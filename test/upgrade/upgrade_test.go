@@ -26,6 +26,7 @@ func TestUpgrades(t *testing.T) {
 			t.Run("of full stores", func(t *testing.T) { upgradeOfFullStores(t, previous, this) })
 			t.Run("of a promoted follower", func(t *testing.T) { promoteInAnUpgrade(t, previous, this) })
 			t.Run("of a fence", func(t *testing.T) { fenceInAnUpgrade(t, previous, this) })
+			t.Run("of founders", func(t *testing.T) { foundWithBoth(t, previous, this) })
 			t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
 		})
 	}
@@ -34,6 +35,18 @@ func TestUpgrades(t *testing.T) {
 func TestANewClusterHasTheNewestFormat(t *testing.T) {
 	this := thisRelease(t)
 	startCluster(t, this, local.Config{Replicas: 3}).awaitFormat(this.newest)
+}
+
+// foundWithBoth matters since founders speak format 7 until they have chosen one.
+func foundWithBoth(t *testing.T, previous, this release) {
+	for old := range 3 {
+		c := newCluster(t, this, local.Config{Replicas: 3})
+		c.Replicas[old].Binary = previous.binary
+		must(t, c.Start(localtest.Context(t)))
+		c.awaitFormat(previous.newest)
+		c.requireOneState()
+		c.Kill()
+	}
 }
 
 // tooNew is how the previous release refuses something of this one's format.
