@@ -114,3 +114,31 @@ func TestAnAdminPurgesJointHoldsAndThenTheirNames(t *testing.T) {
 		t.Errorf("the budget is %d", left)
 	}
 }
+
+// A purge first tries a settle, which finds no part of a joint hold, and so would need room.
+func TestJointHoldsArePurgedWhereASettleOfNothingIsRefused(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, ServeFlags: []string{"--max-disk=16MiB"}})
+	ctx, replica, edge := t.Context(), connect(t, c.Replicas[0]), connect(t, c.Edges[0])
+	must(t, replica.Set(ctx, "a:budget", 10, 0).Err())
+	must(t, replica.Do(ctx, "TH.HOLD", "call", hourMs, "DEBIT", "a:budget", 4).Err())
+	must(t, replica.Do(ctx, "TH.RESERVE", "a:budget", "open", 2, hourMs).Err())
+	fill(t, replica, func(name string) []any { return []any{"SET", name, 1} })
+	for i, refused := 0, false; !refused; i++ {
+		err := replica.Do(ctx, "TH.SETTLE", "a:budget", randomName(), 0).Err()
+		if refused = redis.IsOOMError(err); !refused && (err != nil || i > 100_000) {
+			t.Fatalf("settle %d gets %v", i, err)
+		}
+	}
+	// Through an edge these wait for each other, and so go as one transaction.
+	batch := edge.Pipeline()
+	batch.Get(ctx, "a:budget")
+	unknown, open := batch.Do(ctx, "TH.SETTLE", "a:budget", randomName(), 0), batch.Do(ctx, "TH.SETTLE", "a:budget", "open", 1)
+	if _, _ = batch.Exec(ctx); !redis.IsOOMError(unknown.Err()) || open.Err() != nil {
+		t.Errorf("a pipeline gets %v and %v", unknown, open)
+	}
+	if purged, left := everyPage(t, edge, "TH.PURGE", "HOLDS", "a:"), get(t, edge, "a:budget"); purged != 1 || left != 9 {
+		t.Errorf("%d were purged, and the budget has %d", purged, left)
+	}
+}
