@@ -144,3 +144,4 @@ type oneValue struct {
 }
 
 func (o oneValue) Get([]byte) values.Value { return o.value }
+func (oneValue) Spend(int)                 {}
