@@ -11,7 +11,9 @@ func field(of reflect.Value, path ...string) reflect.Value {
 		if of = reflect.Indirect(of); !of.IsValid() {
 			break
 		}
-		of = of.FieldByName(name)
+		if of = of.FieldByName(name); !of.IsValid() {
+			panic("sim: a replica has no field " + name + " any more") // or its faults would quietly stop
+		}
 	}
 	return of
 }
@@ -21,7 +23,7 @@ func (m *machine) keptBytes(path ...string) []byte {
 	if m.process == nil {
 		return nil
 	}
-	if b := field(field(reflect.ValueOf(m.process.node), "executor", "machine"), path...); b.IsValid() {
+	if b := field(field(reflect.ValueOf(m.process.node), "executor", "machine", "store"), path...); b.IsValid() {
 		return b.Bytes()
 	}
 	return nil
@@ -30,7 +32,7 @@ func (m *machine) keptBytes(path ...string) []byte {
 // flipBit strikes the records and their index, or the changes that are not saved yet. That
 // is no excuse for anything: every answer must be right, and every digest the same.
 func (s *storm) flipBit(m *machine) {
-	memory := m.keptBytes(pick(s.rand, []string{"table", "memory"}, []string{"table", "memory"}, []string{"changes", "open"})...)
+	memory := m.keptBytes(pick(s.rand, []string{"Table", "memory"}, []string{"Table", "memory"}, []string{"Changes", "Open"})...)
 	if len(memory) == 0 {
 		return
 	}

@@ -26,7 +26,7 @@ func (s *story) flipIn(m *machine, telling []byte, path ...string) {
 
 // rewrite changes a key's record as a bug might, so that it passes its check.
 func rewrite(m *machine, key string, change func(value []byte)) {
-	records := (*table.Table)(field(reflect.ValueOf(m.process.node), "executor", "machine", "table").UnsafePointer())
+	records := (*table.Table)(field(reflect.ValueOf(m.process.node), "executor", "machine", "store", "Table").UnsafePointer())
 	var k table.Key
 	records.Hash(&k, 0, []byte(key))
 	value := bytes.Clone(records.Get(&k))
@@ -41,7 +41,7 @@ func TestAReplicaWhoseMemoryHasFailedGivesNoWrongAnswer(t *testing.T) {
 			s := newStory(plainShape(replicas))
 			s.play(t, func() {
 				s.do(fmt.Sprint("ask via 0 INCRBY k ", tellingValue), "wait 100ms")
-				s.flipIn(s.machines[0], binary.LittleEndian.AppendUint64(nil, tellingValue), "table", "memory")
+				s.flipIn(s.machines[0], binary.LittleEndian.AppendUint64(nil, tellingValue), "Table", "memory")
 				s.out.Reset()
 				if s.do("ask via 0 " + words); strings.Contains(s.out.String(), fmt.Sprint(tellingValue^2)) {
 					s.failf("it answered %s", s.out.String())
@@ -62,7 +62,7 @@ func TestChangesThatAreDamagedInMemoryAreNotSaved(t *testing.T) {
 	s := newStory(plainShape(1))
 	s.play(t, func() {
 		s.do(fmt.Sprint("ask via 0 INCRBY k ", tellingValue))
-		s.flipIn(s.machines[0], binary.AppendVarint(nil, tellingValue), "changes", "open")
+		s.flipIn(s.machines[0], binary.AppendVarint(nil, tellingValue), "Changes", "Open")
 		askForCheckpoint(s.machines[0])
 		s.do("wait 500ms", "restart 0", "until ready 0")
 		s.wantEverywhere("k", fmt.Sprint(tellingValue))
