@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 )
 
@@ -34,7 +34,7 @@ cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 			if err != nil {
 				return err
 			}
-			if err := replica.InitGroup(self.dir, self.id, len(self.peers), ownership); ifEmpty && errors.Is(err, replica.ErrNotEmpty) {
+			if err := offline.InitGroup(self.dir, self.id, len(self.peers), ownership); ifEmpty && errors.Is(err, offline.ErrNotEmpty) {
 				fmt.Printf("%s is in use, and has been left as it is\n", self.dir)
 				return nil
 			} else if err != nil {
@@ -81,7 +81,7 @@ func (f *identityFlags) offer(cmd *cobra.Command) {
 
 // markFounded only warns, since the folder is good without a marker.
 func (f *identityFlags) markFounded() {
-	if err := replica.MarkFoundedAt(marker.Place{Dir: f.markerDir, Folder: f.dir, Replica: f.id}); err != nil {
+	if err := offline.MarkFoundedAt(marker.Place{Dir: f.markerDir, Folder: f.dir, Replica: f.id}); err != nil {
 		fmt.Fprintf(os.Stderr, "the folder has no marker, so its first start counts as one after a reboot: %v\n", err)
 	}
 }

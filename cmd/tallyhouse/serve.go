@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/server"
 	"github.com/tallyhouse/tallyhouse/internal/process/settings"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/driver"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -27,7 +27,7 @@ func serveCommand() *cobra.Command {
 		self   identityFlags
 		follow []string
 		shared nodeFlags
-		own    = replica.Config{MaxDiskBytes: int64(4 * settings.GiB), MaxMemoryBytes: int64(4 * settings.GiB), System: replica.OS}
+		own    = driver.Config{MaxDiskBytes: int64(4 * settings.GiB), MaxMemoryBytes: int64(4 * settings.GiB), System: driver.OS}
 	)
 	cmd := &cobra.Command{
 		Use:   "serve --id N --peers A0,A1,.. --data DIR --listen ADDR --http ADDR",
@@ -84,7 +84,7 @@ After "members set" its folder says which of the two it is, so its flags may sta
 	// This lets four of five serve after a power cut with no operator. It is off because two old disks could then undo commands;
 	// turn it on where disks are never put back to old copies. journal/1972 has the reasons.
 	flags.BoolVar(&own.ResumeEarly, "resume-early", false, "after a reboot, wait only for one more than a majority, such as four of five; that is safe from one old folder, but not from two")
-	shared.declare(flags, replica.LeastThreads)
+	shared.declare(flags, driver.LeastThreads)
 	declareTestHooks(flags, &own)
 	return cmd
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/freeze"
 	"github.com/tallyhouse/tallyhouse/internal/lab/wrongclock"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/driver"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
@@ -18,14 +18,14 @@ import (
 //
 // The tag is off so that no flag can bend a clock or freeze a disk in a release. Turn it on only for the fault tests, with
 // "make build-hooks". There is no gain to measure (journal/112).
-func declareTestHooks(flags *pflag.FlagSet, config *replica.Config) {
+func declareTestHooks(flags *pflag.FlagSet, config *driver.Config) {
 	flags.Func("clock-offset-file", "`file` with an offset for the clock, for fault tests", func(path string) error {
 		config.System.WallClock = wrongclock.Follow(path)
 		return nil
 	})
 	flags.Func("freeze-file", "`file` that names the disk operation after which to freeze, for fault tests", func(path string) error {
 		config.System.OpenFolder = func(dir string, onlyCopy func() bool) (disk.Folder, io.Closer, error) {
-			folder, lock, err := replica.OS.OpenFolder(dir, onlyCopy)
+			folder, lock, err := driver.OS.OpenFolder(dir, onlyCopy)
 			if err != nil {
 				return nil, nil, err
 			}

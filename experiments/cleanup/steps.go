@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 )
 
 // load is a running generator.
@@ -129,7 +130,7 @@ func (c *cluster) replaceDisk(times float64, rough bool) (line string) {
 
 // disturb kills a donor when a sixth of the chunks have come, and the receiver itself at a third.
 func (c *cluster) disturb(id int) string {
-	var progress replica.CatchUp
+	var progress localcopy.CatchUp
 	awaitShare := func(share float64) {
 		c.await(id, func(s replica.Status) bool {
 			if s.CatchUp == nil || s.CatchUp.Stage != "snapshot" {

@@ -40,15 +40,7 @@ func TestNoLayerImportsAHigherOne(t *testing.T) {
 const quota = "internal/state/quota"
 
 func TestThePartsOfTheStateMachineKeepTheOrderOfItsDoc(t *testing.T) {
-	g := read(t)
-	doc, err := os.ReadFile(quota + "/doc.go")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var order []string
-	for _, row := range regexp.MustCompile(`(?m)^//\t(\w+)  `).FindAllSubmatch(doc, -1) {
-		order = append(order, string(row[1]))
-	}
+	g, order := read(t), packagesInDoc(t, quota)
 	for _, e := range g {
 		switch from := rank(e.from, quota, order); {
 		case !strings.HasPrefix(e.from, quota+"/") || isForTests(e.from):
@@ -58,6 +50,18 @@ func TestThePartsOfTheStateMachineKeepTheOrderOfItsDoc(t *testing.T) {
 			t.Errorf("%s imports %s", e.file, e.to)
 		}
 	}
+}
+
+// packagesInDoc returns the first column of the list in a package's doc.go.
+func packagesInDoc(t *testing.T, pkg string) (order []string) {
+	doc, err := os.ReadFile(pkg + "/doc.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range regexp.MustCompile(`(?m)^//\t(\w+)  `).FindAllSubmatch(doc, -1) {
+		order = append(order, string(row[1]))
+	}
+	return order
 }
 
 // Others may name a record by a table.Key. But one that went round the store would be neither counted nor saved.

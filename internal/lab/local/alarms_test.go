@@ -23,7 +23,7 @@ func alarmOf(t *testing.T, log string) error {
 // The alarms are matched against logs, so a message that is worded anew would silence one.
 func TestAlarmsKnowTheStoresWords(t *testing.T) {
 	messages := []string{table.Damage("a key").Error(), checkpoint.ErrMemoryDiffers.Error()}
-	source, err := os.ReadFile("../../replication/replica/digest.go")
+	source, err := os.ReadFile("../../replication/replica/localcopy/digest.go")
 	logged := regexp.MustCompile(`Log\.(?:Error|Warn)\("(.*?)"`).FindAllSubmatch(source, -1)
 	if len(logged) == 0 {
 		t.Fatalf("the messages about states that differ have moved: %v", err)

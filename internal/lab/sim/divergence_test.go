@@ -10,6 +10,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 )
 
 // spoilTheOnlyDonor has replica 0 miscount a blind add, which no sum of writes shows. It then
@@ -182,7 +184,7 @@ func TestABackupEndsOnlyOnceThePeersHaveItsDigest(t *testing.T) {
 	s := newStory(plainShape(3))
 	s.play(t, func() {
 		s.do("miscount 0", "ask via 1 TH.ADD k 5", "wait 20ms", "stall snapshots 12 500ms")
-		if err := s.backUp(s.machines[0]); !errors.Is(err, replica.ErrStateDiffers) && !errors.Is(err, replica.ErrLoading) {
+		if err := s.backUp(s.machines[0]); !errors.Is(err, localcopy.ErrStateDiffers) && !errors.Is(err, shared.ErrLoading) {
 			s.failf("a backup of the wrong state gave %v", err)
 		}
 		s.wantEverywhere("k", "5")
@@ -202,7 +204,7 @@ func TestALaterCheckpointDoesNotVouchForABackup(t *testing.T) {
 		s.do("miscount 0", "ask via 1 TH.ADD k 5", "wait 20ms", "stall snapshots 12 500ms")
 		s.after(100*ms, func() { s.do("send over via 1 PSETEX k 3600000 1") })
 		s.after(200*ms, func() { askForCheckpoint(s.machines[0]) })
-		if err := s.backUp(s.machines[0]); !errors.Is(err, replica.ErrUnmatched) {
+		if err := s.backUp(s.machines[0]); !errors.Is(err, localcopy.ErrUnmatched) {
 			s.failf("a backup of the wrong state gave %v", err)
 		}
 		if err := s.backUp(s.machines[0]); err != nil {
@@ -221,7 +223,7 @@ func TestABackupEndsThoughThePeersNeverMerge(t *testing.T) {
 		var err error
 		node := s.machines[0].process.node
 		s.waitFor(func() bool { return request.Advance(node).Digest != 0 })
-		if s.runUntil(69*time.Second, func() bool { _, err = request.Agreed(node); return err != nil }); !errors.Is(err, replica.ErrUnmatched) {
+		if s.runUntil(69*time.Second, func() bool { _, err = request.Agreed(node); return err != nil }); !errors.Is(err, localcopy.ErrUnmatched) {
 			s.failf("the backup gave %v", err)
 		}
 	})

@@ -15,7 +15,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/datadir"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/discovery"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
@@ -76,7 +77,7 @@ func TestAFollowerRefusesAClusterThatCanBeRolledBack(t *testing.T) {
 			t.Error("it has touched its folder")
 		}
 	})
-	if !errors.Is(err, replica.ErrNoFollowersYet) {
+	if !errors.Is(err, discovery.ErrNoFollowersYet) {
 		t.Errorf("it ended with %v", err)
 	}
 }
@@ -296,14 +297,14 @@ func TestADeposedReplicaNeverStartsAgain(t *testing.T) {
 	err := withFollower(t, plainShape(3), func(w *world, _ *machine) {
 		m := w.machines[0]
 		m.process.do(m.process.node.Depose)
-		if w.runFor(time.Second); !errors.Is(w.err, replica.ErrDeposed) {
+		if w.runFor(time.Second); !errors.Is(w.err, datadir.ErrDeposed) {
 			t.Errorf("it ended with %v", w.err)
 		}
 		w.err = nil
 		m.crash()
 		m.start()
 	})
-	if !errors.Is(err, replica.ErrDeposed) {
+	if !errors.Is(err, datadir.ErrDeposed) {
 		t.Errorf("its next start ended with %v", err)
 	}
 }

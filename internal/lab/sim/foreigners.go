@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 )
 
@@ -26,15 +26,15 @@ type foreignFrame struct {
 
 // recordForeigners founds another cluster of the same size, and returns all that its replicas say
 // while they do so, and for a while once they all know each other.
-func (w *world) recordForeigners() (frames []foreignFrame) {
+func (w *world) recordForeigners() (recorded []foreignFrame) {
 	s := w.shape
 	s.loss = 0
 	other := newWorld(s, w.rand, nil)
 	decoder, acquainted := propose.NewDecoder(keyed.Key{}), false
 	other.tap = func(from, to int, data []byte) {
 		// A cluster that has never heard of an id cannot be told from that founder's own.
-		if nameless := !must(replica.ParseFrame(data, decoder, format.Supported)).Name().Complete(); nameless || acquainted {
-			frames = append(frames, foreignFrame{from, to, other.now, bytes.Clone(data), nameless})
+		if nameless := !must(frames.Parse(data, decoder, format.Supported)).Name.Complete(); nameless || acquainted {
+			recorded = append(recorded, foreignFrame{from, to, other.now, bytes.Clone(data), nameless})
 		}
 	}
 	other.heal(other.machines)
@@ -45,7 +45,7 @@ func (w *world) recordForeigners() (frames []foreignFrame) {
 	if other.err != nil {
 		w.failf("in another cluster, %w", other.err)
 	}
-	return frames
+	return recorded
 }
 
 // allKnowEachOther reports that every replica serves, and has applied every other's Join.

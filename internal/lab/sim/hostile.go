@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/hostile"
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/driver"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -101,7 +101,7 @@ func (s shape) withRealBounds(rng *rand.Rand) shape {
 }
 
 func (s shape) realBounds() bounds.Bounds {
-	config := replica.Config{Peers: make([]string, s.replicas), MaxDiskBytes: s.maxDiskBytes, MaxMemoryBytes: max(s.maxMemoryBytes, leastMemoryBytes)}
+	config := driver.Config{Peers: make([]string, s.replicas), MaxDiskBytes: s.maxDiskBytes, MaxMemoryBytes: max(s.maxMemoryBytes, leastMemoryBytes)}
 	b, err := config.Bounds()
 	if err != nil {
 		panic(err)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -118,7 +118,7 @@ func TestAReplicaThatIsOutgrownStopsAndSaysWhy(t *testing.T) {
 func expectRefusal(t *testing.T, failures ...error) {
 	t.Helper()
 	for _, err := range failures {
-		if err != nil && !errors.Is(err, replica.ErrLowered) {
+		if err != nil && !errors.Is(err, localcopy.ErrLowered) {
 			t.Error(err)
 		}
 	}

@@ -14,7 +14,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/datadir"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
@@ -118,13 +122,13 @@ func (m *machine) formats() format.Range {
 	return format.Range{Oldest: newest - 1, Newest: newest}
 }
 
-// process runs Nodes one after another, as replica.Server does, and is their Env.
+// process runs Nodes one after another, as driver.Server does, and is their Env.
 type process struct {
 	*machine
 	diskBusyUntil time.Duration
 	node          *replica.Node
-	settings      replica.Settings
-	ties          replica.Ties
+	settings      shared.Settings
+	ties          shared.Ties
 	folder        countingFolder
 	decoder       *paxos.Decoder
 	learner       *learner
@@ -144,7 +148,7 @@ type process struct {
 	// applied counts the commands whose cost the executor has been charged.
 	applied uint64
 	// queues holds each worker's jobs, of which the first is under way.
-	queues [replica.Workers][]job
+	queues [shared.Workers][]job
 	// hangUps tell its clients that it has died.
 	hangUps []func()
 }
@@ -156,10 +160,10 @@ type job struct {
 
 func (w *world) foundMachine(id int) *machine {
 	m := &machine{w: w, id: id, disk: disktest.NewMemory()}
-	if err := replica.Found(m.disk, id, w.replicas, format.Supported.Oldest, w.rand.Uint64(), m.bounds().LogFileBytes); err != nil {
+	if err := datadir.Found(m.disk, id, w.replicas, format.Supported.Oldest, w.rand.Uint64(), m.bounds().LogFileBytes); err != nil {
 		w.failf("formatting replica %d: %w", id, err)
 	}
-	must(0, replica.MarkFounded(m.disk, &m.marker))
+	must(0, datadir.MarkFounded(m.disk, &m.marker))
 	return m
 }
 
@@ -186,7 +190,7 @@ func (m *machine) start() {
 		m.stopwatch = marker.NewStopwatch(m.uptime)
 	}
 	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: propose.NewDecoder(keyed.Key{})}
-	p.settings = replica.Settings{
+	p.settings = shared.Settings{
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas,
 			Timeouts:      timeouts.Protocol{Heartbeat: heartbeat, Dead: w.electionTimeout, CoordinatorSilent: cmp.Or(w.leastSilence, w.electionTimeout/12)},
@@ -196,7 +200,7 @@ func (m *machine) start() {
 		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Home: m.home, Formats: m.formats(),
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
 		Timeout: cmp.Or(w.deadline, 100*ms), GiveUp: 4 * cmp.Or(w.deadline, 100*ms),
-		Totals: &replica.Totals{}, Handover: &replica.Handover{}, Calendar: &clock.Calendar{}, Stopwatch: m.stopwatch, Log: p.logger(),
+		Totals: &shared.Totals{}, Handover: &shared.Handover{}, Calendar: &clock.Calendar{}, Stopwatch: m.stopwatch, Log: p.logger(),
 		Generation: func() uint64 { return m.generation - firstGeneration },
 		Tenants:    func() *tenant.Set { return w.tenants },
 	}
@@ -255,7 +259,7 @@ func (p *process) exit(err error) {
 	case p.maxDiskBytes != 0 && strings.HasSuffix(err.Error(), ": raise it"):
 		p.outgrown = err
 		p.kill()
-	case p.w.mayBeTooLow && errors.Is(err, replica.ErrLowered):
+	case p.w.mayBeTooLow && errors.Is(err, localcopy.ErrLowered):
 		p.w.reach("refused bounds that were too low")
 		p.outgrown = err
 		p.kill()
@@ -376,7 +380,7 @@ func (m *machine) inbox(from int, data []byte) func() {
 			if link < 0 {
 				return
 			}
-			frame, err := replica.ParseFrame(data, p.decoder, p.settings.Formats)
+			frame, err := frames.Parse(data, p.decoder, p.settings.Formats)
 			if err != nil {
 				m.w.failf("replica %d cannot parse a frame from %d: %w", m.id, from, err)
 				return
@@ -414,7 +418,7 @@ func (p *process) turn() {
 		return
 	}
 	next := p.node.Turn()
-	p.w.checkName(p.id, p.node.Name(), p.node.Protocol.Disk != 0)
+	p.w.checkName(p.id, p.node.Name(), p.node.Shared().Protocol.Disk != 0)
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
 	if p.original != nil && p.node.Ready() {
 		p.original = nil
@@ -426,38 +430,38 @@ func (p *process) turn() {
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():
 		p.wake(max(next-p.Now(), 20*us))
-	case errors.Is(err, replica.ErrReopen) && (!p.zombie || p.rivalled):
+	case errors.Is(err, shared.ErrReopen) && (!p.zombie || p.rivalled):
 		p.node.Turn()
 		p.node.Close()
 		p.checkOpenFiles(0)
 		p.open()
-	case errors.Is(err, replica.ErrReopen):
+	case errors.Is(err, shared.ErrReopen):
 		p.kill() // it would now take the id back from its replacement
 	default:
 		p.exit(err)
 	}
 }
 
-// Now implements replica.Env.
+// Now implements shared.Env.
 func (p *process) Now() time.Duration { return p.uptime() }
 
 func (m *machine) uptime() time.Duration { return m.w.uptime + m.w.now + m.gain() }
 
-// Wall implements replica.Env.
+// Wall implements shared.Env.
 
 func (p *process) Wall() command.Time {
 	p.w.leeway.note(p.machine)
 	return epoch + command.Time(p.w.now+p.skew+p.gain())
 }
 
-// BulkBytes implements replica.Env.
+// BulkBytes implements shared.Env.
 func (p *process) BulkBytes(to int) int { return p.w.unsentBytes(p.id, to) }
 
 func (p *process) AtLowPriority(work func() error) error { return work() }
 
 func (p *process) GiveWay() {}
 
-// Each implements replica.Env.
+// Each implements shared.Env.
 func (p *process) Each(n int, work func(int) error) error {
 	p.folder.readsPanic = p.loadPanics
 	defer func() { p.folder.readsPanic = false }()
@@ -469,10 +473,10 @@ func (p *process) Each(n int, work func(int) error) error {
 	return nil
 }
 
-// Go implements replica.Env.
-func (p *process) Go(worker replica.Worker, work, done func()) {
+// Go implements shared.Env.
+func (p *process) Go(worker shared.Worker, work, done func()) {
 	j := job{work: work, done: done, askedAt: p.w.now}
-	if worker == replica.MachineWorker && p.w.commandCost > 0 {
+	if worker == shared.MachineWorker && p.w.commandCost > 0 {
 		applied := p.node.Status().CommandsApplied
 		j.cost, p.applied = time.Duration(applied-p.applied)*p.w.commandCost, applied
 	}
@@ -487,27 +491,27 @@ func (p *process) occupyDisk(bytes int64) {
 	}
 }
 
-func (p *process) beginJob(worker replica.Worker) {
+func (p *process) beginJob(worker shared.Worker) {
 	takes := p.w.upTo(p.w.diskTime)
 	switch worker {
-	case replica.MachineWorker:
+	case shared.MachineWorker:
 		takes = p.w.upTo(p.w.executorLag) + p.queues[worker][0].cost + max(0, p.executorStalledUntil-p.w.now)
-	case replica.LogWorker:
+	case shared.LogWorker:
 		takes += max(0, p.diskStalledUntil-p.w.now)
-	case replica.StateWorker:
+	case shared.StateWorker:
 		takes += max(0, p.snapshotsStalledUntil-p.w.now)
-	case replica.DonorWorker:
+	case shared.DonorWorker:
 		takes += max(0, p.readsStalledUntil-p.w.now)
 	}
-	if worker != replica.MachineWorker {
+	if worker != shared.MachineWorker {
 		takes += max(0, p.diskBusyUntil-p.w.now)
 	}
 	p.w.after(takes, func() {
 		p.do(func() {
 			j, written := p.queues[worker][0], p.folder.writtenBytes
-			if j.work(); worker == replica.LogWorker {
+			if j.work(); worker == shared.LogWorker {
 				p.loggedUntil = j.askedAt
-			} else if worker == replica.StateWorker {
+			} else if worker == shared.StateWorker {
 				p.checkStateFile()
 			}
 			p.occupyDisk(p.folder.writtenBytes - written)

@@ -11,7 +11,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/members"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -117,17 +118,17 @@ type operation struct {
 	outcome error
 }
 
-// set asks a machine for a change, as replica.Server does.
+// set asks a machine for a change, as driver.Server does.
 func (c *changes) set(through *machine, patience time.Duration, machines ...int) *operation {
 	var addresses []string
 	for _, id := range machines {
 		addresses = append(addresses, address(id))
 	}
-	o, p, change, until := &operation{outcome: replica.ErrLoading}, through.process, must(replica.NewChange(addresses)), c.now+patience
+	o, p, change, until := &operation{outcome: shared.ErrLoading}, through.process, must(members.NewChange(addresses)), c.now+patience
 	var advance func()
 	advance = func() {
-		if o.ended = p == nil || p.dead || c.now > until || o.outcome == nil || errors.Is(o.outcome, replica.ErrUnchanged); !o.ended {
-			p.do(func() { o.outcome = change.Advance(p.node) })
+		if o.ended = p == nil || p.dead || c.now > until || o.outcome == nil || errors.Is(o.outcome, members.ErrUnchanged); !o.ended {
+			p.do(func() { o.outcome = change.Advance(p.node.Members()) })
 			c.after(timeouts.LookEvery, advance)
 		}
 	}

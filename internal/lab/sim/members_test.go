@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/members"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -249,7 +249,7 @@ func TestOfTwoChangesAtOnceOneTakesEffectAndTheOtherSaysSo(t *testing.T) {
 	withPool(t, nil, func(c *changes) {
 		first, second := c.set(c.all[0], time.Second, 0, 3, 4), c.set(c.all[1], time.Second, 1, 5, 6)
 		a, b := c.outcomeOf(first), c.outcomeOf(second)
-		if (a == nil) == (b == nil) || !errors.Is(cmp.Or(a, b), replica.ErrUnchanged) || c.roster.Epoch != 1 {
+		if (a == nil) == (b == nil) || !errors.Is(cmp.Or(a, b), members.ErrUnchanged) || c.roster.Epoch != 1 {
 			t.Errorf("they ended with %v and %v, in epoch %d", a, b, c.roster.Epoch)
 		}
 	})
@@ -294,7 +294,7 @@ func TestAChangeNeedsTheNewFormat(t *testing.T) {
 	c := newChanges(s, rand.New(rand.NewPCG(1, 0)), nil)
 	c.heal(c.machines)
 	c.requireAnswers(c.machines)
-	if err := c.outcomeOf(c.set(c.all[0], time.Second, 0)); !errors.Is(err, replica.ErrUnchanged) || !strings.Contains(err.Error(), "activate") {
+	if err := c.outcomeOf(c.set(c.all[0], time.Second, 0)); !errors.Is(err, members.ErrUnchanged) || !strings.Contains(err.Error(), "activate") {
 		t.Errorf("it ended with %v", err)
 	}
 }

@@ -17,8 +17,9 @@ var simulated = map[string][]string{
 	"replication/paxos": nil, "replication/lineage": nil, "replication/follow": nil, "replication/roster": nil, "base/format": nil, "replication/rejoin": nil, "replication/liveness": nil, "state/command": nil, "state/quota": nil, "state/quota/*": nil, "base/int128": nil, "serving/admit": nil, "serving/session": nil, "serving/order": nil, "base/wire": nil,
 	"state/executor": nil, "state/script": nil, "state/script/values": nil, "serving/syntax": nil, "replication/catchup": nil, "replication/storage/checkpoint": nil, "replication/clock": nil, "replication/beacon": nil, "replication/digest": nil, "replication/bounds": nil, "replication/label": nil, "base/health": nil, "base/timeouts": nil, "state/tenant": nil, "state/claim": nil,
 	"state/account": nil, "state/collection": nil, "base/glob": nil, "state/slot": nil, "state/events": nil, "serving/route": nil, "base/prefetch": nil,
-	"replication/replica":         {"server.go", "service.go", "splitting.go", "survey.go", "browse.go", "mailbox.go", "realenv.go", "found.go", "salvage_copy.go"},
-	"replication/replica/propose": nil,
+	"replication/replica": nil, "replication/replica/propose": nil, "replication/replica/datadir": nil, "replication/replica/shared": nil, "replication/replica/frames": nil,
+	"replication/replica/discovery": nil, "replication/replica/localcopy": nil, "replication/replica/joining": nil,
+	"replication/replica/members": {"addresses.go"}, // it parses them with package net
 }
 
 var (

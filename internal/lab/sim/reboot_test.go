@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -94,7 +94,7 @@ func TestALostDiskIsNotBelievedOnAWordFromBeforeTheStart(t *testing.T) {
 	s := strictStoryAtRest()
 	var late []func()
 	s.tap = func(from, to int, frame []byte) {
-		if frame := bytes.Clone(frame); from != 0 && replica.IsDetour(frame) {
+		if frame := bytes.Clone(frame); from != 0 && frames.IsDetour(frame) {
 			late = append(late, func() { s.machines[to].inbox(from, frame)() })
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/joining"
 )
 
 func storyIn(f format.Number) *story {
@@ -30,7 +31,7 @@ func TestAReplicaInAnOldFormatStopsBesideAnEarlierRelease(t *testing.T) {
 		m.start()
 		s.runFor(10 * s.electionTimeout)
 	})
-	if err := errors.Join(result.Failures...); !errors.Is(err, replica.ErrEarlierRelease) {
+	if err := errors.Join(result.Failures...); !errors.Is(err, joining.ErrEarlierRelease) {
 		t.Errorf("it ended with %v", err)
 	}
 }

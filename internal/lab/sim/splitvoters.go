@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 )
 
 // This file changes a group's voters before, between and after its splits. So a child may be made of retired voters,
@@ -50,7 +50,7 @@ func (s *splits) listOfNewEdges() []*machine {
 	return s.machines
 }
 
-func (e *edge) tiesOf(p *process) *replica.Ties {
+func (e *edge) tiesOf(p *process) *shared.Ties {
 	if e.store == nil || !e.store.followsVoters || p.ties.Voters.Epoch+p.ties.Planned.Epoch == 0 {
 		return nil
 	}
@@ -58,7 +58,7 @@ func (e *edge) tiesOf(p *process) *replica.Ties {
 }
 
 // hearVoters adds links to those that the cluster in use names, as edge/members.go does.
-func (e *edge) hearVoters(t *replica.Ties) {
+func (e *edge) hearVoters(t *shared.Ties) {
 	if t == nil || t.Cluster != e.cluster.Cluster() || t.Voters.Epoch < e.epoch {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
@@ -52,8 +52,8 @@ func (p *process) giveFlags() {
 	}
 }
 
-// Connect implements replica.Env.
-func (p *process) Connect(t replica.Ties) {
+// Connect implements shared.Env.
+func (p *process) Connect(t shared.Ties) {
 	p.w.noteCircle(t.Voters)
 	p.w.noteCircle(t.Planned)
 	switch p.ties = t; {
@@ -79,7 +79,7 @@ func (w *world) machinesOf(r roster.Roster) []*machine {
 	return voters
 }
 
-// Linked implements replica.Env.
+// Linked implements shared.Env.
 func (p *process) Linked(number int) bool {
 	link := p.ties.Links[number]
 	if link.Address == "" {
@@ -92,7 +92,7 @@ func (p *process) Linked(number int) bool {
 	return other.process.linkTo(p.id, amongVoters, link.Circle) >= 0
 }
 
-// Send implements replica.Env.
+// Send implements shared.Env.
 func (p *process) Send(number int, frame []byte, bulk bool) {
 	to, way, circle := number-roster.FirstSeat, toSeat, uint64(0)
 	if number < roster.FirstSeat {

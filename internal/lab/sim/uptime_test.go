@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/datadir"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -55,8 +55,8 @@ func (w *world) foundAt(base, era uint64) {
 		store := must(checkpoint.Open(m.disk, checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes}))
 		must(0, store.Restore(cut, func(int) []byte { return nil }))
 		must(0, store.Close())
-		must(0, replica.Found(m.disk, m.id, w.replicas, format.Supported.Oldest, w.rand.Uint64(), b.LogFileBytes))
-		must(0, replica.MarkFounded(m.disk, &m.marker))
+		must(0, datadir.Found(m.disk, m.id, w.replicas, format.Supported.Oldest, w.rand.Uint64(), b.LogFileBytes))
+		must(0, datadir.MarkFounded(m.disk, &m.marker))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 )
 
@@ -41,7 +41,7 @@ func (s *story) watch([]string) {
 	t.narrator = paxos.NewNarrator(s.coordinator().process.node.Status().Base, s.nameOf)
 	decoder := propose.NewDecoder(keyed.Key{})
 	s.tap = func(from, to int, data []byte) {
-		if frame := must(replica.ParseFrame(bytes.Clone(data), decoder, format.Supported)).Protocol(); frame != nil {
+		if frame := must(frames.Parse(bytes.Clone(data), decoder, format.Supported)).Protocol(); frame != nil {
 			t.note(s, hop{from, to}, t.narrator.Describe(frame))
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
@@ -61,7 +62,7 @@ func (f *fakeReplica) Backup(_ context.Context, w io.Writer) error {
 func newVoter(id int, hotKeys ...string) *fakeReplica {
 	f := &fakeReplica{status: replica.Status{ID: id, Role: replica.RoleVoter, Ready: true}}
 	for _, key := range hotKeys {
-		f.status.HotKeys = append(f.status.HotKeys, replica.HotKey{Key: key, Share: 0.1})
+		f.status.HotKeys = append(f.status.HotKeys, localcopy.HotKey{Key: key, Share: 0.1})
 	}
 	return f
 }
@@ -217,7 +218,7 @@ func TestOnlyAnAdminSeesOtherUsersCallers(t *testing.T) {
 // Only a caller that has every chunk can tell that just the peers' word is missing, and try again.
 func TestABackupThatIsCutShortSendsAllThatItHas(t *testing.T) {
 	r := newVoter(0)
-	r.backupBytes, r.backupErr = 100, replica.ErrUnmatched
+	r.backupBytes, r.backupErr = 100, localcopy.ErrUnmatched
 	body, err := status.Client{}.Do(t.Context(), http.MethodPost, listen(t, Config{Replica: r}), "/admin/backup")
 	if err != nil {
 		t.Fatal(err)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 )
 
 func (s *server) metrics() userHandler {
@@ -57,7 +58,7 @@ func scrapeReplica(m Scrape, s replica.Status) {
 	scrapeSavedState(m, s)
 	scrapeFollowers(m, s)
 
-	var progress replica.CatchUp
+	var progress localcopy.CatchUp
 	if s.CatchUp != nil {
 		progress = *s.CatchUp
 	}

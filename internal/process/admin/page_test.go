@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
@@ -21,7 +22,7 @@ func TestPageInChromium(t *testing.T) {
 	first.status.Coordinator, first.status.CheckpointActive = true, true
 	first.status.Keys, first.status.MaxUnsavedLogBytes = 20_000_000, 1<<30
 	first.status.ClockOffsetSeconds, first.status.Format = 3600, 5
-	behind := &fakeReplica{status: replica.Status{ID: 3, CatchUp: &replica.CatchUp{Stage: "snapshot", Done: 1, Total: 4, SecondsLeft: 30}}}
+	behind := &fakeReplica{status: replica.Status{ID: 3, CatchUp: &localcopy.CatchUp{Stage: "snapshot", Done: 1, Total: 4, SecondsLeft: 30}}}
 
 	users := testUsers(t)
 	first.status.TenantRoom = []replica.TenantRoom{{Name: "acme", UsedBytes: 3 << 20, ShareBytes: 4 << 20, Refusals: 7}}

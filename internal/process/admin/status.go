@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 )
 
@@ -50,7 +50,7 @@ func (s *server) serveView(w http.ResponseWriter, r *http.Request, user *auth.Us
 
 func (s *server) report(seconds int, user *auth.User) *status.Report {
 	report := s.recorder.Report(seconds)
-	report.HotKeys = slices.DeleteFunc(slices.Clone(report.HotKeys), func(hot replica.HotKey) bool {
+	report.HotKeys = slices.DeleteFunc(slices.Clone(report.HotKeys), func(hot localcopy.HotKey) bool {
 		return !user.Sees([]byte(hot.Key))
 	})
 	report.TenantRoom = s.roomSeenBy(user, report.TenantRoom)

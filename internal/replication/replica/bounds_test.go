@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -49,16 +50,16 @@ func (s *smallShares) storeValues(count, ttlMs int) (keys [][]byte) {
 func TestAReplayDoesNotSaveKeysThatAreBeyondTheBound(t *testing.T) {
 	s := &smallShares{lockstep: newLockstep(t, 1, nil)}
 	s.storeValues(1000, hourMs)
-	s.nodes[0].barriers.wantCheckpoint()
+	s.nodes[0].local.Barriers.WantCheckpoint()
 	s.wait(2 * time.Second)
 	s.storeValues(200, hourMs)
-	old := s.nodes[0].Settings
+	old := s.nodes[0].shared.Settings
 	lowered := old
-	lowered.Totals, lowered.Handover = new(Totals), new(Handover)
+	lowered.Totals, lowered.Handover = new(shared.Totals), new(shared.Handover)
 	lowered.Bounds, _ = bounds.Plan(bounds.MinDiskBytes, old.Bounds.MemoryBytes, 1)
 	s.nodes[0].Close()
-	if _, err := Open(lowered, lockstepEnv{s.lockstep, 0}); err == nil || lowered.Totals.manager.Deltas+lowered.Totals.manager.Merges > 0 {
-		t.Errorf("it gets %v, after %+v", err, lowered.Totals.manager)
+	if _, err := Open(lowered, lockstepEnv{s.lockstep, 0}); err == nil || lowered.Totals.Manager.Deltas+lowered.Totals.Manager.Merges > 0 {
+		t.Errorf("it gets %v, after %+v", err, lowered.Totals.Manager)
 	}
 	n, err := Open(old, lockstepEnv{s.lockstep, 0})
 	if s.check(err); n.executor.Summary().Keys != 1000 {
@@ -72,18 +73,18 @@ func TestTheSavedStateFollowsTheKeysDown(t *testing.T) {
 	for name, ttlMs := range map[string]int{"deleted": hourMs, "ended": 5000} {
 		s := &smallShares{lockstep: newLockstep(t, 1, nil)}
 		n, keys := s.nodes[0], s.storeValues(count, ttlMs)
-		saved := func() int64 { return n.saved.store.View().Head.Size.Owners }
-		n.barriers.wantCheckpoint()
+		saved := func() int64 { return n.local.Saved.Store.View().Head.Size.Owners }
+		n.local.Barriers.WantCheckpoint()
 		if s.wait(2 * time.Second); saved() < count*valueBytes {
 			t.Fatalf("only %d bytes are saved", saved())
 		}
-		merges := n.Totals.manager.Merges
+		merges := n.shared.Totals.Manager.Merges
 		for _, key := range keys {
 			if name == "deleted" {
 				s.ask(0, command.Op{Kind: command.KindDel, Key: key}.Append(nil))
 			}
 		}
-		if s.wait(20 * time.Second); saved() > 5*mib || n.Totals.manager.Merges == merges {
+		if s.wait(20 * time.Second); saved() > 5*mib || n.shared.Totals.Manager.Merges == merges {
 			t.Errorf("the keys have %s, and a start would load %d bytes", name, saved())
 		}
 	}

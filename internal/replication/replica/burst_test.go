@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -23,13 +25,13 @@ func lowerAfterABurst(t *testing.T, kind command.Kind, wantKeys int64) (refusal 
 	burst = burst.Append(200, command.Op{Kind: command.KindSet, Key: []byte("last"), N: 1}.Append(nil))
 	s.nodes[0].Submit(&propose.Source{Deliver: func(submit.Pack) {}}, burst, submit.Terms{})
 	s.wait(time.Second)
-	old := s.nodes[0].Settings
+	old := s.nodes[0].shared.Settings
 	lowered := old
-	lowered.Handover, lowered.Bounds.ChangesBytes = new(Handover), 16*kib
+	lowered.Handover, lowered.Bounds.ChangesBytes = new(shared.Handover), 16*kib
 	s.nodes[0].Close()
 	n, refusal := Open(lowered, lockstepEnv{s.lockstep, 0})
 	if refusal != nil {
-		if !errors.Is(refusal, ErrLowered) {
+		if !errors.Is(refusal, localcopy.ErrLowered) {
 			t.Fatal(refusal)
 		}
 		var err error

@@ -162,7 +162,7 @@ func TestManyTenantsBurstAtOnceWithFewLists(t *testing.T) {
 		}
 	}
 	got := s.finish()
-	if lists := s.nodes[0].Totals.applied - 3*count; strings.Count(got, "OK") != 3*count || lists > count/2 {
+	if lists := s.nodes[0].shared.Totals.Applied - 3*count; strings.Count(got, "OK") != 3*count || lists > count/2 {
 		t.Errorf("with %d lists of claims, the replies are %q", lists, slices.Compact(s.replies))
 	}
 }
@@ -172,10 +172,10 @@ func TestAnIdleTenantLeavesNoClaims(t *testing.T) {
 	s := newSmallShares(t)
 	s.ask(1, manyKeys("a:", 100))
 	s.wait(3 * time.Second)
-	applied := s.nodes[0].Totals.applied
+	applied := s.nodes[0].shared.Totals.Applied
 	s.wait(3 * time.Second)
-	if n := s.nodes[1]; n.Totals.applied != applied || n.path.Admission().MayClaim(n.executor.Summary()) {
-		t.Errorf("%d more commands were applied", n.Totals.applied-applied)
+	if n := s.nodes[1]; n.shared.Totals.Applied != applied || n.path.Admission().MayClaim(n.executor.Summary()) {
+		t.Errorf("%d more commands were applied", n.shared.Totals.Applied-applied)
 	}
 }
 

@@ -3,55 +3,40 @@
 //
 // A Node is that wiring, and is deterministic: it is given frames, commands
 // and the time, and asks its Env to send frames and to run blocking disk work
-// in the background. The simulator runs Nodes. A Server runs one on real
-// sockets, disks and clocks, with one goroutine that calls Node.Turn.
+// in the background. The simulator runs Nodes, and so does a driver.Server.
 //
 // A Node lasts for one incarnation. Installing a snapshot, or erasing a damaged
-// folder, ends it with ErrReopen; the next is opened from the disk like any
+// folder, ends it with shared.ErrReopen; the next is opened from the disk like any
 // other. So there is one way to recover, and every start tests it.
 //
-// # The parts
+// # The packages
 //
-// A Node does nothing itself but open its parts (open.go) and give them their turns
-// (node.go). Each part is a type that alone changes its fields. It is given the parts
-// that it needs, which are all above it in this list, and never the Node.
+// Each imports only those above it in this list.
 //
-//	life        life.go      what all share: the time, the standing, background work, the end
-//	sender      frame.go     frames for the peers
-//	path        propose/     from the queue of commands into batches, and their replies back
+//	propose    the request path: from the queue of commands into batches, and their replies back
+//	datadir    formatting a folder, and its small files
+//	shared     what all parts share: settings, the Env, the time, the standing, the end
+//	system     default settings, clocks and cores of a real machine
+//	frames     what replicas send each other
+//	discovery  finding the cluster, for whoever is not among its newest voters
+//	localcopy  the replica's own copy: the log, cuts, applying, catching up
+//	joining    who the peers are, how to reach them at a start, and the time
+//	members    changes of the voters, and healing
+//	replica    this one
+//	offline    init, restore, promote and salvage
+//	driver     goroutines and sockets around a Node
 //
-// The holding (holding.go) keeps a copy of the state, whoever the members are:
+// # The Node
 //
-//	logWriter   commit.go    the log, and group commit
-//	savedState  saved.go     cuts, and what they free
-//	room        room.go      whether the log and the executor can take more
-//	barriers    barrier.go   when the state is cut, and on a voter when a barrier is due
-//	place       place.go     the slots that the cluster owns; split.go and child.go change them
-//	applier     learn.go     from what the protocol has chosen to the executor
-//	fetcher     catchup.go   catching up from the log of one of its donors.go, or in transfer.go from its state
-//	scrubber    scrub.go     finding damage to the label and the log
+// It opens its parts (open.go) and gives them their turns (node.go), as a voter (role.go) or as a
+// follower (follower.go). The parts never see it, but for a few methods (hosts.go). A command goes
 //
-// The rest depends on the Node's role (role.go). A follower is in follower.go, and its promotion in standby.go. A voter has these:
+//	source ─▶ propose ─▶ paxos ─▶ Applier ─▶ executor ─▶ propose ─▶ source
+//	                      │ ▲
+//	                      ▼ │
+//	               Log, and the peers
 //
-//	referee     digest.go    whether the state is the same as the peers', and what follows if not
-//	donor       donate.go    serving peers that are catching up, and its followers.go
-//	readiness   ready.go     why writes cannot succeed, when they cannot
-//	reporter    report.go    the log lines for an operator
-//
-// A change of members (change.go, or heal.go) gets the next voters ready (muster.go, candidate.go), and each
-// Node takes its new seat (seat.go) at the Stop (epoch.go). Whoever is not among the newest voters finds them by scout.go,
-// and whoever has no usable folder finds its cluster by blank.go.
-//
-// Beside them stand a paxos.Node, an executor.Executor and a beacon.Exchange. A command goes
-//
-//	source ─▶ path ──▶ paxos ─▶ applier ─▶ executor ─▶ path ─▶ source
-//	                    │ ▲
-//	                    ▼ │
-//	            logWriter, and the peers
-//
-// standing.go says what a Node can hold, package bounds how --max-disk and --max-memory are
-// shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade,
-// halt.go through a bug in the machine, and detour.go takes its start round a broken link.
-//
-// The shell around a Node is server.go, service.go, splitting.go, browse.go, mailbox.go and realenv.go.
+// What needs many parts at once is here: entering an epoch (epoch.go), both sides of a split
+// (split.go, child.go) and of following (source.go, reader.go), requests that wait for a barrier
+// (requests.go, activation.go), and telling how the replica is (ready.go, status.go, report.go).
 package replica

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/tallyhouse/tallyhouse/internal/state/slot"
+import (
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
 
 // Group is a cluster's place in a store of several, for a Status.
 type Group struct {
@@ -32,16 +35,11 @@ func (g *Group) Claim(who string) slot.Claim {
 }
 
 // Ownership is nil for a cluster that has never been asked to split, and until a replica with an empty folder has fetched the state.
-func (n *Node) Ownership() *slot.Ownership {
-	if n.standing == blank {
-		return nil
-	}
-	return n.place.ownership
-}
+func (n *Node) Ownership() *slot.Ownership { return n.local.Ownership() }
 
 // Plans is a hash of those that the Node has.
 func (n *Node) Plans() uint64 {
-	if n.standing == blank {
+	if n.shared.Standing == shared.Blank {
 		return 0
 	}
 	return n.executor.Summary().Plans

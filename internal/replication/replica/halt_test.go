@@ -11,6 +11,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog/tracelogtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/system"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -42,20 +44,22 @@ func TestASalvageNamesACommandThatPanicsAndCanLeaveItOut(t *testing.T) {
 	n.Submit(&propose.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(0, set("before")).Append(1, set("poison")).Append(2, set("after")), submit.Terms{})
 	s.wait(100 * time.Millisecond)
 	salvage := func(skip ...string) (*disktest.Memory, error) {
-		copied := n.Folder.(*disktest.Memory).Clone()
-		return copied, saveLog(copied, n.label.Label(), 0, skip, lockstepEnv{s.lockstep, 0}, panicAfter(set("poison")))
+		copied := n.shared.Folder.(*disktest.Memory).Clone()
+		settings := system.Settings(0, n.shared.Peers, n.shared.Bounds, panicAfter(set("poison")))
+		settings.Folder = copied
+		return copied, Salvage(settings, lockstepEnv{s.lockstep, 0}, n.shared.Label.Label(), skip)
 	}
 
 	_, err := salvage()
-	halt, halted := errors.AsType[*Halt](err)
+	halt, halted := errors.AsType[*shared.Halt](err)
 	if !halted {
 		t.Fatalf("it ended with %v", err)
 	}
 	if _, err := salvage(halt.Place, "0.1/999/0"); err == nil {
 		t.Error("it has skipped a step that is not in the log")
 	}
-	settings := n.Settings
-	settings.Handover = new(Handover)
+	settings := n.shared.Settings
+	settings.Handover = new(shared.Handover)
 	settings.Folder, err = salvage(halt.Place)
 	s.check(err)
 	salvaged, err := Open(settings, lockstepEnv{s.lockstep, 0})

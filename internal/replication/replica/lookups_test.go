@@ -144,7 +144,7 @@ func TestACommandThatIsSetAsideDoesNotRunOnceNobodyWaits(t *testing.T) {
 				want = nil
 			}
 			c.finish(want)
-			if ran := c.node.Totals.path.Fast + c.node.Totals.path.Classic; ran != 2 {
+			if ran := c.node.shared.Totals.Path.Fast + c.node.shared.Totals.Path.Classic; ran != 2 {
 				t.Errorf("%d commands have run", ran)
 			}
 		})
@@ -154,7 +154,7 @@ func TestACommandThatIsSetAsideDoesNotRunOnceNobodyWaits(t *testing.T) {
 func TestWhatIsSetAsideStaysInsideItsMemory(t *testing.T) {
 	t.Parallel()
 	c := newNeighbours(t)
-	c.node.Bounds.QueueBytes = 64 * kib
+	c.node.shared.Bounds.QueueBytes = 64 * kib
 	source, want := c.connect(), map[string]string{}
 	for i := range 1000 {
 		key := fmt.Sprintf("rival:%0300d", i)
@@ -162,7 +162,7 @@ func TestWhatIsSetAsideStaysInsideItsMemory(t *testing.T) {
 		want[key] = "OOM"
 	}
 	c.run(10)
-	if bytes, most := c.node.path.Backlog().SetAsideBytes, c.node.Bounds.LookupBytes(); bytes > most || bytes < most/2 {
+	if bytes, most := c.node.path.Backlog().SetAsideBytes, c.node.shared.Bounds.LookupBytes(); bytes > most || bytes < most/2 {
 		t.Errorf("%d bytes are set aside, and there is room for %d", bytes, most)
 	}
 	c.finish(want)

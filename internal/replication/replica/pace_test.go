@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -13,7 +14,7 @@ import (
 func TestCommandsGatherOnlyBehindABatchThatIsUnanswered(t *testing.T) {
 	t.Parallel()
 	const pace = 20 * time.Millisecond // longer than the first command takes
-	c := newLockstepWith(t, 5, func(s *Settings) { s.BatchPace = pace })
+	c := newLockstepWith(t, 5, func(s *shared.Settings) { s.BatchPace = pace })
 	n, source := c.nodes[1], &propose.Source{Deliver: func(submit.Pack) {}}
 	send := func(i int) (waits bool) {
 		n.Submit(source, submit.Pack(nil).Append(uint64(i), command.Op{Kind: command.KindIncrBy, Key: fmt.Append(nil, i), N: 1}.Append(nil)), submit.Terms{})

@@ -32,10 +32,10 @@ func (s *smallShares) ask(replica int, cmd command.Command) (reply string) {
 // readmit gives the idle replicas admissions that go by a changed configuration, as a restart would.
 func (s *smallShares) readmit(change func(*quota.Config)) {
 	for _, n := range s.nodes {
-		config := n.Bounds.Machine
+		config := n.shared.Bounds.Machine
 		change(&config)
 		m := quota.NewMachine(config)
-		*n.path.Admission() = *m.NewAdmission(n.Protocol.ID, len(s.nodes))
+		*n.path.Admission() = *m.NewAdmission(n.shared.Protocol.ID, len(s.nodes))
 		m.Close()
 	}
 }
@@ -45,7 +45,7 @@ func (s *smallShares) setShare(bytes int64) {
 	s.check(err)
 	for _, n := range s.nodes {
 		n.executor.Do(func(m *quota.Machine) { m.SetTenants(tenants) }, nil)
-		n.Tenants = func() *tenant.Set { return tenants }
+		n.shared.Tenants = func() *tenant.Set { return tenants }
 	}
 }
 

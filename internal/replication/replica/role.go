@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 )
 
 // role is what a Node does in its cluster, besides holding a copy of the state.
@@ -31,23 +32,23 @@ type role interface {
 // voter is the role of a member. Its turn is in node.go.
 type voter struct{ *Node }
 
-func (n voter) checkPlace() { n.stopAmongForeigners() }
+func (n voter) checkPlace() { n.identity.StopAmongForeigners() }
 
 func (n voter) await() {
 	n.tellOfVacancy()
-	n.askForRelays()
-	n.awaitCluster(n.beacons.Names.VotingCluster(n.now))
+	n.router.AskForRelays()
+	n.search.AwaitCluster(n.beacons.Names.VotingCluster(n.shared.Now))
 }
 
 func (n voter) windDown() {
-	n.path.GiveUpBefore(never)
+	n.path.GiveUpBefore(shared.Never)
 	n.path.TendSetAside(n.obstacle())
 }
 
 func (n voter) awaitsMachine() bool { return n.path.AwaitsMachine() }
 
 func (n voter) resign() {
-	if !n.lone() {
+	if !n.shared.Lone() {
 		n.paxos.Resign()
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/members"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -35,13 +37,13 @@ var ErrNoStep = errors.New("that step of the split has not been taken")
 
 var (
 	errStepProposed = errors.New("a step of the split has been proposed, and may yet be taken")
-	errOtherVersion = errors.New("this replica has other slots than the step is to follow")
+	ErrOtherVersion = errors.New("this replica has other slots than the step is to follow")
 )
 
 // Amendment is a SplitStep on its way.
 type Amendment struct {
 	SplitStep
-	muster muster
+	preparation members.Preparation
 	// proposer is the Node that has proposed the barrier, if one has, at that position of its lane.
 	proposer *Node
 	position uint64
@@ -49,19 +51,19 @@ type Amendment struct {
 
 // Advance takes it further. It returns nil once the step is in force here, and until then why it is not.
 func (a *Amendment) Advance(n *Node) error {
-	if n.standing == blank || n.err != nil {
-		return ErrLoading
+	if n.shared.Standing == shared.Blank || n.shared.Err != nil {
+		return shared.ErrLoading
 	}
 	switch version := n.Ownership().VersionOrZero(); {
 	case version == a.Version && a.Version != a.From:
 		return nil
 	case version != a.From:
-		return errOtherVersion
-	case !n.seat.votes():
+		return ErrOtherVersion
+	case !n.shared.Membership.Votes():
 		return propose.ErrFollower
 	case a.proposer == n && n.paxos.Settled() < a.position:
 		return errStepProposed
-	case !n.barriers.orderly() || !n.room.forBatch():
+	case !n.local.Barriers.Orderly() || !n.local.Room.ForBatch():
 		return errors.New("this replica is not in touch with a working majority")
 	case n.paxos.Format() < format.Nine && a.ChildLost:
 		return fmt.Errorf("%w; %w", slot.ErrOldChild, ErrNoStep)
@@ -89,42 +91,27 @@ func (a *Amendment) propose(n *Node) error {
 		return fmt.Errorf("%w; %w", err, ErrNoStep)
 	}
 	a.proposer, a.position = n, n.paxos.ProposeAmendment(next.Encode(), int64(n.beacons.Time.Stamp(n.executor.Summary().Clock)))
-	n.trace.Print("proposed to " + string(a.Verb))
+	n.shared.Trace.Print("proposed to " + string(a.Verb))
 	return errStepProposed
 }
 
 // gather returns the child's voters, once they are ready.
-func (a *Amendment) gather(n *Node) (members roster.Roster, err error) {
+func (a *Amendment) gather(n *Node) (founding roster.Roster, err error) {
 	err = cmp.Or(roster.CheckAddresses(a.Followers), roster.CheckSize(len(a.Followers)))
-	if slices.ContainsFunc(a.Followers, func(address string) bool { return n.seat.voters.Find(address) != roster.Nobody }) {
+	if slices.ContainsFunc(a.Followers, func(address string) bool { return n.shared.Membership.Voters.Find(address) != roster.Nobody }) {
 		err = errors.New("a voter cannot be in the new group too")
 	}
 	if err != nil {
-		return members, fmt.Errorf("%w; %w", err, ErrNoStep)
+		return founding, fmt.Errorf("%w; %w", err, ErrNoStep)
 	}
-	if a.Verb == slot.VerbReplace && !a.ChildLost && !n.childHasMissed() {
-		return members, errors.New("the new group may have begun to serve")
+	if a.Verb == slot.VerbReplace && !a.ChildLost && !n.members.ChildHasMissed() {
+		return founding, errors.New("the new group may have begun to serve")
 	}
-	a.muster.addresses, a.muster.apart = a.Followers, true
-	if members, err = a.muster.advance(n); errors.Is(err, ErrUnchanged) {
+	a.preparation.Addresses, a.preparation.Apart = a.Followers, true
+	if founding, err = a.preparation.Advance(n.members); errors.Is(err, members.ErrUnchanged) {
 		err = fmt.Errorf("%w, and %w", err, ErrNoStep)
 	}
-	return members, err
-}
-
-// childHasMissed reports that most of the disks which a cede has named still follow, from beyond it. They
-// have fetched a later state in place of that barrier, so the child has never had a majority, and never will.
-func (n *Node) childHasMissed() bool {
-	members, missed := founders(n.place.ownership).Members, 0
-	for _, m := range members {
-		for f := range n.followers.All(n.now) {
-			if f.Disk == m.Disk && f.Base > n.place.knownAt {
-				missed++
-				break
-			}
-		}
-	}
-	return 2*missed > len(members)
+	return founding, err
 }
 
 // SplitState is what a voter tells the split command.
@@ -153,21 +140,21 @@ type SplitAnswer struct {
 	Refusal string     `json:"refusal,omitempty"`
 }
 
-func (n *Node) splitState() SplitState {
+func (n *Node) SplitState() SplitState {
 	state := SplitState{
-		Cluster: n.Name().Cluster, Now: uint64(n.Stamp()), Ownership: []byte(n.place.encoded), Followers: n.Status().Followers,
-		Tenants: map[string][]string{}, ChildMissed: n.childHasMissed(),
+		Cluster: n.Name().Cluster, Now: uint64(n.Stamp()), Ownership: []byte(n.local.Slots.Encoded), Followers: n.Status().Followers,
+		Tenants: map[string][]string{}, ChildMissed: n.members.ChildHasMissed(),
 	}
-	for id, m := range n.seat.voters.Members {
-		state.Voters = append(state.Voters, SplitVoter{m.Contact, n.isAtWork(id)})
+	for id, m := range n.shared.Membership.Voters.Members {
+		state.Voters = append(state.Voters, SplitVoter{m.Contact, n.members.IsAtWork(id)})
 	}
-	for _, t := range n.tenants().All() {
+	for _, t := range n.shared.CurrentTenants().All() {
 		state.Tenants[t.Name] = t.Prefixes
 	}
 	return state
 }
 
-func (n *Node) whyNotServing() error {
+func (n *Node) WhyNotServing() error {
 	if n.NotReady().Works() {
 		return nil
 	}
@@ -179,13 +166,22 @@ type Tidying struct{ after uint64 }
 
 // Advance reports whether that is so.
 func (t *Tidying) Advance(n *Node) (done bool) {
-	if !n.NotReady().Works() || !n.seat.votes() || n.place.unapplied > 0 || n.executor.Summary().Shedding {
+	if !n.NotReady().Works() || !n.shared.Membership.Votes() || n.local.Slots.Unapplied > 0 || n.executor.Summary().Shedding {
 		return false
 	}
 	if t.after == 0 {
-		t.after = n.barriers.wantCheckpoint()
-		n.referee.await(t.after)
+		t.after = n.local.Barriers.WantCheckpoint()
+		n.local.Digests.Await(t.after)
 	}
-	n.referee.askAgain()
-	return n.referee.confirmedAt > t.after
+	n.local.Digests.AskAgain()
+	return n.local.Digests.ConfirmedAt > t.after
+}
+
+// SurveyAnswer is what one voter has seen.
+type SurveyAnswer struct {
+	Cluster uint64      `json:"cluster"`
+	ID      int         `json:"id"`
+	Survey  slot.Survey `json:"survey"`
+	// SawHolds means that it has looked for the holds that span slots. The split command of version 0.3 requires that.
+	SawHolds bool `json:"saw_holds"`
 }

@@ -4,6 +4,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
@@ -34,7 +36,7 @@ type Status struct {
 	Ready    bool          `json:"ready"`
 	NotReady health.Reason `json:"not_ready,omitempty"`
 	// Halt is set if that reason is health.Halted.
-	Halt *Halt `json:"halt,omitempty"`
+	Halt *shared.Halt `json:"halt,omitempty"`
 	// ClockOffsetSeconds is how far the cluster's time is ahead of this machine's clock.
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 	// Base counts the extensions applied here.
@@ -116,9 +118,9 @@ type Status struct {
 	// Split is the stage of one that is under way.
 	Split string `json:"split,omitempty"`
 
-	CatchUp *CatchUp     `json:"catch_up,omitempty"`
-	Peers   []PeerStatus `json:"peers"`
-	HotKeys []HotKey     `json:"hot_keys,omitempty"`
+	CatchUp *localcopy.CatchUp `json:"catch_up,omitempty"`
+	Peers   []PeerStatus       `json:"peers"`
+	HotKeys []localcopy.HotKey `json:"hot_keys,omitempty"`
 
 	// Followers are those that are connected to a voter, and Following is what a follower tells the voters.
 	Followers []FollowerStatus `json:"followers,omitempty"`
@@ -142,18 +144,6 @@ type FollowerStatus struct {
 // still ready, since it serves the keys that it has.
 func (s Status) RefusesNewKeys() bool { return s.Fullness >= 1 }
 
-// CatchUp is the progress of a replica that is not yet a voter.
-type CatchUp struct {
-	// Stage is "loading", "snapshot", "history" or "joining".
-	Stage string `json:"stage"`
-	// Done and Total count chunks for a snapshot and extensions for history.
-	Done  uint64 `json:"done"`
-	Total uint64 `json:"total"`
-	// SecondsLeft is for this stage. It is zero at first, and while the replica is NotGaining on the others.
-	SecondsLeft float64 `json:"seconds_left"`
-	NotGaining  bool    `json:"not_gaining,omitempty"`
-}
-
 // PeerStatus is what a replica last heard from another.
 type PeerStatus struct {
 	ID          int    `json:"id"`
@@ -165,10 +155,4 @@ type PeerStatus struct {
 	NewestFormat format.Number `json:"newest_format"`
 	// RoundTrips are those of the beacons, since this incarnation began.
 	RoundTrips latency.Histogram `json:"round_trips"`
-}
-
-// HotKey is a key with its estimated share of recent commands.
-type HotKey struct {
-	Key   string  `json:"key"`
-	Share float64 `json:"share"`
 }

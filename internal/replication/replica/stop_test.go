@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
-	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -34,10 +35,10 @@ func TestABoundCanBeLoweredAfterABurstAndAStopInGoodOrder(t *testing.T) {
 			n.Submit(&propose.Source{Deliver: func(submit.Pack) {}}, largeBurst(), submit.Terms{})
 			s.wait(time.Second)
 			s.cutOff = c.cutOff
-			for n.Drain(); !n.drained(); {
+			for n.Drain(); !n.Drained(); {
 				s.step()
 			}
-			for save, began := new(lastSave), s.now; !save.advance(n); s.step() {
+			for save, began := new(LastSave), s.now; !save.Advance(n); s.step() {
 				if s.now-began > time.Second {
 					t.Fatal("the stop does not end")
 				}
@@ -45,8 +46,8 @@ func TestABoundCanBeLoweredAfterABurstAndAStopInGoodOrder(t *testing.T) {
 			for !n.Idle() {
 				s.step()
 			}
-			lowered := n.Settings
-			lowered.Handover, lowered.Bounds.ChangesBytes = new(Handover), 16*kib
+			lowered := n.shared.Settings
+			lowered.Handover, lowered.Bounds.ChangesBytes = new(shared.Handover), 16*kib
 			n.Close()
 			n, err := Open(lowered, lockstepEnv{s.lockstep, 0})
 			s.check(err)
@@ -74,35 +75,13 @@ func TestAStopOfAllAtOnceSavesABurst(t *testing.T) {
 		n.Drain()
 	}
 	s.wait(100 * time.Millisecond)
-	for save, began := new(lastSave), s.now; !save.advance(n) && s.now-began < time.Second; {
+	for save, began := new(LastSave), s.now; !save.Advance(n) && s.now-began < time.Second; {
 		s.step()
 	}
 	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", `replay 1?\d{1,6} bytes`, func() error {
-		if bytes := n.log.unsavedBytes(); bytes > alwaysReplayableBytes {
+		if bytes := n.local.Log.UnsavedBytes(); bytes > localcopy.AlwaysReplayableBytes {
 			return fmt.Errorf("the next start must replay %d bytes", bytes)
 		}
 		return nil
 	})
-}
-
-func TestAServerThatDrainsSavesABurst(t *testing.T) {
-	loop, dir := poll.Start(), t.TempDir()
-	defer loop.Close()
-	if err := Init(dir, 0, 1); err != nil {
-		t.Fatal(err)
-	}
-	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: 256 * mib, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.Close()
-	source := s.Open(func(submit.Pack) {})
-	for keys := int64(0); keys < burstKeys && s.Err() == nil; keys, _ = s.Keys(t.Context()) {
-		source.Submit(largeBurst(), submit.Terms{}) // again if some were refused
-		time.Sleep(200 * time.Millisecond)
-	}
-	s.Drain(t.Context())
-	if bytes := s.Status().UnsavedLogBytes; bytes > alwaysReplayableBytes || s.Err() != nil {
-		t.Errorf("the next start must replay %d bytes: %v", bytes, s.Err())
-	}
 }

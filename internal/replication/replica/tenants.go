@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
-)
+import "github.com/tallyhouse/tallyhouse/internal/state/quota"
 
 // TenantRoom is the room that a tenant's keys, holds and ids take on this replica. That
 // includes those that have ended and are not reclaimed yet.
@@ -14,13 +11,6 @@ type TenantRoom struct {
 	ShareBytes int64 `json:"share_bytes"`
 	// Refusals counts the commands that this replica has refused for the share, since the tenants last changed.
 	Refusals uint64 `json:"refusals"`
-}
-
-func (s *Settings) tenants() *tenant.Set {
-	if s.Tenants == nil {
-		return nil
-	}
-	return s.Tenants()
 }
 
 func describeTenants(s *Status, admission *quota.Admission, machine *quota.Summary) {

@@ -11,8 +11,13 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/datadir"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/system"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -56,7 +61,7 @@ func (e lockstepEnv) BulkBytes(int) int { return 0 }
 
 func (e lockstepEnv) AtLowPriority(work func() error) error { return work() }
 
-func (lockstepEnv) Connect(Ties) {}
+func (lockstepEnv) Connect(shared.Ties) {}
 
 func (lockstepEnv) Linked(int) bool { return true }
 
@@ -69,8 +74,8 @@ func (lockstepEnv) Each(n int, work func(int) error) (err error) {
 	return err
 }
 
-func (e lockstepEnv) Go(worker Worker, work, done func()) {
-	if worker == MachineWorker && e.holdsMachine {
+func (e lockstepEnv) Go(worker shared.Worker, work, done func()) {
+	if worker == shared.MachineWorker && e.holdsMachine {
 		e.held = append(e.held, work, done)
 	} else {
 		e.due = append(e.due, work, done)
@@ -78,7 +83,7 @@ func (e lockstepEnv) Go(worker Worker, work, done func()) {
 }
 
 func (e lockstepEnv) Send(to int, data []byte, _ bool) {
-	frame, err := ParseFrame(bytes.Clone(data), e.decoder, format.Supported)
+	frame, err := frames.Parse(bytes.Clone(data), e.decoder, format.Supported)
 	e.check(err)
 	receive := func() { e.nodes[to].Receive(e.id, frame) }
 	if slices.Contains(e.cutOff, e.id) || slices.Contains(e.cutOff, to) {
@@ -97,21 +102,21 @@ func newLockstep(t testing.TB, replicas int, tenants *tenant.Set) *lockstep {
 }
 
 func newLockstepIn(t testing.TB, founding format.Number, replicas int, tenants *tenant.Set) *lockstep {
-	return newLockstepWith(t, replicas, func(s *Settings) {
+	return newLockstepWith(t, replicas, func(s *shared.Settings) {
 		s.Protocol.FoundingFormat, s.Tenants = founding, func() *tenant.Set { return tenants }
 	})
 }
 
-func newLockstepWith(t testing.TB, replicas int, change func(*Settings)) *lockstep {
+func newLockstepWith(t testing.TB, replicas int, change func(*shared.Settings)) *lockstep {
 	c := &lockstep{TB: t, decoder: propose.NewDecoder(keyed.Key{})}
 	for id := range replicas {
-		config := Config{ID: id, Peers: make([]string, replicas), MaxDiskBytes: 256 * mib, MaxMemoryBytes: 1024 * mib, Log: slog.New(slog.DiscardHandler)}
-		s, err := config.settings()
+		plan, err := bounds.Plan(256*mib, 1024*mib, replicas)
 		c.check(err)
+		s := system.Settings(id, make([]string, replicas), plan, slog.New(slog.DiscardHandler))
 		s.Folder, s.Protocol.HashKey, s.Protocol.Secret, s.Protocol.Rand = disktest.NewMemory(), keyed.Key{}, keyed.Key{}, rand.New(rand.NewPCG(uint64(id), 0))
 		s.BatchPace = 0 // its steps are the pace
 		change(&s)
-		c.check(Found(s.Folder, id, replicas, format.Supported.Oldest, uint64(id), s.Bounds.LogFileBytes))
+		c.check(datadir.Found(s.Folder, id, replicas, format.Supported.Oldest, uint64(id), s.Bounds.LogFileBytes))
 		n, err := Open(s, lockstepEnv{c, id})
 		c.check(err)
 		c.nodes = append(c.nodes, n)
@@ -176,3 +181,8 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
+)

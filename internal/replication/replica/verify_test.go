@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 )
@@ -22,7 +24,7 @@ func (m *marks) Set(mark marker.Mark) error {
 // afterSomeSyncs returns a cluster whose replica 0 has just synced, and the marks that it has left.
 func afterSomeSyncs(t *testing.T, replicas int) (*lockstep, marks) {
 	c, left := newLockstep(t, replicas, nil), marks{}
-	c.nodes[0].Marker = &left
+	c.nodes[0].shared.Marker = &left
 	for len(left) < 3 {
 		c.step()
 	}
@@ -31,8 +33,8 @@ func afterSomeSyncs(t *testing.T, replicas int) (*lockstep, marks) {
 
 // restart opens a copy of replica 0's folder, as a new process that finds the given mark.
 func (c *lockstep) restart(mark marker.Mark, strict bool) (*Node, error) {
-	s := c.nodes[0].Settings
-	s.Folder, s.Marker, s.Handover, s.Log = s.Folder.(*disktest.Memory).Clone(), &marks{mark}, &Handover{}, slog.New(slog.DiscardHandler)
+	s := c.nodes[0].shared.Settings
+	s.Folder, s.Marker, s.Handover, s.Log = s.Folder.(*disktest.Memory).Clone(), &marks{mark}, &shared.Handover{}, slog.New(slog.DiscardHandler)
 	s.Protocol.StrictStart = strict
 	return Open(s, lockstepEnv{c, 0})
 }
@@ -62,7 +64,7 @@ func TestWhatAMarkerSaysOfItsFolder(t *testing.T) {
 		if s := n.paxos.State(); s.Verified != test.verified || s.Unverified != test.unverified {
 			t.Errorf("%s: verified %v, unverified %v", test.name, s.Verified, s.Unverified)
 		}
-		if mark := n.Marker.Get(); (mark == last) != test.verified || test.unverified && mark != (marker.Mark{}) {
+		if mark := n.shared.Marker.Get(); (mark == last) != test.verified || test.unverified && mark != (marker.Mark{}) {
 			t.Errorf("%s: the start leaves the mark %+v, and the log is at %+v", test.name, mark, last)
 		}
 		if needed, err := n.Vouch(); needed != test.unverified || (err == nil) != (test.verified || test.unverified) {
@@ -75,10 +77,10 @@ func TestALoneReplicaRefusesAFolderThatIsBehindItsMarker(t *testing.T) {
 	c, left := afterSomeSyncs(t, 1)
 	ahead := left.Get()
 	ahead.LogEnd++
-	if _, err := c.restart(ahead, true); !errors.Is(err, errLoneFolderIsOld) {
+	if _, err := c.restart(ahead, true); !errors.Is(err, localcopy.ErrLoneFolderIsOld) {
 		t.Errorf("a strict start gives %v", err)
 	}
-	if n, err := c.restart(ahead, false); err != nil || n.Marker.Get() != left.Get() {
+	if n, err := c.restart(ahead, false); err != nil || n.shared.Marker.Get() != left.Get() {
 		t.Errorf("the operator cannot accept the loss: %v", err)
 	}
 }
@@ -90,14 +92,14 @@ func TestALoneReplicaPutsBackFilesThatWereDeletedUnderIt(t *testing.T) {
 	for !n.Idle() {
 		c.step()
 	}
-	names, err := n.Folder.List()
+	names, err := n.shared.Folder.List()
 	c.check(err)
 	for _, name := range names {
-		c.check(n.Folder.Remove(name))
+		c.check(n.shared.Folder.Remove(name))
 	}
-	n.stop(ErrReopen)
+	n.shared.Stop(shared.ErrReopen)
 	n.Close()
-	if next, err := c.restart(n.Marker.Get(), true); err != nil || next.log.end != n.log.end {
+	if next, err := c.restart(n.shared.Marker.Get(), true); err != nil || next.local.Log.End != n.local.Log.End {
 		t.Fatalf("after %v were deleted, a start gives %v, or a shorter log", names, err)
 	}
 }

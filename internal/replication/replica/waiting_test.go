@@ -68,7 +68,7 @@ func (s *smallShares) finish() string {
 	}
 	for _, n := range s.nodes {
 		if waiting := n.path.Backlog().BehindWaiting; waiting+n.path.Backlog().SetAsideBytes != 0 {
-			s.Errorf("at replica %d, %d sources and %d bytes still wait", n.Protocol.ID, waiting, n.path.Backlog().SetAsideBytes)
+			s.Errorf("at replica %d, %d sources and %d bytes still wait", n.shared.Protocol.ID, waiting, n.path.Backlog().SetAsideBytes)
 		}
 	}
 	return strings.Join(s.replies, ", ")

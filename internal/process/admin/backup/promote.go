@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
 )
 
 // Loss says what a promoted cluster lacks of the one that it replaces, as far as one follower could tell.
@@ -40,7 +40,7 @@ func (l Loss) String() string {
 
 // Promote is FromFile for a stopped follower's folder, whose copy it replaces. partial gives up what lies beyond any damage in that.
 func (r Restore) Promote(path string, partial bool) (Summary, Loss, error) {
-	old, err := replica.ReadPromotion(r.Dir)
+	old, err := offline.ReadPromotion(r.Dir)
 	switch {
 	case err != nil:
 		return Summary{}, Loss{}, fmt.Errorf("%s: %w", r.Dir, err)

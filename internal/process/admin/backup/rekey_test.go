@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -26,7 +26,7 @@ func restoreAndLoad(t *testing.T, file []byte, id int) (*quota.Machine, keyed.Se
 	_, err := backup.Restore{Dir: dir, ID: id, Replicas: 3}.From(bytes.NewReader(file), unwatched)
 	must(t, err)
 	var cover paxos.Cover
-	must(t, replica.Inspect(dir, func(store *checkpoint.Store) error {
+	must(t, offline.Inspect(dir, func(store *checkpoint.Store) error {
 		cover, err = paxos.ParseCover(store.View().Head.Cover)
 		must(t, err)
 		m.SetSecrets(cover.Identity.Secrets)

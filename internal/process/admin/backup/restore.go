@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -44,7 +45,7 @@ type Restore struct {
 	WholeStore bool
 
 	// replaces is what the folder holds, if that is a follower's which is being promoted.
-	replaces *replica.Promotion
+	replaces *offline.Promotion
 }
 
 // From formats the folder with the state in a backup, which it holds in memory meanwhile.
@@ -146,7 +147,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
-	found := replica.Restore
+	found := offline.Restore
 	if r.replaces != nil {
 		found = r.replaces.Found
 	}

@@ -11,7 +11,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 )
 
@@ -27,7 +28,7 @@ type Salvage struct {
 
 // To stores that state at path. The log is replayed in a copy beside it.
 func (s Salvage) To(path string, progress Progress) (Summary, error) {
-	if err := replica.Inspect(s.Dir, func(*checkpoint.Store) error { return nil }); err != nil {
+	if err := offline.Inspect(s.Dir, func(*checkpoint.Store) error { return nil }); err != nil {
 		return Summary{}, err
 	}
 	to, err := openDestination(path)
@@ -40,8 +41,8 @@ func (s Salvage) To(path string, progress Progress) (Summary, error) {
 		return Summary{}, err
 	}
 	defer os.RemoveAll(scratch)
-	copied, err := replica.CopyWithLog(s.Dir, scratch, s.Skip...)
-	halt, halted := errors.AsType[*replica.Halt](copied.Damage)
+	copied, err := offline.CopyWithLog(s.Dir, scratch, s.Skip...)
+	halt, halted := errors.AsType[*shared.Halt](copied.Damage)
 	switch {
 	case err != nil:
 		return Summary{}, fmt.Errorf("cannot replay the log in a copy of the folder: %w", err)
@@ -60,7 +61,7 @@ func (s Salvage) To(path string, progress Progress) (Summary, error) {
 }
 
 func storeSaved(dir string, lag lag, to *destination, progress Progress) (summary Summary, err error) {
-	err = replica.Inspect(dir, func(saved *checkpoint.Store) error {
+	err = offline.Inspect(dir, func(saved *checkpoint.Store) error {
 		v := saved.View()
 		if v.Head.ID == 0 || v.Hollow {
 			return errors.New("the folder holds no checkpoint")

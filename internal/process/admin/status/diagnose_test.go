@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 )
 
 // waits takes pairs: how many, and of how many milliseconds.
@@ -192,7 +193,7 @@ func TestAReplicaThatWaitsForAnOperatorIsNotCatchingUp(t *testing.T) {
 		want      string
 	}{{health.Unverified, true, Waiting}, {health.Joining, false, Waiting}, {health.Joining, true, CatchingUp}} {
 		view := Combine([]Answer{{Report: &Report{Status: replica.Status{
-			Role: replica.RoleCatchingUp, NotReady: c.reason, CatchUp: &replica.CatchUp{Stage: "joining"},
+			Role: replica.RoleCatchingUp, NotReady: c.reason, CatchUp: &localcopy.CatchUp{Stage: "joining"},
 			Peers: []replica.PeerStatus{{ID: 1, Reachable: c.hearsPeer, Voter: true}, {ID: 2}},
 		}}}})
 		var got strings.Builder

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/settings"
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 )
 
 // WriteTable prints the view for people: a line for each replica and tenant, then what
@@ -102,7 +102,7 @@ func (m Member) absence() string {
 }
 
 // Progress describes a catch-up in a few words.
-func Progress(c replica.CatchUp) string {
+func Progress(c localcopy.CatchUp) string {
 	text := c.Stage
 	if c.Total > 0 {
 		const width = 20

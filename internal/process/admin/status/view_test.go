@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 )
 
 func voter(id int, base uint64, peers ...replica.PeerStatus) *Report {
@@ -22,7 +23,7 @@ func TestTable(t *testing.T) {
 	first.UnsavedLogBytes, first.MaxUnsavedLogBytes = 512<<20, 2<<30
 	first.Samples = []Sample{{Fast: 50_000, Classic: 10_000}, {Fast: 58_000, Classic: 2_000}}
 	behind := &Report{Version: "v1.1", Status: replica.Status{ID: 2, Role: replica.RoleCatchingUp, Base: 100,
-		CatchUp: &replica.CatchUp{Stage: "snapshot", Done: 1, Total: 4, SecondsLeft: 75}}}
+		CatchUp: &localcopy.CatchUp{Stage: "snapshot", Done: 1, Total: 4, SecondsLeft: 75}}}
 
 	var got strings.Builder
 	Combine([]Answer{
