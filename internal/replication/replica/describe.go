@@ -73,7 +73,8 @@ func describeStorage(n *Node, s *Status) {
 
 func LoadingStatus(s *shared.Settings, id int, voters roster.Roster) Status {
 	status := Status{
-		ID: id, Address: s.Self.Address, Epoch: voters.Epoch, NewestFormat: s.Formats.Newest, Role: RoleCatchingUp, NotReady: health.Loading, CatchUp: &localcopy.CatchUp{Stage: "loading"},
+		ID: id, Address: s.Self.Address, Epoch: voters.Epoch, NewestFormat: s.Formats.Newest, Role: RoleCatchingUp,
+		NotReady: health.Loading, CatchUp: &localcopy.CatchUp{Stage: "loading"},
 		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxUnsavedLogBytes: s.Bounds.MaxUnsavedLogBytes(),
 	}
 	for _, m := range voters.Members {

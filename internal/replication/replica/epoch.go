@@ -62,7 +62,8 @@ func (n *Node) evidenceFor(next shared.Membership) rejoin.Evidence {
 	// A lone voter has no peer to tell it that it is old. But its epoch cannot have ended without it.
 	outlived := len(next.Voters.Members) == 1 && n.shared.Handover.Newest.Epoch > next.Voters.Epoch
 	return rejoin.Evidence{
-		NamesProcess: n.shared.NamesProcess(next, n.members.Process), Unnamed: !n.shared.NamesDisk(next), Current: n.paxos.Proven() || n.shared.NamesCandidacy(next, n.local.Log.Candidacy),
+		NamesProcess: n.shared.NamesProcess(next, n.members.Process), Unnamed: !n.shared.NamesDisk(next),
+		Current:      n.paxos.Proven() || n.shared.NamesCandidacy(next, n.local.Log.Candidacy),
 		BehindMarker: !was.Member && n.local.Log.BehindMarker, ShownOld: !was.Member && was.Stale || outlived,
 	}
 }
@@ -91,7 +92,8 @@ func (n *Node) meetNewPeers() {
 	n.path.Confine(n.shared.Membership.Voters.Epoch)
 	n.local.Slots.Publish()
 	if n.shared.Standing != shared.Replaying {
-		n.shared.Log.Info("the voters have changed", "epoch", n.shared.Membership.Voters.Epoch, "voters", strings.Join(n.shared.Membership.Voters.Addresses(), ","), "id", n.shared.Membership.ID)
+		n.shared.Log.Info("the voters have changed", "epoch", n.shared.Membership.Voters.Epoch,
+			"voters", strings.Join(n.shared.Membership.Voters.Addresses(), ","), "id", n.shared.Membership.ID)
 		n.shared.Handover.CurrentAt, n.choresAt, n.roomsDueAt = n.shared.Now, n.shared.Now, n.shared.Now+n.shared.Protocol.Timeouts.Outage()
 		n.readiness.workedAt, n.readiness.syncedAt, n.readiness.majorityAt = n.shared.Now, n.shared.Now, n.paxos.Listened()
 		n.tendLinks()

@@ -37,7 +37,8 @@ type IdentityCheck struct {
 }
 
 // NewIdentityCheck returns one that has heard no peer.
-func NewIdentityCheck(state *shared.State, local *localcopy.Copy, beacons *beacon.Exchange, out *frames.Sender, sources *discovery.Sources, followRooms func()) *IdentityCheck {
+func NewIdentityCheck(state *shared.State, local *localcopy.Copy, beacons *beacon.Exchange, out *frames.Sender,
+	sources *discovery.Sources, followRooms func()) *IdentityCheck {
 	return &IdentityCheck{shared: state, local: local, beacons: beacons, sender: out, sources: sources, followRooms: followRooms}
 }
 

@@ -62,7 +62,8 @@ func (w *Log) verify() error {
 		w.Candidacy = candidacy
 	}
 	evidence := rejoin.Evidence{
-		BehindMarker: w.BehindMarker, Current: atMarker || w.shared.NamesCandidacy(w.shared.Membership, candidacy), Vouched: vouched, Lone: w.shared.Lone(), Strict: w.shared.Protocol.StrictStart,
+		BehindMarker: w.BehindMarker, Current: atMarker || w.shared.NamesCandidacy(w.shared.Membership, candidacy),
+		Vouched: vouched, Lone: w.shared.Lone(), Strict: w.shared.Protocol.StrictStart,
 	}
 	switch rejoin.Judge(evidence) {
 	case rejoin.Refused:

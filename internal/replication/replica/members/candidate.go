@@ -77,7 +77,8 @@ func (c *Changer) whyNoCandidate() health.Reason {
 	switch reason := c.host.NotReady(); {
 	case reason != health.None:
 		return reason
-	case c.shared.Membership.Votes() && c.local.Paxos.Settled() < c.candidate.sharedAt, !c.shared.Membership.Votes() && !(c.sources.Watch.IsClose(c.shared.Now) && c.local.Log.CandidacyMarked):
+	case c.shared.Membership.Votes() && c.local.Paxos.Settled() < c.candidate.sharedAt,
+		!c.shared.Membership.Votes() && !(c.sources.Watch.IsClose(c.shared.Now) && c.local.Log.CandidacyMarked):
 		return health.Behind
 	}
 	return health.None
