@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/driver"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 func init() { root.AddCommand(serveCommand()) }
@@ -74,8 +74,8 @@ After "members set" its folder says which of the two it is, so its flags may sta
 	flags.StringVar(&own.PeerListen, "peer-listen", "", "`address` to listen on for the other replicas (default: its own in --peers); a follower is known by it")
 	flags.Var((*settings.Size)(&own.MaxDiskBytes), "max-disk", "bound on all files in --data, at their peak")
 	flags.Var((*settings.Size)(&own.MaxMemoryBytes), "max-memory", "bound on the process's memory")
-	flags.DurationVar(&own.MaxIDLife, "max-id-life", quota.DefaultMaxIDLife, "longest ttl of a TH.ONCE id or an HTTP idempotency key")
-	flags.DurationVar(&own.MaxHoldLife, "max-hold-life", quota.DefaultMaxHoldLife, "longest ttl of a hold")
+	flags.DurationVar(&own.MaxIDLife, "max-id-life", capacity.DefaultMaxIDLife, "longest ttl of a TH.ONCE id or an HTTP idempotency key")
+	flags.DurationVar(&own.MaxHoldLife, "max-hold-life", capacity.DefaultMaxHoldLife, "longest ttl of a hold")
 	flags.Var((*settings.Size)(&own.CheckpointBytes), "checkpoint-every", "bytes of log between checkpoints (default: twice the saved state)")
 	flags.DurationVar(&own.ScrubPeriod, "scrub-every", timeouts.DefaultScrubPeriod, "how often all keys are checked, in memory and on disk")
 	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default: follows the network, from 8ms)")

@@ -15,7 +15,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 var (
@@ -38,7 +39,7 @@ func TestReplicasAgree(t *testing.T) {
 	var group sync.WaitGroup
 	for worker := range min(workers, count) {
 		group.Go(func() {
-			tools := &tools{draft: quota.NewDraft()}
+			tools := &tools{draft: draft.New()}
 			for i := worker; i < count && !t.Failed(); i += workers {
 				if err := follow(newWorld(*firstHistory+i, tools), trace); err != nil {
 					t.Errorf("history %d: %.3000s", *firstHistory+i, shorten(err.Error()))
@@ -81,7 +82,7 @@ func follow(w *world, trace func(...any)) (err error) {
 			trace(l.timing.Stamp-epoch, l.timing.Delay, l.command.Kind() == command.KindConditional, claim.Bare(l.command), l.want)
 		}
 		trace("barrier", b.stamp-epoch, "format", b.format, b.ownership.Stage(), "away", away)
-		want := memoryOf(w.original, w.config.SavedChunks()).filtered(quota.FilterForState(w.original.Moment()))
+		want := memoryOf(w.original, w.config.SavedChunks()).filtered(entry.FilterForState(w.original.Moment()))
 		if !away {
 			err = r.followEra(w.reordered(era), b, want)
 		} else if away = w.IntN(2) == 0; !away {

@@ -12,13 +12,16 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // logged is a command as the log has it, and the original's reply.
 type logged struct {
 	command command.Command
-	timing  quota.Timing
+	timing  txn.Timing
 	want    command.Reply
 }
 
@@ -92,7 +95,7 @@ func (w *world) command() command.Command {
 	case roll == 23:
 		return (&claim.List{Proposer: w.IntN(2), Ends: w.now + command.Time(w.IntN(9)-2)*w.unit()}).Command()
 	case roll == 24:
-		return quota.Glance(w.Uint64(), w.batch.Stamp, quota.ReadsOf(w.opOf(command.KindGet, command.KindSettle, command.KindForget)), w.IntN(3))
+		return eval.Glance(w.Uint64(), w.batch.Stamp, eval.ReadsOf(w.opOf(command.KindGet, command.KindSettle, command.KindForget)), w.IntN(3))
 	}
 	c := w.proposal(w.request())
 	if c == nil || new(command.Decoded).DecodeForLog(claim.Bare(c)) != nil {
@@ -151,7 +154,7 @@ func (w *world) opening() (commands []command.Command) {
 func (w *world) run(c command.Command) logged {
 	l, before := logged{command: c, timing: w.batch}, w.original.ChangedBytes()
 	w.original.ApplyBatches([]quota.Batch{{Commands: []command.Command{c}, Timing: l.timing, Reply: func(_ int, r command.Reply) { l.want = slices.Clone(r) }}})
-	if added := w.original.ChangedBytes() - before; !c.Kind().IsUpkeep() && added > int64(quota.MaxChangeBytes(claim.Bare(c).Decoded())) {
+	if added := w.original.ChangedBytes() - before; !c.Kind().IsUpkeep() && added > int64(price.MaxChangeBytes(claim.Bare(c).Decoded())) {
 		panic(fmt.Sprintf("%v makes %d bytes of changes, which is more than it weighs", claim.Bare(c), added))
 	}
 	return l
@@ -165,7 +168,7 @@ func (w *world) era() (era []logged) {
 	for range w.IntN(among(w, 3, 12, 40)) {
 		w.now += w.unit() * command.Time(among(w, 0, 0, 0, 0, 0, 1, 1, 2))
 		if w.IntN(3) == 0 {
-			w.batch = quota.Timing{Stamp: w.stamp()}
+			w.batch = txn.Timing{Stamp: w.stamp()}
 			if w.IntN(12) == 0 {
 				w.batch.Delay = among(w, 40*command.Millisecond, 3*w.unit())
 			}

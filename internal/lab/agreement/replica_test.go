@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
@@ -23,7 +24,7 @@ type replica struct {
 
 	disk saved
 	// cut is where the disk stands, and redo is all that has happened since.
-	cut         quota.Moment
+	cut         entry.Moment
 	cutSettings settings
 	redo        []func(*quota.Machine)
 	// scrubbed is the scrub's copy of its memory, which waits for a cut.
@@ -112,8 +113,8 @@ func (r *replica) save() error {
 		return nil
 	}
 	scrubbed.overlay(delta)
-	filter := quota.FilterForChunks(r.cut)
-	if !slices.EqualFunc(scrubbed.read(filter), r.disk.read(filter), quota.Agree) {
+	filter := entry.FilterForChunks(r.cut)
+	if !slices.EqualFunc(scrubbed.read(filter), r.disk.read(filter), entry.Agree) {
 		return compare("what the scrub has copied", scrubbed.filtered(filter), r.disk.filtered(filter))
 	}
 	return nil
@@ -124,7 +125,7 @@ func (r *replica) restart() error {
 	r.Machine, r.knowsGap, r.scrubbed = r.newMachine(), false, nil
 	r.Resume(r.cut)
 	var err error
-	for chunk, entries := range r.disk.read(quota.FilterForChunks(r.cut)) {
+	for chunk, entries := range r.disk.read(entry.FilterForChunks(r.cut)) {
 		err = cmp.Or(err, r.Load(chunk, entries))
 	}
 	if err = cmp.Or(err, r.Loaded()); err != nil {
@@ -152,7 +153,7 @@ func (r *replica) pass(b barrier, want saved) error {
 	if err := r.save(); err != nil {
 		return err
 	}
-	checkpoint := r.disk.filtered(quota.FilterForState(r.cut))
+	checkpoint := r.disk.filtered(entry.FilterForState(r.cut))
 	if r.w.IntN(3) == 0 {
 		r.disk = checkpoint
 	}
@@ -162,7 +163,7 @@ func (r *replica) pass(b barrier, want saved) error {
 // catchUp replaces the eras that it has missed with the original's changes.
 func (r *replica) catchUp(want saved) error {
 	to := r.w.original.Moment()
-	changes := takeDelta(r.w.original, len(r.disk)).read(quota.FilterForChanges(to))
+	changes := takeDelta(r.w.original, len(r.disk)).read(entry.FilterForChanges(to))
 	if err := r.Update(to, func(chunk int) ([]byte, error) { return changes[chunk], nil }, func(*quota.Machine) error { return nil }); err != nil {
 		return fmt.Errorf("its update fails: %w", err)
 	}
@@ -172,7 +173,7 @@ func (r *replica) catchUp(want saved) error {
 
 // compareMemory also reads the balances, since no entry says what a counter has on hold.
 func (r *replica) compareMemory(what string, want saved) error {
-	if err := compare(what, memoryOf(r.Machine, len(r.disk)).filtered(quota.FilterForState(r.Moment())), want); err != nil {
+	if err := compare(what, memoryOf(r.Machine, len(r.disk)).filtered(entry.FilterForState(r.Moment())), want); err != nil {
 		return err
 	}
 	if got, want := r.w.balancesOn(r.Machine), r.w.balancesOn(r.w.original); !slices.Equal(got, want) {

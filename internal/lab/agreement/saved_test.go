@@ -14,6 +14,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // saved has, for each chunk, values by their names. An empty one is a removal.
@@ -29,7 +31,7 @@ func newSaved(chunks int) saved {
 
 func (s saved) add(chunk int, entries []byte) {
 	for len(entries) > 0 {
-		name, value, rest := quota.CutEntry(entries)
+		name, value, rest := entry.Cut(entries)
 		s[chunk][string(name)], entries = value, rest
 	}
 }
@@ -41,7 +43,7 @@ func (s saved) overlay(newer saved) {
 }
 
 // read passes each chunk through a filter. Its names come in the order of their hashes, as on a disk.
-func (s saved) read(filter *quota.Filter) (chunks [][]byte) {
+func (s saved) read(filter *entry.Filter) (chunks [][]byte) {
 	byHash := func(a, b string) int {
 		return cmp.Or(cmp.Compare(xxh3.HashString(a), xxh3.HashString(b)), cmp.Compare(a, b))
 	}
@@ -57,7 +59,7 @@ func (s saved) read(filter *quota.Filter) (chunks [][]byte) {
 	return chunks
 }
 
-func (s saved) filtered(filter *quota.Filter) saved {
+func (s saved) filtered(filter *entry.Filter) saved {
 	left := newSaved(len(s))
 	for chunk, entries := range s.read(filter) {
 		left.add(chunk, entries)
@@ -80,15 +82,15 @@ func memoryOf(m *quota.Machine, chunks int) saved {
 
 // takeDelta folds a machine's changes, as a checkpoint's worker does.
 func takeDelta(m *quota.Machine, chunks int) saved {
-	changes := m.TakeChanges()
-	bands, acknowledged, delta := changes.Bands(chunks), quota.NewAcknowledged(m.Moment()), newSaved(chunks)
+	taken := m.TakeChanges()
+	bands, acknowledged, delta := taken.Bands(chunks), entry.NewAcknowledged(m.Moment()), newSaved(chunks)
 	for !bands.Dealt() {
 		bands.Deal(math.MaxInt32)
 	}
 	each := func(visit func(chunk int, name, value []byte)) {
 		for _, block := range bands.Blocks {
 			for len(block) > 0 {
-				chunk, name, value, rest := quota.CutChange(block)
+				chunk, name, value, rest := changes.Cut(block)
 				visit(chunk, name, value)
 				block = rest
 			}
@@ -101,8 +103,8 @@ func takeDelta(m *quota.Machine, chunks int) saved {
 		}
 	})
 	bands.Release()
-	m.Recycle(changes)
-	return delta.filtered(quota.FilterForChanges(m.Moment()))
+	m.Recycle(taken)
+	return delta.filtered(entry.FilterForChanges(m.Moment()))
 }
 
 // beyond describes the entries that another state lacks.
@@ -110,7 +112,7 @@ func (s saved) beyond(other saved) (lines []string) {
 	for chunk, values := range s {
 		for name, value := range values {
 			if !bytes.Equal(value, other[chunk][name]) {
-				_ = quota.ReadEntries(command.AppendBytes(command.AppendBytes(nil, []byte(name)), value), func(e *quota.Entry) error {
+				_ = entry.Read(command.AppendBytes(command.AppendBytes(nil, []byte(name)), value), func(e *entry.Entry) error {
 					lines = append(lines, fmt.Sprintf("\n%v %q %q: %x", e.Kind, e.Key, e.Hold, value))
 					return nil
 				})

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
@@ -58,7 +58,7 @@ func (w *world) commitOf(c command.Command) command.Command {
 	if _, body, _ := c.Numbering(); c.IsChained() || body.Kind() == command.KindPlan || body.Kind() == command.KindInspect {
 		return nil
 	}
-	d, reads := w.draft, quota.ReadsOf(c)
+	d, reads := w.draft, eval.ReadsOf(c)
 	d.Begin(w.original.Store(), w.batch.Stamp)
 	d.Load(w.original.Store(), reads, 0)
 	d.Start(reads, 0)

@@ -13,6 +13,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
@@ -26,7 +28,7 @@ type world struct {
 	secrets keyed.Secrets
 	inForce settings
 	now     command.Time
-	batch   quota.Timing
+	batch   txn.Timing
 	unitMs  int64
 
 	keys, ids, holds, plans [][]byte
@@ -50,13 +52,13 @@ type world struct {
 // tools are slow to make, so one history after another uses them.
 type tools struct {
 	runner script.Local
-	draft  *quota.Draft
+	draft  *draft.Draft
 }
 
 func among[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices))] }
 
 func newWorld(seed uint64, t *tools) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 7)), now: epoch, batch: quota.Timing{Stamp: epoch}, shapes: map[string][]command.Op{}, tools: t}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 7)), now: epoch, batch: txn.Timing{Stamp: epoch}, shapes: map[string][]command.Op{}, tools: t}
 	w.unitMs = among[int64](w, 1, 1, 20, 300, 1500, 4000, 4000)
 	w.config = quota.Config{Chunks: 2, FeedBytes: among[int64](w, 512, 1024, 4096, 1<<16), SessionHorizon: time.Duration(60*w.unitMs) * time.Millisecond}
 	w.secrets = keyed.Secrets{}.Complete(keyed.Key{}.Derive(fmt.Sprint(seed)))

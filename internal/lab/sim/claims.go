@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
@@ -27,7 +28,7 @@ func (p *process) checkShares(m *quota.Machine) {
 	}
 	beyond := func() int {
 		summary := m.Summary()
-		return slices.IndexFunc(summary.Tenants(), func(t quota.TenantUse) bool { return t.ShareBytes > 0 && t.UsedBytes > mostTenantBytes })
+		return slices.IndexFunc(summary.Tenants(), func(t room.TenantUse) bool { return t.ShareBytes > 0 && t.UsedBytes > mostTenantBytes })
 	}
 	if beyond() < 0 {
 		return

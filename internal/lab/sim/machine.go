@@ -23,7 +23,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
@@ -306,14 +306,14 @@ func (m *machine) kill() {
 
 // checkKeys holds the state machine to its bounds after every batch: live, in a replay
 // and in a catch-up. What has ended and is not swept yet counts too.
-func (p *process) checkKeys(size quota.Footprint) {
+func (p *process) checkKeys(size price.Footprint) {
 	if most := p.mostKeys(); size.MemoryBytes > most.MemoryBytes || size.SnapshotBytes > most.SnapshotBytes {
 		p.w.failf("replica %d holds %+v, and may hold %+v", p.id, size, most)
 	}
 }
 
 // mostKeys allows one whose bounds are smaller than its peers' the commands that are on their way when it notices.
-func (p *process) mostKeys() quota.Footprint {
+func (p *process) mostKeys() price.Footprint {
 	most := p.settings.Bounds.Machine.MaxFootprint()
 	if p.maxDiskBytes != 0 {
 		most.SnapshotBytes += p.settings.Bounds.ChangesBytes

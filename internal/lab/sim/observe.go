@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // An observer follows the history that one Node learns. Package tracelog says what each event means.
@@ -59,7 +60,7 @@ func (p *process) observe(message string, values []any) {
 	case tracelog.Applying:
 		p.observer.applying(values[0].(paxos.Chosen), values[1].(bool))
 	case tracelog.Applied:
-		p.checkKeys(values[0].(quota.Footprint))
+		p.checkKeys(values[0].(price.Footprint))
 	case tracelog.AtBarrier:
 		p.checkShares(values[0].(*quota.Machine))
 	case tracelog.Passed:

@@ -14,12 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 func (m *machine) status() replica.Status { return m.process.node.Status() }
@@ -392,7 +394,7 @@ func TestABackupAtAReplicaThatIsBehindHoldsAllThatWasAcknowledged(t *testing.T) 
 		first := must(later())
 		var backup bytes.Buffer
 		must(0, storeOn(m).Backup(&backup, first, later, func() error { return nil }))
-		want := (&quota.Entry{Kind: quota.EntryCounter, Key: []byte("k"), Balance: quota.Int128{}.Plus(2)}).Append(nil)
+		want := (&entry.Entry{Kind: record.KindCounter, Key: []byte("k"), Balance: int128.Int{}.Plus(2)}).Append(nil)
 		if !bytes.Contains(backup.Bytes(), want) {
 			s.failf("the backup lacks the second write")
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/datadir"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // A busy cluster's history is 2^32 extensions long after ten days. These runs begin
@@ -48,7 +48,7 @@ func TestAnOldClusterWeathersStorms(t *testing.T) {
 
 // foundAt founds the cluster anew, as a restore does, from an empty state that took so many extensions and barriers.
 func (w *world) foundAt(base, era uint64) {
-	cut := checkpoint.Cut{ID: base, Cover: paxos.Cover{Base: base}.Encode(), Moment: quota.Moment{Era: era}, Checkpoint: true}
+	cut := checkpoint.Cut{ID: base, Cover: paxos.Cover{Base: base}.Encode(), Moment: entry.Moment{Era: era}, Checkpoint: true}
 	for _, m := range w.machines {
 		m.disk = disktest.NewMemory()
 		b := m.bounds()

@@ -16,6 +16,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 var (
@@ -69,7 +72,7 @@ type replay struct {
 	decoded   command.Decoded
 	decoder   *paxos.Decoder
 	keys      *paxos.Keys
-	admission *quota.Admission
+	admission *room.Admission
 	executor  *executor.Executor
 
 	describing, admitting, executing time.Duration
@@ -88,7 +91,7 @@ func newReplay(b *testing.B, name string) *replay {
 	}
 	m := quota.NewMachine(quota.Config{
 		Chunks: bounds.Chunks, OffHeap: true, FeedBytes: *replayFeed, MaxMemoryBytes: fixedBytes + int64(*replayScale**replayGiB*(1<<30)),
-		MaxIDLife: quota.DefaultMaxIDLife, MaxHoldLife: quota.DefaultMaxHoldLife,
+		MaxIDLife: capacity.DefaultMaxIDLife, MaxHoldLife: capacity.DefaultMaxHoldLife,
 	})
 	r.admission = m.NewAdmission(0, proposers)
 	r.executor = executor.New(m, func(work, done func()) { r.executing += timed(work); done() }, tracelog.Log{})
@@ -189,7 +192,7 @@ func (r *replay) measure(b *testing.B) {
 }
 
 func (r *replay) round() {
-	var allotment quota.Allotment
+	var allotment room.Allotment
 	for proposer := range proposers {
 		r.now += batchCommands * command.Second / command.Time(r.perSecond)
 		r.source.SetTime(int64(r.now))
@@ -200,7 +203,7 @@ func (r *replay) round() {
 			answer = r.check
 		}
 		r.describing += timed(func() { weight = r.describe(commands) })
-		r.executor.Apply(commands, weight, quota.Timing{Stamp: r.now}, answer)
+		r.executor.Apply(commands, weight, txn.Timing{Stamp: r.now}, answer)
 	}
 	if r.executor.WantsBarrier() || r.now >= r.executor.Summary().Clock+command.Second {
 		r.executor.Barrier(r.now)
@@ -211,7 +214,7 @@ func (r *replay) round() {
 	r.skipIfFull()
 }
 
-func (r *replay) admit(commands []command.Command, allotment *quota.Allotment) {
+func (r *replay) admit(commands []command.Command, allotment *room.Allotment) {
 	r.admission.Begin(allotment, r.now, *r.executor.Summary())
 	for _, c := range commands {
 		r.decoded.Decode(c)

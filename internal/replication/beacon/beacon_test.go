@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 const (
@@ -156,13 +156,13 @@ func TestBeaconsCarryTimeOnWhenClocksAreSetBack(t *testing.T) {
 
 func TestMoreRoomCountsAtOnceAndLessOnlyFromAVoter(t *testing.T) {
 	n := newBeaconNet(t).nodes[0]
-	own := quota.Footprint{MemoryBytes: 9000, SnapshotBytes: 9000}
+	own := price.Footprint{MemoryBytes: 9000, SnapshotBytes: 9000}
 	least := own
 	for i, step := range []struct {
 		voting     bool
 		room, want int64
 	}{{false, 100, 9000}, {true, 2000, 2000}, {false, 100, 2000}, {false, 4000, 4000}, {true, 3000, 3000}} {
-		if n.Hear(0, 1, &Beacon{News: News{Voting: step.voting, Room: quota.Footprint{MemoryBytes: step.room, SnapshotBytes: step.room}}}) {
+		if n.Hear(0, 1, &Beacon{News: News{Voting: step.voting, Room: price.Footprint{MemoryBytes: step.room, SnapshotBytes: step.room}}}) {
 			least = n.Rooms.Least(own)
 		}
 		if got := least.SnapshotBytes; got != step.want {
@@ -200,8 +200,8 @@ func TestALateBeaconOfAReplacedProcessLeavesTheRoom(t *testing.T) {
 		process    uint64
 		room, want int64
 	}{{old, 10, 10}, {replacement, 50, 50}, {old, 10, 50}, {replacement, 20, 50}, {replacement, 20, 20}} {
-		e.Hear(0, 1, &Beacon{News: News{Voting: true, Room: quota.Footprint{MemoryBytes: step.room}}, sent: sending{name: step.process}})
-		if least := e.Rooms.Least(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
+		e.Hear(0, 1, &Beacon{News: News{Voting: true, Room: price.Footprint{MemoryBytes: step.room}}, sent: sending{name: step.process}})
+		if least := e.Rooms.Least(price.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
 			t.Errorf("after beacon %d the room is %d, and not %d", i, least.MemoryBytes, step.want)
 		}
 	}
@@ -218,9 +218,9 @@ func TestAnyNumberOfLateBeaconsLeaveTheRoom(t *testing.T) {
 		{old, 0, 10, 10}, {replacement, 0, 50, 50}, {old, 0, 10, 50}, {old, 0, 10, 50}, {old, 0, 10, 50},
 		{replacement, 4, 20, 50}, {replacement, 5, 20, 20},
 	} {
-		news := News{Voting: true, Room: quota.Footprint{MemoryBytes: step.room}}
+		news := News{Voting: true, Room: price.Footprint{MemoryBytes: step.room}}
 		e.Hear(time.Duration(i), 1, &Beacon{News: news, sent: sending{name: step.process}, echo: sending{e.name, step.echoed}})
-		if least := e.Rooms.Least(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
+		if least := e.Rooms.Least(price.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
 			t.Errorf("after beacon %d the room is %d, and not %d", i, least.MemoryBytes, step.want)
 		}
 	}

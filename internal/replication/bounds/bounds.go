@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 const (
@@ -151,7 +152,7 @@ func PlanFollower(diskBytes, memoryBytes int64) (Bounds, error) {
 
 // RoomIn is the room for keys that a voter offers in an epoch. The same flags give each size of cluster a slightly different one, and a process keeps what it
 // started with. So after a change all offer the least, and a voter that is left out can follow any others with its flags.
-func (b Bounds) RoomIn(epoch uint64) quota.Footprint {
+func (b Bounds) RoomIn(epoch uint64) price.Footprint {
 	room := b.Machine.Room()
 	if epoch == 0 || !b.ArePlanned() {
 		return room
@@ -164,7 +165,7 @@ func (b Bounds) RoomIn(epoch uint64) quota.Footprint {
 }
 
 // isOwn reports whether a room is what these bounds offer, before a change of members or after one.
-func (b Bounds) isOwn(room quota.Footprint) bool { return room == b.RoomIn(0) || room == b.RoomIn(1) }
+func (b Bounds) isOwn(room price.Footprint) bool { return room == b.RoomIn(0) || room == b.RoomIn(1) }
 
 func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*kib - 1) }
 
@@ -196,7 +197,7 @@ func (b Bounds) LaneChangeBytes(replicas int) int { return int(b.ChangesBytes) /
 
 // LaneBytesWithin is no more than the LaneBytes of any replica that has that room for keys, since its bounds
 // are larger than its room. It is zero if that room is this replica's own.
-func (b Bounds) LaneBytesWithin(room quota.Footprint, replicas int) int {
+func (b Bounds) LaneBytesWithin(room price.Footprint, replicas int) int {
 	if b.isOwn(room) {
 		return 0
 	}
@@ -204,11 +205,11 @@ func (b Bounds) LaneBytesWithin(room quota.Footprint, replicas int) int {
 }
 
 // LaneAddedBytesWithin is the LaneAddedBytes of the least bounds that have that room for keys.
-func (b Bounds) LaneAddedBytesWithin(room quota.Footprint, replicas int) int {
+func (b Bounds) LaneAddedBytesWithin(room price.Footprint, replicas int) int {
 	if b.isOwn(room) {
 		return b.LaneAddedBytes
 	}
-	roomOf := func(diskBytes, memoryBytes int64) quota.Footprint {
+	roomOf := func(diskBytes, memoryBytes int64) price.Footprint {
 		plan, _ := Plan(diskBytes, memoryBytes, replicas)
 		return plan.Machine.Room()
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 func TestThePartsFitInsideTheBounds(t *testing.T) {
@@ -111,7 +112,7 @@ func TestTheLargestCommandFitsALaneUnderTheLeastBounds(t *testing.T) {
 	if err := largest.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	if bytes, lane := max(quota.MaxChangeBytes(largest.Decoded()), quota.MaxAddedBytes(largest.Decoded())), b.LaneChangeBytes(replicas); bytes > lane || b.LaneAddedBytes != lane {
+	if bytes, lane := max(price.MaxChangeBytes(largest.Decoded()), price.MaxAddedBytes(largest.Decoded())), b.LaneChangeBytes(replicas); bytes > lane || b.LaneAddedBytes != lane {
 		t.Errorf("one command may add %d bytes, and its lane has room for %d", bytes, lane)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // Hold fails if a bound has been lowered beneath what a machine holds already.
@@ -13,9 +14,9 @@ import (
 func (b Bounds) Hold(m *quota.Machine) error { return b.holdWithout(m, m.FeedFootprint()) }
 
 // HoldWithFeed is Hold for a follower that runs. Nobody makes the feed smaller for its sake.
-func (b Bounds) HoldWithFeed(m *quota.Machine) error { return b.holdWithout(m, quota.Footprint{}) }
+func (b Bounds) HoldWithFeed(m *quota.Machine) error { return b.holdWithout(m, price.Footprint{}) }
 
-func (b Bounds) holdWithout(m *quota.Machine, feed quota.Footprint) error {
+func (b Bounds) holdWithout(m *quota.Machine, feed price.Footprint) error {
 	weigh := func() error { return b.RoomFor(m.FootprintWithFullSessions().Without(feed, b.addedSinceFormat7(m))) }
 	if weigh() != nil {
 		m.SweepAll()
@@ -25,7 +26,7 @@ func (b Bounds) holdWithout(m *quota.Machine, feed quota.Footprint) error {
 
 // addedSinceFormat7 is how much fuller these bounds are with a state than they were in version 0.1. Whatever
 // fitted under one release must open under the next with the same flags, so any new cost of old records belongs here.
-func (b Bounds) addedSinceFormat7(m *quota.Machine) quota.Footprint {
+func (b Bounds) addedSinceFormat7(m *quota.Machine) price.Footprint {
 	added := m.LapseListFootprint()
 	if b.ArePlanned() { // in a small memory, the events took their room from the keys
 		takenFromKeys := shareOut(b.DiskBytes, b.MemoryBytes, 1).Machine.MaxMemoryBytes - b.Machine.MaxMemoryBytes
@@ -34,7 +35,7 @@ func (b Bounds) addedSinceFormat7(m *quota.Machine) quota.Footprint {
 	return added
 }
 
-func (b Bounds) RoomFor(size quota.Footprint) error {
+func (b Bounds) RoomFor(size price.Footprint) error {
 	switch limit := b.Machine; {
 	case size.SnapshotBytes > limit.MaxSnapshotBytes:
 		return fmt.Errorf("the keys may take %d bytes on disk, and --max-disk leaves room for %d: raise it", size.SnapshotBytes, limit.MaxSnapshotBytes)
@@ -63,7 +64,7 @@ func (b Bounds) HoldAtReplay(m *quota.Machine) error {
 
 // ReplayBytes is the memory that a replay has for batches: their own part, and what the keys, the clients
 // and the peers do not use yet. A batch counts twice, since it is both read and kept.
-func (b Bounds) ReplayBytes(keys quota.Footprint, replicas int) int {
+func (b Bounds) ReplayBytes(keys price.Footprint, replicas int) int {
 	unused := max(b.Machine.MaxFootprint().MemoryBytes-keys.MemoryBytes, 0) + b.FrontBytes
 	return (int(unused) + 2*b.ReadAheadBytes + replicas*(b.PeerQueueBytes+4*b.LaneBytes)) / 2
 }

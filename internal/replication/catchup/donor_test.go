@@ -11,7 +11,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 func check(t *testing.T, err error) {
@@ -40,7 +41,7 @@ func storeAt(t *testing.T, cut uint64) *checkpoint.Store {
 	check(t, err)
 	check(t, store.Restore(checkpoint.Cut{ID: cut}, func(chunk int) (entries []byte) {
 		for i := range 2000 {
-			entries = (&quota.Entry{Kind: quota.EntryCounter, Key: fmt.Append(nil, chunk, i*7919)}).Append(entries)
+			entries = (&entry.Entry{Kind: record.KindCounter, Key: fmt.Append(nil, chunk, i*7919)}).Append(entries)
 		}
 		return entries
 	}))
@@ -143,7 +144,7 @@ func TestADonorFoldsInShortStepsAndRestsBetweenThem(t *testing.T) {
 	check(t, err)
 	check(t, store.Restore(checkpoint.Cut{ID: 10}, func(chunk int) (entries []byte) {
 		for i := 0; len(entries) < leastStepBytes/4; i++ {
-			entries = (&quota.Entry{Kind: quota.EntryCounter, Key: fmt.Append(nil, chunk, i)}).Append(entries)
+			entries = (&entry.Entry{Kind: record.KindCounter, Key: fmt.Append(nil, chunk, i)}).Append(entries)
 		}
 		return entries
 	}))

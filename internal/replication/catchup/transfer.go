@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // Offer is what a peer can give. It is zero for one that cannot help.
@@ -123,7 +123,7 @@ func (t *Transfer) Progress() (done, total int) {
 // their share of the state. After that it is how many extensions the chunks are behind the
 // furthest base among the peers. The first half of the chunks and the second hold different
 // kinds of record, and size says how much each does.
-func (t *Transfer) Gap(size quota.SavedBytes, furthest uint64) (unit string, gap float64) {
+func (t *Transfer) Gap(size store.SavedBytes, furthest uint64) (unit string, gap float64) {
 	var missing, behind, all float64
 	for chunk, at := range t.received {
 		weight := float64(1 + size.Owners)

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // Testimony is what a replica says of its state.
@@ -26,7 +26,7 @@ type Testimony struct {
 	// Awaited asks for haste until a checkpoint after that cut has been merged.
 	Awaited uint64
 	// Writes hints at a difference long before the next checkpoint would show it.
-	Writes quota.WriteSum
+	Writes store.WriteSum
 }
 
 // Write encodes it.
@@ -49,7 +49,7 @@ func ReadTestimony(r *wire.Reader) (t Testimony) {
 	for i := range t.Checkpoints {
 		t.Checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
 	}
-	t.Copy, t.Merging, t.Awaited, t.Writes = r.Bool(), r.Bool(), r.Uint(), quota.WriteSum{Era: r.Uint(), Sum: r.Fixed()}
+	t.Copy, t.Merging, t.Awaited, t.Writes = r.Bool(), r.Bool(), r.Uint(), store.WriteSum{Era: r.Uint(), Sum: r.Fixed()}
 	return t
 }
 
@@ -185,10 +185,10 @@ type Discrepancy struct {
 
 // WritesDiffer reports, once, each peer that has written something else than this replica since
 // they were last compared. ours holds this replica's sums at the ends of its last few eras.
-func (j *Jury) WritesDiffer(ours []quota.WriteSum) (found []Discrepancy) {
+func (j *Jury) WritesDiffer(ours []store.WriteSum) (found []Discrepancy) {
 	for id := range j.peers {
 		p := &j.peers[id]
-		at := slices.IndexFunc(ours, func(s quota.WriteSum) bool { return s.Era == p.Writes.Era })
+		at := slices.IndexFunc(ours, func(s store.WriteSum) bool { return s.Era == p.Writes.Era })
 		if at < 0 || p.Writes.Era == 0 {
 			continue
 		}

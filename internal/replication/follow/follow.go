@@ -26,7 +26,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 const (
@@ -123,7 +123,7 @@ type Bulletin struct {
 	History paxos.Witness
 	Tip     paxos.Tip
 	// Room is what the cluster may fill with keys.
-	Room quota.Footprint
+	Room price.Footprint
 	// These are as in a digest.Testimony.
 	Checkpoints   []checkpoint.Name
 	Copy, Merging bool
@@ -168,7 +168,7 @@ func ReadBulletin(r *wire.Reader) *Bulletin {
 		asked: readAsking(r), Member: r.Bool(), Serving: r.Bool(), Coordinator: r.Bool(), Copy: r.Bool(), Merging: r.Bool(),
 		Epoch: r.Uint(), ID: r.Below(paxos.MaxReplicas), Voters: roster.Read(r),
 		Base: r.Uint(), Time: command.Time(r.Fixed()), Offer: catchup.ReadOffer(r), History: paxos.ReadWitness(r), Tip: paxos.ReadTip(r),
-		Room:        quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())},
+		Room:        price.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())},
 		Checkpoints: make([]checkpoint.Name, r.Below(3)),
 	}
 	for i := range b.Checkpoints {

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 var waits = timeouts.Defaults(0)
@@ -20,7 +20,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 	report := &Report{Identity{"standby0:7000", 1}, 2, 3, health.Behind, 8, true, 1, time.Minute, asking{4, 5}}
 	bulletin := Bulletin{
 		Epoch: 2, ID: 1, Voters: roster.Of(2, []string{"voter0:7000"}), Member: true, Coordinator: true, Merging: true, Base: 6, Time: 7, Offer: catchup.Offer{LogEnd: 8},
-		Room: quota.Footprint{MemoryBytes: 9, SnapshotBytes: 10}, Checkpoints: []checkpoint.Name{{ID: 11, Digest: 12}},
+		Room: price.Footprint{MemoryBytes: 9, SnapshotBytes: 10}, Checkpoints: []checkpoint.Name{{ID: 11, Digest: 12}},
 	}.Answering(report)
 	var w wire.Writer
 	report.Write(&w)

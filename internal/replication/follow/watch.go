@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // Watch is what a follower knows of the voters.
@@ -24,7 +24,7 @@ type Watch struct {
 
 	// These are from the last voter that was serving, as it was at servedAt.
 	roundTrip, servedAt time.Duration
-	room                quota.Footprint
+	room                price.Footprint
 	// time is the best reading that such a voter has given.
 	time reading
 
@@ -208,10 +208,10 @@ func (w *Watch) IsClose(now time.Duration) bool {
 }
 
 // Room returns what the cluster may fill with keys, or zero.
-func (w *Watch) Room() quota.Footprint { return w.room }
+func (w *Watch) Room() price.Footprint { return w.room }
 
 // Fits reports whether all that the cluster may admit would fit in some room.
-func (w *Watch) Fits(room quota.Footprint) bool { return w.room.AtMost(room) == w.room }
+func (w *Watch) Fits(room price.Footprint) bool { return w.room.AtMost(room) == w.room }
 
 // Judge compares one of the follower's checkpoints with those of a roster's voters. The follower is no witness.
 func (w *Watch) Judge(ours checkpoint.Name, by roster.Roster) (_ digest.Verdict, theirs checkpoint.Name) {

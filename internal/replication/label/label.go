@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // File is its name in the folder.
@@ -97,7 +97,7 @@ func OwnerName(id, replicas int) string {
 }
 
 // Rooms is by replica id.
-type Rooms [paxos.MaxReplicas]quota.Footprint
+type Rooms [paxos.MaxReplicas]price.Footprint
 
 // stored is as much of the label as its format holds. Format 7 has no place for the fast clocks.
 func (l Label) stored() Label {
@@ -170,7 +170,7 @@ func Read(folder disk.Folder, supported format.Range) (Label, error) {
 	}
 	l := Label{f, r.Below(FollowerID + 1), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), Rooms{}, 0, clock.Lag{}, "", ""}
 	for id := range l.Rooms {
-		l.Rooms[id] = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
+		l.Rooms[id] = price.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
 	}
 	if len(r.Rest()) > 0 {
 		l.Home = r.Fixed()

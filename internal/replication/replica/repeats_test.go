@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
@@ -68,7 +69,7 @@ func TestARepeatGetsItsFirstReplyWhereNothingNewIsTaken(t *testing.T) {
 		"a bound": func(s *smallShares) {
 			s.readmit(func(*quota.Config) {})
 			for _, n := range s.nodes {
-				n.path.Admission().Confine(quota.Footprint{MemoryBytes: 1 << 30, SnapshotBytes: 16 * kib})
+				n.path.Admission().Confine(price.Footprint{MemoryBytes: 1 << 30, SnapshotBytes: 16 * kib})
 			}
 		},
 		"the lives": func(s *smallShares) {

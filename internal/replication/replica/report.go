@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/localcopy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // reporter logs what an operator would want to know: a change of role, a stall,
@@ -20,7 +20,7 @@ type reporter struct {
 	shared    *shared.State
 	paxos     *paxos.Node
 	executor  *executor.Executor
-	admission *quota.Admission
+	admission *room.Admission
 	readiness *readiness
 	fetcher   *localcopy.Fetcher
 

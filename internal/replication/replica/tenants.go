@@ -1,6 +1,8 @@
 package replica
 
-import "github.com/tallyhouse/tallyhouse/internal/state/quota"
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+)
 
 // TenantRoom is the room that a tenant's keys, holds and ids take on this replica. That
 // includes those that have ended and are not reclaimed yet.
@@ -13,7 +15,7 @@ type TenantRoom struct {
 	Refusals uint64 `json:"refusals"`
 }
 
-func describeTenants(s *Status, admission *quota.Admission, machine *quota.Summary) {
+func describeTenants(s *Status, admission *room.Admission, machine *room.Summary) {
 	s.RoomForSharesBytes, s.SharesOverbooked = admission.RoomForShares(), !admission.SharesFit(machine)
 	for _, t := range admission.Tenants(machine) {
 		s.TenantRoom = append(s.TenantRoom, TenantRoom{t.Name, t.UsedBytes, t.ShareBytes, t.Refusals})

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 func TestAcknowledgementStopsAtTheOldestUnansweredNumber(t *testing.T) {
@@ -157,7 +158,7 @@ func crowdedReply(t *testing.T) command.Reply {
 	m := quota.NewMachine(quota.Config{Chunks: 1, MaxSnapshotBytes: 16 << 10})
 	for i := range uint64(100) {
 		a, c := m.NewAdmission(0, 1), command.AppendNumbered(nil, add("k"), command.NewSessionID(1e18, i), 1, 0)
-		a.Begin(new(quota.Allotment), 1e18, m.Summary())
+		a.Begin(new(room.Allotment), 1e18, m.Summary())
 		a.Consult(m.Finder())
 		if refusal := a.Admit(c.Decoded()).Refusal; refusal.IsCrowded() {
 			return refusal

@@ -13,7 +13,7 @@
 //
 // There is no lock. The tasks of one turn of the loop go to the worker together, as a
 // job. The machine belongs to the worker while it has any job, and otherwise to the loop.
-// The loop usually needs only the [quota.Summary] that comes back with each job.
+// The loop usually needs only the [room.Summary] that comes back with each job.
 package executor
 
 import (
@@ -22,6 +22,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 const (
@@ -45,7 +47,7 @@ type Executor struct {
 	machine *quota.Machine
 	worker  Worker
 	trace   tracelog.Log
-	summary quota.Summary
+	summary room.Summary
 
 	// jobs are unfinished, oldest first. The worker has the first few, which are running.
 	jobs    []*job
@@ -62,9 +64,9 @@ func New(machine *quota.Machine, worker Worker, trace tracelog.Log) *Executor {
 }
 
 // Apply queues chosen commands, whose bytes must never change. changeBytes is the sum of
-// their [quota.MaxChangeBytes]. If answer is not nil it gets their replies, on the loop.
+// their [price.MaxChangeBytes]. If answer is not nil it gets their replies, on the loop.
 // They are valid only during that call.
-func (e *Executor) Apply(commands []command.Command, changeBytes int, timing quota.Timing, answer func([]command.Reply)) {
+func (e *Executor) Apply(commands []command.Command, changeBytes int, timing txn.Timing, answer func([]command.Reply)) {
 	bytes := changeBytes
 	for _, c := range commands {
 		bytes += slotBytes + len(c)
@@ -143,7 +145,7 @@ func (e *Executor) finishJob() {
 }
 
 // Summary describes the machine as of the last job that has finished.
-func (e *Executor) Summary() *quota.Summary { return &e.summary }
+func (e *Executor) Summary() *room.Summary { return &e.summary }
 
 // ChangedBytes is the size of the machine's changes, as of the Summary.
 func (e *Executor) ChangedBytes() int64 { return e.summary.ChangedBytes }

@@ -12,6 +12,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog/tracelogtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 const epoch = command.Time(1_800_000_000 * time.Second)
@@ -61,14 +63,14 @@ func TestRepliesAreThoseOfAMachineThatNeverLags(t *testing.T) {
 			e.Barrier(stamp)
 		case 1:
 			model.Apply(commands, stamp, nil)
-			e.Apply(commands, 0, quota.Timing{Stamp: stamp}, nil)
+			e.Apply(commands, 0, txn.Timing{Stamp: stamp}, nil)
 		case 2:
 			for e.Flush(); len(finished) > 0; {
 				(<-finished)()
 			}
 		default:
 			model.Apply(commands, stamp, func(_ int, r command.Reply) { want = append(want, r.String()) })
-			e.Apply(commands, 0, quota.Timing{Stamp: stamp}, func(replies []command.Reply) {
+			e.Apply(commands, 0, txn.Timing{Stamp: stamp}, func(replies []command.Reply) {
 				for _, r := range replies {
 					got = append(got, r.String())
 				}
@@ -90,7 +92,7 @@ func TestQueuedBytesBoundWhatIsAdded(t *testing.T) {
 	for i := range uint64(100) {
 		add := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil)
 		first := command.AppendNumbered(nil, add, command.NewSessionID(epoch, i), 1, 0)
-		e.Apply([]command.Command{first}, quota.MaxChangeBytes(first.Decoded()), quota.Timing{Stamp: epoch}, nil)
+		e.Apply([]command.Command{first}, price.MaxChangeBytes(first.Decoded()), txn.Timing{Stamp: epoch}, nil)
 	}
 	bound := e.QueuedBytes()
 	e.Flush()
@@ -138,7 +140,7 @@ func TestEveryJobTracesTheSizeThatItLeaves(t *testing.T) {
 	traced := map[string]int{}
 	e := New(newMachine(), w.take, tracelogtest.Counter(traced))
 	for jobs := 1; jobs <= 3; jobs++ {
-		e.Apply(randomCommands(rand.New(rand.NewPCG(1, 1))), 0, quota.Timing{Stamp: epoch}, nil)
+		e.Apply(randomCommands(rand.New(rand.NewPCG(1, 1))), 0, txn.Timing{Stamp: epoch}, nil)
 		e.Flush()
 		if w.runAll(); traced[tracelog.Applied] != jobs {
 			t.Fatalf("after %d jobs: %v", jobs, traced)

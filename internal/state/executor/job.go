@@ -6,6 +6,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 // job is the tasks that go to the worker together, and their results.
@@ -19,7 +21,7 @@ type job struct {
 	// The worker fills these in. The replies lie in replyBytes.
 	replies    []command.Reply
 	replyBytes []byte
-	summary    quota.Summary
+	summary    room.Summary
 	// damage means that the machine has failed, in this job or before, and that the results are worthless.
 	damage error
 
@@ -31,7 +33,7 @@ type job struct {
 // task either applies the job's next so many commands, or does other work.
 type task struct {
 	commands int
-	timing   quota.Timing
+	timing   txn.Timing
 	answer   func([]command.Reply)
 
 	work func(*quota.Machine)

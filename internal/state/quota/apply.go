@@ -97,7 +97,7 @@ func (m *Machine) runGroup(batches []Batch) {
 			m.store.Descents.Step(&m.store.Deadlines.NodePool)
 		}
 	}
-	m.sessions.EndStreak()
+	m.sessions.EndSequence()
 	m.jobs = m.jobs[:0]
 	m.store.Lookahead.Reset()
 	m.sweeper.KeepPace()

@@ -34,7 +34,7 @@ func TestTheMemoryOfSparseEndingsIsCounted(t *testing.T) {
 	}
 }
 
-// They are too few for the outlook to be doubted, however large they are.
+// They are too few for the sweep map to be doubted, however large they are.
 func TestAFewLargeHoldsOfADeletedKeyAreSweptInTheEnd(t *testing.T) {
 	m, key := NewMachine(capacity.Config{Chunks: 16}), fmt.Sprintf("%0512d", 0)
 	for i := range 50 * store.LittleOfALap {

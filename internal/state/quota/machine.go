@@ -12,6 +12,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
+// Config shapes a Machine.
+type Config = capacity.Config
+
 // Machine is the replicated state: keys, holds, TH.ONCE ids and client sessions. It joins the
 // parts that doc.go lists. It is for one goroutine, except that calls of Load may overlap.
 type Machine struct {

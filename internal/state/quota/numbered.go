@@ -13,7 +13,7 @@ func (m *Machine) withdraw(s *replies.Session, number uint64) {
 		return
 	}
 	if m.txn.Out = append(m.txn.Out, command.Withdrawn...); p.Find(number, replies.Withdrawn) == nil {
-		m.sessions.Streak.Add(entry.Outcome{Number: number, Fingerprint: replies.Withdrawn, Reply: m.txn.Out})
+		m.sessions.Sequence.Add(entry.Outcome{Number: number, Fingerprint: replies.Withdrawn, Reply: m.txn.Out})
 	}
 }
 
@@ -52,7 +52,7 @@ func (m *Machine) runOnce(s *replies.Session, j *job) {
 		if m.txn.Out = append(m.txn.Out, m.store.Place.Refusal...); m.txn.Out.IsWrongGroup() {
 			return
 		}
-	case !m.sessions.Streak.HasRunAll(number, j.Predecessors):
+	case !m.sessions.Sequence.HasRunAll(number, j.Predecessors):
 		m.txn.Out = append(m.txn.Out, command.ChainBroken...)
 		return
 	case j.Mode == command.ModeRead:
@@ -63,6 +63,6 @@ func (m *Machine) runOnce(s *replies.Session, j *job) {
 	if m.txn.Out.NeedsRunner() && j.Numbering.Chained {
 		m.txn.Out = append(m.txn.Out[:0], command.ChainBroken...)
 	} else if !m.txn.Out.NeedsRunner() && !m.txn.Out.IsAgain() {
-		m.sessions.Streak.Add(entry.Outcome{Number: number, Fingerprint: fingerprint, Reply: m.txn.Out})
+		m.sessions.Sequence.Add(entry.Outcome{Number: number, Fingerprint: fingerprint, Reply: m.txn.Out})
 	}
 }

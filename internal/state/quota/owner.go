@@ -20,7 +20,7 @@ func (m *Machine) SetOwnership(o *slot.Ownership) {
 	if kept := o.Kept(); kept != m.store.Place.Kept.Encoded {
 		if m.store.Place.Kept, m.spareVitals.moment.Kept = entry.ParseKept(kept), kept; kept != slot.KeepsAll {
 			m.store.Place.SheddingLaps = 1
-			m.store.Outlook.Doubt()
+			m.store.SweepMap.Doubt()
 		}
 	}
 }

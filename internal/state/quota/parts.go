@@ -48,8 +48,8 @@ func (m *Machine) SweepAll() { m.sweeper.SweepAll() }
 // Committer is for a runner, which follows its glances there.
 func (m *Machine) Committer() *eval.Committer { return m.committer }
 
-// ReportStrays names a function to tell of each key that gets strays. It is called as commands run.
-func (m *Machine) ReportStrays(report func(key []byte)) { m.txn.ReportStrays = report }
+// ReportOrphans names a function to tell of each key that gets orphans. It is called as commands run.
+func (m *Machine) ReportOrphans(report func(key []byte)) { m.txn.ReportOrphans = report }
 
 // SetProposers takes the number that its Admission has been given.
 func (m *Machine) SetProposers(proposers int) { m.store.Census.Crowds.Proposers = int64(proposers) }

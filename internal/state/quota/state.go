@@ -28,7 +28,7 @@ func (m *Machine) Loaded() error { return m.loader.Loaded() }
 // format, the secrets and the slots must be the same in both. It calls check after each chunk. After an error the machine is fit only for Close.
 func (m *Machine) Update(to entry.Moment, source store.ChunkSource, check func(*Machine) error) (err error) {
 	if len(m.txn.Spoiled) > 0 {
-		return errors.New("a counter has strays, which only a load would find")
+		return errors.New("a counter has orphans, which only a load would find")
 	}
 	failure := m.Guard(func() {
 		m.Recycle(m.TakeChanges())

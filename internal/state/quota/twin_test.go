@@ -113,7 +113,7 @@ func TestAfterAnyHistoryOfFormat8ALoadedMachineAnswersAsTheLiveOne(t *testing.T)
 		}
 		m.Close()
 	}
-	if t.Logf("%d histories had strays", mended); mended == 0 {
+	if t.Logf("%d histories had orphans", mended); mended == 0 {
 		t.Error("that shows nothing")
 	}
 }

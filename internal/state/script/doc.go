@@ -2,7 +2,7 @@
 // of Redis's strings, hashes, lists and sorted sets.
 //
 // Such a command travels as a [command.Call]. The replica that gets it reads the keys that
-// it declares into a [quota.Draft], runs it there on a worker, and proposes the result as
+// it declares into a [draft.Draft], runs it there on a worker, and proposes the result as
 // a commit: these writes and this reply, if those keys are still as they were read.
 //
 //	         ┌──────────── the keys had changed ◀─────────────┐

@@ -10,11 +10,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // A call that may only read, and whose commit has failed, does not ask the writers of its keys to wait.
 // It does its steps in the other order: first a commit that cannot fail, and then the run, on its keys
-// as that commit found them. See quota.Glance.
+// as that commit found them. See eval.Glance.
 //
 //	waiting for a draft ─▶ proposed ─▶ seen ─▶ run and answered
 //
@@ -27,7 +29,7 @@ const glanceDrafts = 2
 type glance struct {
 	*job
 	user   *user
-	draft  *quota.Draft
+	draft  *draft.Draft
 	commit command.Command
 }
 
@@ -35,7 +37,7 @@ type glances struct {
 	// waiting and seen are oldest first, and proposed is by tag.
 	waiting, seen []*glance
 	proposed      map[uint64]*glance
-	spareDrafts   []*quota.Draft
+	spareDrafts   []*draft.Draft
 	draftsInUse   int
 }
 
@@ -85,9 +87,9 @@ func (r *Runner) tendGlances() {
 	}
 }
 
-func (g *glances) takeDraft() (d *quota.Draft) {
+func (g *glances) takeDraft() (d *draft.Draft) {
 	if g.draftsInUse++; len(g.spareDrafts) == 0 {
-		return quota.NewDraft()
+		return draft.New()
 	}
 	last := len(g.spareDrafts) - 1
 	d, g.spareDrafts = g.spareDrafts[last], g.spareDrafts[:last]
@@ -95,7 +97,7 @@ func (g *glances) takeDraft() (d *quota.Draft) {
 }
 
 func (r *Runner) proposeGlance(g *glance) {
-	var reads quota.Reads
+	var reads eval.Reads
 	var deadline time.Duration
 	steps := 0
 	for _, t := range g.tasks {
@@ -103,7 +105,7 @@ func (r *Runner) proposeGlance(g *glance) {
 	}
 	r.lastTag++
 	tag := r.lastTag
-	g.draft, g.commit, r.glances.proposed[tag] = r.glances.takeDraft(), quota.Glance(tag, r.host.Stamp(), reads, steps), g
+	g.draft, g.commit, r.glances.proposed[tag] = r.glances.takeDraft(), eval.Glance(tag, r.host.Stamp(), reads, steps), g
 	if r.trace.On() {
 		for _, t := range g.tasks {
 			r.trace.Print(tracelog.Drafted, slog.Any("call", t.command), slog.Any("commit", g.commit))

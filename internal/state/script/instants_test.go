@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // instants makes histories of transactions on two keys, in which everything lives a
@@ -128,14 +129,14 @@ func (in *instants) meddle() {
 }
 
 func saved(m *quota.Machine) (chunks [][]byte) {
-	filter := quota.FilterForState(m.Moment())
+	filter := entry.FilterForState(m.Moment())
 	for i := range tinyMachine.SavedChunks() {
 		var copied, kept, name, value []byte
 		for copier, done := m.Copy(i), false; !done; {
 			copied, done = copier.Step(copied)
 		}
 		for len(copied) > 0 {
-			name, value, copied = quota.CutEntry(copied)
+			name, value, copied = entry.Cut(copied)
 			kept = filter.Append(kept, name, value)
 		}
 		chunks = append(chunks, kept)
@@ -194,7 +195,7 @@ func (in *instants) commit(t *task, mustSucceed bool) (succeeded bool) {
 	if want := in.alone(t, head.CommitHead()); !bytes.Equal(t.reply, want) {
 		in.t.Fatalf("%v gave %v, and by itself %v", t.command, t.reply, want)
 	}
-	sameEntries := func(a, b []byte) bool { return quota.Digester{}.Entries(a) == quota.Digester{}.Entries(b) }
+	sameEntries := func(a, b []byte) bool { return entry.Digester{}.Entries(a) == entry.Digester{}.Entries(b) }
 	if !slices.EqualFunc(saved(in.drafter), saved(in.direct), sameEntries) {
 		in.t.Fatalf("%v left %x, and by itself %x", t.command, saved(in.drafter), saved(in.direct))
 	}

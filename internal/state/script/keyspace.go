@@ -6,13 +6,14 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
 
 // keyspace is a draft as one call sees it: the keys that it declared, by their names in its database.
 type keyspace struct {
-	draft *quota.Draft
+	draft *draft.Draft
 	// prefix is the database's. names leave it out, and go with access.
 	prefix []byte
 	names  [][]byte
@@ -55,9 +56,9 @@ func (k *keyspace) stored(name []byte) []byte {
 	return k.scratch
 }
 
-var entryKinds = [...]quota.EntryKind{
-	values.None: quota.EntryNothing, values.String: quota.EntryString, values.Hash: quota.EntryHash,
-	values.List: quota.EntryList, values.SortedSet: quota.EntrySortedSet, values.Set: quota.EntrySet,
+var entryKinds = [...]record.Kind{
+	values.None: record.KindNothing, values.String: record.KindString, values.Hash: record.KindHash,
+	values.List: record.KindList, values.SortedSet: record.KindSortedSet, values.Set: record.KindSet,
 }
 
 // pagesOf counts all of a single page when the call first meets it. Otherwise a command counts what it uses.
@@ -90,8 +91,8 @@ func (k *keyspace) Get(name []byte) values.Value {
 		return values.Value{Type: values.Type(t), Pages: pages, Counted: counted, ExpiresMs: expiresMs}
 	}
 	if k.work += len(data); t >= 0 {
-		wide := kind == quota.EntryString && k.draft.IsWideCounter(k.stored(name))
-		held := (kind == quota.EntryString || kind == quota.EntryNothing) && k.draft.HasOpenHolds(k.stored(name))
+		wide := kind == record.KindString && k.draft.IsWideCounter(k.stored(name))
+		held := (kind == record.KindString || kind == record.KindNothing) && k.draft.HasOpenHolds(k.stored(name))
 		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide, Held: held}
 	}
 	return values.Value{Type: values.Other, ExpiresMs: expiresMs}
@@ -119,8 +120,8 @@ func (k *keyspace) MaxCollectionBytes() int  { return k.draft.MaxCollectionBytes
 func (k *keyspace) Spend(steps int)          { k.work += steps * bytesPerStep }
 
 // Items takes an opaque value apart, as the command that reads all of it would.
-func Items(kind quota.EntryKind, data []byte) (items []string) {
-	if kind == quota.EntryString {
+func Items(kind record.Kind, data []byte) (items []string) {
+	if kind == record.KindString {
 		return []string{string(data)}
 	}
 	args := bytes.Fields([]byte(readsAll[kind]))
@@ -134,7 +135,7 @@ func Items(kind quota.EntryKind, data []byte) (items []string) {
 }
 
 var readsAll = [...]string{
-	quota.EntrySet: "smembers k", quota.EntryHash: "hgetall k", quota.EntryList: "lrange k 0 -1", quota.EntrySortedSet: "zrange k 0 -1 withscores",
+	record.KindSet: "smembers k", record.KindHash: "hgetall k", record.KindList: "lrange k 0 -1", record.KindSortedSet: "zrange k 0 -1 withscores",
 }
 
 // oneValue is a keyspace that can only be read, and has the same under every key.

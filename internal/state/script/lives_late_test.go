@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 func TestALateCommitFailsRatherThanCutALifeThoughItsScriptInsists(t *testing.T) {
@@ -32,7 +33,7 @@ func TestALateCommitFailsRatherThanCutALifeThoughItsScriptInsists(t *testing.T) 
 		ran := false
 		m.ApplyBatches([]quota.Batch{{
 			Commands: []command.Command{j.tasks[0].commit},
-			Timing:   quota.Timing{Stamp: epoch.PlusMs(c.pausedMs), Delay: command.Time(c.delayMs) * command.Millisecond},
+			Timing:   txn.Timing{Stamp: epoch.PlusMs(c.pausedMs), Delay: command.Time(c.delayMs) * command.Millisecond},
 			Reply:    func(_ int, r command.Reply) { ran = !r.NeedsRunner() },
 		}})
 		if left := lifeLeft(m, epoch.PlusMs(c.pausedMs+c.delayMs)); ran != c.runs || !ran && left != "-2" {

@@ -38,7 +38,7 @@ func TestALifeIsWholeThoughItsScriptUsesTheKeyAgain(t *testing.T) {
 		m, late := quota.NewMachine(quota.Config{Chunks: 1}), epoch.PlusMs(75)
 		new(Local).Run(m, onValues(c.before), epoch)
 		call := onTwoKeys(c.source)
-		reply := apply(m, draft(newWorker(), m, epoch, call)[0].commit, late)
+		reply := apply(m, runInDraft(newWorker(), m, epoch, call)[0].commit, late)
 		if left := lifeLeft(m, late); reply.NeedsRunner() || left != c.left {
 			t.Errorf("after %s, %s gets %v and leaves %s ms", c.before, c.source, reply, left)
 		}
@@ -54,7 +54,7 @@ func TestALifeThatCannotBeMovedIsDraftedAgain(t *testing.T) {
 	} {
 		m := quota.NewMachine(quota.Config{Chunks: 1})
 		new(Local).Run(m, onValues(c.before), epoch)
-		commit := draft(newWorker(), m, epoch, onTwoKeys(c.source))[0].commit
+		commit := runInDraft(newWorker(), m, epoch, onTwoKeys(c.source))[0].commit
 		if reply := apply(m, commit, epoch.PlusMs(75)); !reply.NeedsRunner() {
 			t.Errorf("75 ms after its draft, %s gets %v", c.source, reply)
 		}
@@ -69,7 +69,7 @@ func TestAllThatATransactionMakesLivesItsWholeLife(t *testing.T) {
 	reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 1, TTLMs: 1000}.Append(nil)
 	m := quota.NewMachine(quota.Config{Chunks: 1})
 	new(Local).Run(m, onValues("set k 10"), epoch)
-	apply(m, draft(newWorker(), m, epoch, transaction(once, reserve, onValues("set text owner px 1000")))[0].commit, epoch.PlusMs(75))
+	apply(m, runInDraft(newWorker(), m, epoch, transaction(once, reserve, onValues("set text owner px 1000")))[0].commit, epoch.PlusMs(75))
 	look := transaction(once, command.Op{Kind: command.KindIncrBy, Key: []byte("k")}.Append(nil), onValues("strlen text"))
 	for i, want := range []string{"[1 9 5]", "[2 10 0]"} {
 		if got := new(Local).Run(m, look, epoch.PlusMs(1074+3*int64(i))).String(); got != want {
@@ -82,7 +82,7 @@ func TestTheReceiptOfACloseThatWasHeldUpLivesItsWholeLife(t *testing.T) {
 	joint := command.Joint{Kind: command.KindClose, Name: []byte("call"), LifeMs: 60_000}
 	closing := joint.AppendCheck(joint.AppendHead(nil, 1), command.Op{Kind: command.KindDebit, Key: []byte("k"), N: 1})
 	m := quota.NewMachine(quota.Config{Chunks: 1})
-	if reply := apply(m, draft(newWorker(), m, epoch, transaction(closing))[0].commit, epoch.PlusMs(75)); reply.NeedsRunner() {
+	if reply := apply(m, runInDraft(newWorker(), m, epoch, transaction(closing))[0].commit, epoch.PlusMs(75)); reply.NeedsRunner() {
 		t.Fatal("the commit failed")
 	}
 	for i, want := range []string{"[0 [1 -1", "[0 [1 -2"} {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	Workers = 2
 	// maxRuns gives up a call whose keys other commands keep changing.
 	maxRuns = 100
-	// After politeRuns that fail, a call that may write asks that other writes to its keys wait: see quota.Contests.
+	// After politeRuns that fail, a call that may write asks that other writes to its keys wait: see eval.Contests.
 	// That takes a run to ask, one while those in flight land, and one to succeed. One is spare.
 	politeRuns, insistRuns  = 2, 4
 	leastInsist, mostInsist = 50 * time.Millisecond, 250 * time.Millisecond
@@ -40,11 +41,11 @@ type Host interface {
 	// Stamp is the cluster's time.
 	Stamp() command.Time
 	// Contests are those of the machine.
-	Contests() quota.Contests
+	Contests() eval.Contests
 	// Distance is the round trip to a majority.
 	Distance() time.Duration
-	// SharesGlance is quota.SharesGlance, for the cluster as it is now.
-	SharesGlance(a, b quota.Reads) bool
+	// SharesGlance is eval.SharesGlance, for the cluster as it is now.
+	SharesGlance(a, b eval.Reads) bool
 }
 
 // Runner gets calls run and committed. It is not safe for concurrent use.

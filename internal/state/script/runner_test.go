@@ -13,6 +13,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
 
@@ -43,7 +45,7 @@ func newBench(maxBytes int) *bench {
 func (b *bench) Read(work func(*quota.Machine), done func()) { b.reads++; work(b.machine); done() }
 func (b *bench) Work(_ int, work, done func())               { b.jobs = append(b.jobs, work, done) }
 func (b *bench) Distance() time.Duration                     { return 0 }
-func (b *bench) Contests() quota.Contests                    { return quota.Contests{} }
+func (b *bench) Contests() eval.Contests                     { return eval.Contests{} }
 func (b *bench) Stamp() command.Time                         { return epoch }
 
 func (b *bench) send(user, source string, keys ...string) {
@@ -183,7 +185,7 @@ func TestACallThatReadsTooMuchIsAborted(t *testing.T) {
 	m, local := quota.NewMachine(quota.Config{Chunks: 1, OffHeap: true}), new(Local)
 	defer m.Close()
 	var keys [][]byte
-	for i := range quota.MaxDraftBytes/command.MaxValueBytes + 1 {
+	for i := range draft.MaxDraftBytes/command.MaxValueBytes + 1 {
 		keys = append(keys, fmt.Append(nil, i))
 		local.Run(m, new(Builder).Command(values.Lookup([]byte("set")), [][]byte{[]byte("set"), keys[i], make([]byte, command.MaxValueBytes)}), epoch)
 	}
@@ -249,4 +251,4 @@ func TestASettleClosesItsNameOrIsRefused(t *testing.T) {
 	}
 }
 
-func (*bench) SharesGlance(_, _ quota.Reads) bool { return true }
+func (*bench) SharesGlance(_, _ eval.Reads) bool { return true }

@@ -2,7 +2,7 @@ package script
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // A script names its holds and ids only as it runs, and the draft then lacks them. It goes on as if
@@ -44,7 +44,7 @@ func (w *worker) noteReads(cmd command.Command) bool {
 // abortUnlessGuessing is abort for a limit that the task's reads count against.
 func (w *worker) abortUnlessGuessing(format string, args ...any) {
 	if t := w.task; t.lateReads > 0 && !t.wary {
-		t.reads, t.scouting, w.unread = quota.ReadsOf(t.command), scouting{wary: true}, true
+		t.reads, t.scouting, w.unread = eval.ReadsOf(t.command), scouting{wary: true}, true
 	}
 	w.abort(format, args...)
 }

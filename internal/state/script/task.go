@@ -9,6 +9,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // Request is a command for a runner, and who waits for it.
@@ -39,7 +41,7 @@ type task struct {
 	caller   *caller
 	bytes    int
 
-	reads quota.Reads
+	reads eval.Reads
 	runs  int
 	scouting
 	ticks int // see ticker
@@ -70,7 +72,7 @@ func newTask(r Request) *task {
 	if t.command.IsRead() {
 		_, t.command, _ = t.command.Numbering() // so that it stores nothing
 	}
-	t.reads = quota.ReadsOf(t.command)
+	t.reads = eval.ReadsOf(t.command)
 	t.bytes = t.size()
 	t.ticks = ticksOf(t.command)
 	return t
@@ -107,7 +109,7 @@ type job struct {
 	// loaded is how many of them the draft has the records of. The first is too large if that
 	// is none, as its reads in tooMany show.
 	loaded  int
-	tooMany quota.Reads
+	tooMany eval.Reads
 	// drafted is false if the machine has failed, and the replica is about to refuse everything.
 	drafted bool
 	// scouted means that its latest run lacked a record, and repeated that this was its second. See scouting.go.
@@ -123,7 +125,7 @@ const (
 )
 
 // load needs the machine.
-func (j *job) load(d *quota.Draft, m *quota.Machine, stamp command.Time) {
+func (j *job) load(d *draft.Draft, m *quota.Machine, stamp command.Time) {
 	d.Begin(m.Store(), stamp)
 	for n := j.runnable(m, stamp); j.loaded < n && !d.HasCopiedEnough(); j.loaded++ {
 		if j.tooMany = d.Load(m.Store(), j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
 
@@ -22,8 +23,8 @@ func transaction(parts ...command.Command) command.Command {
 	return append(command.AppendGroup(nil, command.KindMulti, len(parts)), slices.Concat(parts...)...)
 }
 
-// draft runs commands as one job, and commits none of them.
-func draft(w *worker, m *quota.Machine, stamp command.Time, commands ...command.Command) []*task {
+// runInDraft runs commands as one job, and commits none of them.
+func runInDraft(w *worker, m *quota.Machine, stamp command.Time, commands ...command.Command) []*task {
 	var j job
 	for _, c := range commands {
 		j.tasks = append(j.tasks, newTask(Request{Command: c}))
@@ -56,7 +57,7 @@ func TestScriptsOfOneTransactionAreToldDifferentTimes(t *testing.T) {
 	script := new(Builder).Eval([]byte("local now = redis.call('TIME') return redis.call('ZADD', KEYS[1], 0, now[1] .. now[2])"), words("log"), nil, false)
 	m, three := quota.NewMachine(quota.Config{Chunks: 1}), transaction(script, script, script)
 	for range 2 { // at one stamp
-		for _, task := range draft(newWorker(), m, epoch, three, three) {
+		for _, task := range runInDraft(newWorker(), m, epoch, three, three) {
 			if reply := task.answer(apply(m, task.commit, epoch)); reply.String() != "[1 1 1]" {
 				t.Fatalf("three scripts added %v new entries", reply)
 			}
@@ -68,7 +69,7 @@ func TestATransactionFailsIfAWriteHasPassedTheTimeOfItsFirstScript(t *testing.T)
 	script := new(Builder).Eval([]byte("redis.call('SET', KEYS[1], 1) return redis.call('TIME')"), words("k"), nil, false)
 	m, local := quota.NewMachine(quota.Config{Chunks: 1}), new(Local)
 	local.Run(m, script, epoch-command.Second)
-	task := draft(newWorker(), m, epoch, transaction(script, script, script))[0]
+	task := runInDraft(newWorker(), m, epoch, transaction(script, script, script))[0]
 	rival := local.Run(m, script, epoch)
 	if !apply(m, task.commit, epoch).NeedsRunner() {
 		t.Errorf("%v took effect after %v", task.reply, rival)
@@ -78,7 +79,7 @@ func TestATransactionFailsIfAWriteHasPassedTheTimeOfItsFirstScript(t *testing.T)
 func TestScriptsThatNeverRunDoNotAddUpToALaterTime(t *testing.T) {
 	scripts := slices.Repeat([]command.Command{new(Builder).Eval([]byte("return 0"), words("k"), nil, false)}, 100)
 	failing := transaction(append([]command.Command{new(Builder).Guard(words("k"), []command.Version{{Time: 1}})}, scripts...)...)
-	if tasks := draft(newWorker(), quota.NewMachine(quota.Config{Chunks: 1}), epoch, failing, failing); tasks[1].reply != nil {
+	if tasks := runInDraft(newWorker(), quota.NewMachine(quota.Config{Chunks: 1}), epoch, failing, failing); tasks[1].reply != nil {
 		t.Error("one job took two transactions that had time for scripts which they never ran")
 	}
 }
@@ -103,7 +104,7 @@ func TestTimeStandsStillInAScriptThatDropsHolds(t *testing.T) {
 func TestAWriteOfAValueSurvivesABarrier(t *testing.T) {
 	for line, survives := range map[string]bool{"set k text": true, "hset k f 1": true, "set k text px 5": true, "set k text pxat 1900000000000": false} {
 		m := quota.NewMachine(quota.Config{Chunks: 1})
-		task := draft(newWorker(), m, epoch, onValues(line))[0]
+		task := runInDraft(newWorker(), m, epoch, onValues(line))[0]
 		m.Barrier(epoch + command.Second)
 		if reply := apply(m, task.commit, epoch); reply.NeedsRunner() == survives {
 			t.Errorf("%s gave %v", line, reply)
@@ -114,7 +115,7 @@ func TestAWriteOfAValueSurvivesABarrier(t *testing.T) {
 func TestARefusalForSizeStandsOnlyWhileTheKeysAreLarge(t *testing.T) {
 	m, local := quota.NewMachine(quota.Config{Chunks: 1}), new(Local)
 	var keys [][]byte
-	for len(keys)*3000 <= quota.MaxDraftBytes {
+	for len(keys)*3000 <= draft.MaxDraftBytes {
 		keys = append(keys, fmt.Append(nil, "k", len(keys)))
 		local.Run(m, onValues(fmt.Sprintf("set %s %s", keys[len(keys)-1], strings.Repeat("x", 3000))), epoch)
 	}
@@ -122,7 +123,7 @@ func TestARefusalForSizeStandsOnlyWhileTheKeysAreLarge(t *testing.T) {
 	if reply := local.Run(m, cmd, epoch); reply.Code() != command.CodeAborted {
 		t.Fatalf("large keys gave %v", reply)
 	}
-	stale := draft(newWorker(), m, epoch, cmd)[0]
+	stale := runInDraft(newWorker(), m, epoch, cmd)[0]
 	apply(m, command.Op{Kind: command.KindDel, Key: keys[7]}.Append(nil), epoch)
 	if reply := stale.answer(apply(m, stale.commit, epoch)); !reply.NeedsRunner() {
 		t.Errorf("once a key is deleted it gave %v", reply)
@@ -149,14 +150,14 @@ func TestAnExecDependsOnItsVersionsUntilItCommits(t *testing.T) {
 	apply(m, add, epoch)
 	apply(behind, add, epoch)
 	cmd := exec(apply(m, watch, epoch))
-	if task := draft(newWorker(), behind, epoch, cmd)[0]; !apply(m, task.commit, epoch).NeedsRunner() {
+	if task := runInDraft(newWorker(), behind, epoch, cmd)[0]; !apply(m, task.commit, epoch).NeedsRunner() {
 		t.Errorf("a replica that had yet to see the WATCH answered %v", task.reply)
 	}
-	task := draft(newWorker(), m, epoch, cmd)[0]
+	task := runInDraft(newWorker(), m, epoch, cmd)[0]
 	if apply(m, add, epoch); !apply(m, task.commit, epoch).NeedsRunner() {
 		t.Errorf("it answered %v after a write between its draft and its commit", task.reply)
 	}
-	task = draft(newWorker(), m, epoch, cmd)[0]
+	task = runInDraft(newWorker(), m, epoch, cmd)[0]
 	apply(m, command.Op{Kind: command.KindIncrBy, Key: []byte("k"), N: 1}.Append(nil), epoch+command.Second)
 	if reply := task.answer(apply(m, task.commit, epoch)); reply.String() != "nil" {
 		t.Errorf("more writes should not keep it from failing, but it gave %v", reply)
@@ -167,7 +168,7 @@ func TestAnExecDependsOnItsVersionsUntilItCommits(t *testing.T) {
 func TestAnInvalidCommitFailsItsCommand(t *testing.T) {
 	m := quota.NewMachine(quota.Config{Chunks: 1})
 	invalid := command.Op{Kind: command.KindDebit, Key: []byte("k"), N: 1, Flags: command.FlagGT}.Append(nil)
-	task := draft(newWorker(), m, epoch, invalid)[0]
+	task := runInDraft(newWorker(), m, epoch, invalid)[0]
 	if _, err := task.commit.ValidTouches(nil); err != nil || !strings.HasPrefix(task.reply.String(), textBroken) {
 		t.Errorf("it gave %v, and the log would say: %v", task.reply, err)
 	}
@@ -181,7 +182,7 @@ func TestAPanicInARunFailsItsCommand(t *testing.T) {
 	if j.run(w); !strings.HasPrefix(j.tasks[0].reply.String(), textBroken) {
 		t.Errorf("it gave %v", j.tasks[0].reply)
 	}
-	if next := draft(w, m, epoch, onValues("set k text"))[0]; next.reply.String() != "OK" {
+	if next := runInDraft(w, m, epoch, onValues("set k text"))[0]; next.reply.String() != "OK" {
 		t.Errorf("the next command gave %v", next.reply)
 	}
 }
@@ -194,7 +195,7 @@ func TestALifeBeginsWhenItsCommitRuns(t *testing.T) {
 	} {
 		m, late := quota.NewMachine(quota.Config{Chunks: 1}), epoch.PlusMs(75)
 		new(Local).Run(m, onValues(before), epoch)
-		commit := draft(newWorker(), m, epoch, c)[0].commit
+		commit := runInDraft(newWorker(), m, epoch, c)[0].commit
 		if reply := apply(m, commit, late); reply.NeedsRunner() {
 			t.Fatalf("after %s, the commit failed", before)
 		}

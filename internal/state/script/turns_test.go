@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // promptHost does at once whatever a runner asks, and counts the commits.
@@ -31,7 +32,7 @@ func (h *promptHost) Work(_ int, work, done func()) {
 
 func (h *promptHost) Distance() time.Duration { return 0 }
 
-func (h *promptHost) Contests() quota.Contests { return quota.Contests{} }
+func (h *promptHost) Contests() eval.Contests { return eval.Contests{} }
 
 func (h *promptHost) Stamp() command.Time { return 1 }
 
@@ -97,4 +98,4 @@ func TestADeepPipelinesCallsWaitInTheRunnerHoweverSlowItIs(t *testing.T) {
 	}
 }
 
-func (*promptHost) SharesGlance(_, _ quota.Reads) bool { return true }
+func (*promptHost) SharesGlance(_, _ eval.Reads) bool { return true }

@@ -7,7 +7,7 @@ import (
 )
 
 // Replicas that want one key race for it in each round. That is even only if they are equally far from the
-// others: otherwise the nearest wins every time. So calls yield to a contest as plain writes do: see quota.Contests.
+// others: otherwise the nearest wins every time. So calls yield to a contest as plain writes do: see eval.Contests.
 
 // YieldShare is the part of its caller's patience for which a write yields, as one in so many.
 // That is never enough to get it refused.

@@ -20,7 +20,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -69,7 +70,7 @@ func Verify(r io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	_, summary, err := b.read(progress, func(*quota.Entry, bool) error { return nil })
+	_, summary, err := b.read(progress, func(*entry.Entry, bool) error { return nil })
 	return summary, err
 }
 
@@ -103,7 +104,7 @@ func readMagic(r io.Reader) (string, error) {
 }
 
 // A visitor is shown an entry, and whether a split has given that to another group, which has the newer value.
-type visitor func(e *quota.Entry, hasLeft bool) error
+type visitor func(e *entry.Entry, hasLeft bool) error
 
 // read shows each entry of a backup, all keys before the holds unless it is of format 1.
 func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Summary, err error) {
@@ -111,7 +112,7 @@ func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Su
 		b.clock = c.Clock
 		b.ownership, _ = ownershipAt(c)
 	}
-	counting := func(e *quota.Entry) error {
+	counting := func(e *entry.Entry) error {
 		hasLeft := e.HasLeft(b.ownership)
 		if !hasLeft {
 			s.count(e)
@@ -139,7 +140,7 @@ func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Su
 	return cut, s, err
 }
 
-func readChunks(r io.Reader, progress Progress, begin func(checkpoint.Cut), each func(*quota.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
+func readChunks(r io.Reader, progress Progress, begin func(checkpoint.Cut), each func(*entry.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
 	done, total := 0, 0
 	digest, err = checkpoint.ReadBackup(r, func(c checkpoint.Cut, chunks int) error {
 		cut, total = c, chunks
@@ -152,16 +153,16 @@ func readChunks(r io.Reader, progress Progress, begin func(checkpoint.Cut), each
 	}, func(entries []byte) error {
 		done++
 		defer progress(done, total)
-		return quota.ReadEntries(entries, each)
+		return entry.Read(entries, each)
 	})
 	return cut, digest, err
 }
 
-func (s *Summary) count(e *quota.Entry) {
+func (s *Summary) count(e *entry.Entry) {
 	switch kind := e.Kind; {
-	case kind == quota.EntryCounter, kind == quota.EntryBucket, kind == quota.EntryWindow, kind == quota.EntrySliding, kind.IsOpaque():
+	case kind == record.KindCounter, kind == record.KindBucket, kind == record.KindWindow, kind == record.KindSliding, kind.IsOpaque():
 		s.Keys++
-	case kind == quota.EntryHold:
+	case kind == record.KindHold:
 		s.Holds++
 	}
 	for range e.HeldParts {

@@ -9,7 +9,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -64,9 +65,9 @@ func giveWayTo(path string, ours *slot.Ownership, cover paxos.Cover) (*slot.Owne
 	return left, nil
 }
 
-func isPlan(e *quota.Entry) bool {
+func isPlan(e *entry.Entry) bool {
 	_, ok := command.PlanOf(e.Key)
-	return ok && e.Kind == quota.EntryOnce
+	return ok && e.Kind == record.KindOnce
 }
 
 // plansBeside returns the plans in a file, but for those of which the restored group has a later version. The other group may have missed a change too.
@@ -81,15 +82,15 @@ func plansBeside(path string, own restored) (plans restored, err error) {
 		return plans, err
 	}
 	entries, versions := map[string][]byte{}, map[string]uint64{}
-	take := func(e *quota.Entry) { entries[string(e.Key)], versions[string(e.Key)] = e.Append(nil), e.Fingerprint }
-	_, _, err = b.read(func(int, int) {}, func(e *quota.Entry, _ bool) error {
+	take := func(e *entry.Entry) { entries[string(e.Key)], versions[string(e.Key)] = e.Append(nil), e.Fingerprint }
+	_, _, err = b.read(func(int, int) {}, func(e *entry.Entry, _ bool) error {
 		if isPlan(e) {
 			take(e)
 		}
 		return nil
 	})
 	for _, block := range own.blocks {
-		err = errors.Join(err, quota.ReadEntries(block, func(e *quota.Entry) error {
+		err = errors.Join(err, entry.Read(block, func(e *entry.Entry) error {
 			if e.Fingerprint > versions[string(e.Key)] {
 				take(e)
 			}
@@ -97,7 +98,7 @@ func plansBeside(path string, own restored) (plans restored, err error) {
 		}))
 	}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
-		err = errors.Join(err, quota.ReadEntries(entries[name], func(e *quota.Entry) error {
+		err = errors.Join(err, entry.Read(entries[name], func(e *entry.Entry) error {
 			plans.add(e)
 			return nil
 		}))

@@ -6,7 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // Checksums keep a fuzzer from getting this far by way of a whole file.
@@ -20,6 +20,6 @@ func FuzzFormat1Entries(f *testing.F) {
 				s.add(&e)
 			}
 		}
-		_, _ = s.chunks(keyed.Secrets{}, quota.Shift{}, new(checkpoint.Cut))
+		_, _ = s.chunks(keyed.Secrets{}, entry.Shift{}, new(checkpoint.Cut))
 	})
 }

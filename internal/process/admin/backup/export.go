@@ -14,7 +14,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
@@ -64,24 +65,24 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 	if !x.JSON {
 		write = csvLines(out, !x.continued)
 	}
-	writeEntry := func(e *quota.Entry) error {
+	writeEntry := func(e *entry.Entry) error {
 		if r, ok := rowOf(e); ok {
 			return write(r)
 		}
 		return writeBooks(e, write)
 	}
-	held := heldCounters{write: writeEntry, waiting: map[string]*quota.Entry{}, longKeys: map[quota.KeyDigest][]byte{}}
+	held := heldCounters{write: writeEntry, waiting: map[string]*entry.Entry{}, longKeys: map[record.KeyDigest][]byte{}}
 	wanted := func(key []byte) bool {
 		_, name := command.SplitKey(key)
-		return bytes.HasPrefix(name, []byte(x.Prefix)) && !(&quota.Entry{Key: key}).HasLeft(b.ownership)
+		return bytes.HasPrefix(name, []byte(x.Prefix)) && !(&entry.Entry{Key: key}).HasLeft(b.ownership)
 	}
 	large := largeCollections{write: held.add, waiting: map[string]*largeCollection{}}
-	cut, summary, err := b.read(progress, func(e *quota.Entry, hasLeft bool) error {
+	cut, summary, err := b.read(progress, func(e *entry.Entry, hasLeft bool) error {
 		held.noteJointHold(e)
 		if _, name := command.SplitKey(e.Key); hasLeft || !bytes.HasPrefix(name, []byte(x.Prefix)) {
 			return nil
 		}
-		if e.Kind == quota.EntrySliding {
+		if e.Kind == record.KindSliding {
 			e.Amount = e.SlidingUse(b.clock)
 		}
 		return large.add(e)
@@ -98,7 +99,7 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 const milliseconds = "2006-01-02T15:04:05.000Z"
 
 // writeBooks writes a row for each period, if the entry is a key's books.
-func writeBooks(e *quota.Entry, write func(row) error) (err error) {
+func writeBooks(e *entry.Entry, write func(row) error) (err error) {
 	key, isBooks := command.BooksOf(e.Key)
 	if database, name := command.SplitKey(key); isBooks {
 		for end, used := range e.Periods {
@@ -108,21 +109,21 @@ func writeBooks(e *quota.Entry, write func(row) error) (err error) {
 	return err
 }
 
-func rowOf(e *quota.Entry) (r row, ok bool) {
+func rowOf(e *entry.Entry) (r row, ok bool) {
 	database, name := command.SplitKey(e.Key)
 	r = row{Key: string(name), Database: database, Kind: e.Kind.String(), Hold: string(e.Hold)}
 	if e.ExpiresMs != 0 {
 		r.Expires = time.UnixMilli(e.ExpiresMs).UTC().Format(milliseconds)
 	}
 	switch e.Kind {
-	case quota.EntryCounter:
+	case record.KindCounter:
 		r.Value = json.Number(e.Balance.String())
-	case quota.EntryString, quota.EntryHash, quota.EntryList, quota.EntrySortedSet, quota.EntrySet:
+	case record.KindString, record.KindHash, record.KindList, record.KindSortedSet, record.KindSet:
 		r.Items = script.Items(e.Kind, e.Data)
-	case quota.EntryWindow, quota.EntrySliding, quota.EntryHold:
+	case record.KindWindow, record.KindSliding, record.KindHold:
 		r.Value = json.Number(strconv.FormatInt(e.Amount, 10))
 		r.Expires = utc(e.Deadline).Format(milliseconds)
-	case quota.EntryBucket:
+	case record.KindBucket:
 		r.Expires = utc(e.Deadline).Format(milliseconds)
 	default:
 		return r, false
@@ -148,7 +149,7 @@ func csvLines(out *bufio.Writer, named bool) func(row) error {
 
 // itemsCell is a string as it is, or else the items as a line of CSV of their own.
 func itemsCell(r row) string {
-	if r.Kind == quota.EntryString.String() {
+	if r.Kind == record.KindString.String() {
 		return r.Items[0]
 	}
 	var line strings.Builder

@@ -4,32 +4,33 @@ import (
 	"bytes"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // heldCounters passes entries on. A counter with holds waits for them, since its entry leaves them in its balance.
 type heldCounters struct {
-	write   func(*quota.Entry) error
-	waiting map[string]*quota.Entry
+	write   func(*entry.Entry) error
+	waiting map[string]*entry.Entry
 	// parts wait too, since a joint hold may come before its counters.
 	parts []jointPart
 	// longKeys has those with books, which may have no counter.
-	longKeys map[quota.KeyDigest][]byte
+	longKeys map[record.KeyDigest][]byte
 }
 
 type jointPart struct {
-	quota.HeldPart
+	entry.HeldPart
 	name []byte
 }
 
-func (h *heldCounters) add(e *quota.Entry) error {
+func (h *heldCounters) add(e *entry.Entry) error {
 	switch counter := h.waiting[string(e.Key)]; {
-	case e.Kind == quota.EntryCounter && e.Generation != 0:
+	case e.Kind == record.KindCounter && e.Generation != 0:
 		kept := *e
 		kept.Key = bytes.Clone(e.Key)
 		h.waiting[string(e.Key)] = &kept
 		return nil
-	case e.Kind == quota.EntryHold && counter != nil:
+	case e.Kind == record.KindHold && counter != nil:
 		if e.Deadline <= counter.Time {
 			return nil // it has come back already
 		}
@@ -38,9 +39,9 @@ func (h *heldCounters) add(e *quota.Entry) error {
 	return h.write(e)
 }
 
-func (h *heldCounters) noteJointHold(e *quota.Entry) {
-	if key, isBooks := command.BooksOf(e.Key); isBooks && e.Kind == quota.EntryOnce && quota.MayBeDigested(key) {
-		h.longKeys[quota.DigestOfKey(key)] = bytes.Clone(key)
+func (h *heldCounters) noteJointHold(e *entry.Entry) {
+	if key, isBooks := command.BooksOf(e.Key); isBooks && e.Kind == record.KindOnce && record.MayBeDigested(key) {
+		h.longKeys[record.DigestOfKey(key)] = bytes.Clone(key)
 	}
 	for part := range e.HeldParts {
 		part.Key = bytes.Clone(part.Key)
@@ -51,7 +52,7 @@ func (h *heldCounters) noteJointHold(e *quota.Entry) {
 // finish writes all that waits, given the backup's clock, and which keys are wanted.
 func (h *heldCounters) finish(clock command.Time, wanted func(key []byte) bool) error {
 	for _, counter := range h.waiting {
-		h.longKeys[quota.DigestOfKey(counter.Key)] = counter.Key
+		h.longKeys[record.DigestOfKey(counter.Key)] = counter.Key
 	}
 	for _, part := range h.parts {
 		if part.Key == nil {
@@ -67,7 +68,7 @@ func (h *heldCounters) finish(clock command.Time, wanted func(key []byte) bool) 
 		if amount == 0 {
 			continue
 		}
-		if err := h.write(&quota.Entry{Kind: quota.EntryHold, Key: part.Key, Hold: part.name, Deadline: part.Deadline, Amount: amount}); err != nil {
+		if err := h.write(&entry.Entry{Kind: record.KindHold, Key: part.Key, Hold: part.name, Deadline: part.Deadline, Amount: amount}); err != nil {
 			return err
 		}
 	}

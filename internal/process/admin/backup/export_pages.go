@@ -5,24 +5,25 @@ import (
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // largeCollections passes entries on. A collection with pages waits for them, and is then passed on whole, as if it were small.
 type largeCollections struct {
-	write   func(*quota.Entry) error
+	write   func(*entry.Entry) error
 	waiting map[string]*largeCollection
 }
 
 type largeCollection struct {
-	head    quota.Entry
+	head    entry.Entry
 	pages   map[collection.Slot][]byte
 	missing int
 }
 
-func (l *largeCollections) add(e *quota.Entry) error {
+func (l *largeCollections) add(e *entry.Entry) error {
 	switch e.Kind {
-	case quota.EntryPaged:
+	case record.KindPaged:
 		c := &largeCollection{head: *e, pages: map[collection.Slot][]byte{}}
 		c.head.Key, c.head.Data = bytes.Clone(e.Key), bytes.Clone(e.Data)
 		for slot := range collection.Head(e.Data).Pages() {
@@ -30,7 +31,7 @@ func (l *largeCollections) add(e *quota.Entry) error {
 		}
 		l.waiting[string(e.Key)], c.missing = c, len(c.pages)
 		return nil
-	case quota.EntryPage:
+	case record.KindPage:
 		if c := l.waiting[string(e.Key)]; c != nil && c.take(e) {
 			delete(l.waiting, string(e.Key))
 			return l.write(c.whole())
@@ -40,7 +41,7 @@ func (l *largeCollections) add(e *quota.Entry) error {
 	return l.write(e)
 }
 
-func (c *largeCollection) take(page *quota.Entry) (complete bool) {
+func (c *largeCollection) take(page *entry.Entry) (complete bool) {
 	slot := collection.Slot(page.Number)
 	if data, listed := c.pages[slot]; listed && data == nil {
 		c.pages[slot], c.missing = bytes.Clone(page.Data), c.missing-1
@@ -48,9 +49,9 @@ func (c *largeCollection) take(page *quota.Entry) (complete bool) {
 	return c.missing == 0
 }
 
-func (c *largeCollection) whole() *quota.Entry {
+func (c *largeCollection) whole() *entry.Entry {
 	e, head := c.head, collection.Head(c.head.Data)
-	e.Kind, e.Data = quota.EntryKind(head.Type()), nil
+	e.Kind, e.Data = record.Kind(head.Type()), nil
 	for slot := range head.Pages() {
 		e.Data = append(e.Data, c.pages[slot]...)
 	}

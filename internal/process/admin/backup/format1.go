@@ -10,10 +10,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // Backups of format 1 can still be verified, exported and restored. After the
@@ -38,7 +40,7 @@ type format1Reader struct {
 	unpacked []byte
 }
 
-func readFormat1(source io.Reader, progress Progress, each func(*quota.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
+func readFormat1(source io.Reader, progress Progress, each func(*entry.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
 	r := format1Reader{source: source}
 	manifest, err := r.record(0, format1Manifest)
 	if err != nil {
@@ -93,7 +95,7 @@ func (r *format1Reader) record(salt uint64, index uint32) ([]byte, error) {
 	return checkpoint.Decompress(&r.unpacked, record[format1HeaderBytes:])
 }
 
-func readFormat1Chunk(chunk []byte, digest uint64, cut *checkpoint.Cut, each func(*quota.Entry) error) error {
+func readFormat1Chunk(chunk []byte, digest uint64, cut *checkpoint.Cut, each func(*entry.Entry) error) error {
 	r := wire.NewReader(chunk)
 	r.Require(r.Byte() == 1)
 	for len(r.Rest()) > 0 {
@@ -116,11 +118,11 @@ func readFormat1Chunk(chunk []byte, digest uint64, cut *checkpoint.Cut, each fun
 	return nil
 }
 
-func readFormat1Entry(r *wire.Reader) (e quota.Entry) {
+func readFormat1Entry(r *wire.Reader) (e entry.Entry) {
 	const kindMask, wide, expires, timed = 0x0f, 0x10, 0x20, 0x80
 	tag := r.Byte()
 	time := func() command.Time { return command.Time(r.Fixed()) }
-	if e.Kind = quota.EntryKind(tag & kindMask); e.Kind <= quota.EntryOnce {
+	if e.Kind = record.Kind(tag & kindMask); e.Kind <= record.KindOnce {
 		e.Key = r.Bytes()
 	} else if e.Kind != format1ClockEntry {
 		copy(e.Session[:], r.Take(len(e.Session)))
@@ -129,11 +131,11 @@ func readFormat1Entry(r *wire.Reader) (e quota.Entry) {
 		e.Time = time()
 	}
 	switch e.Kind {
-	case quota.EntryNothing:
-	case quota.EntryCounter:
+	case record.KindNothing:
+	case record.KindCounter:
 		if lo := uint64(0); tag&wide != 0 {
 			lo = r.Fixed()
-			e.Balance = quota.Int128From(int64(r.Fixed()), lo)
+			e.Balance = int128.From(int64(r.Fixed()), lo)
 		} else {
 			zigzag := r.Uint()
 			e.Balance = e.Balance.Plus(int64(zigzag>>1) ^ -int64(zigzag&1))
@@ -141,16 +143,16 @@ func readFormat1Entry(r *wire.Reader) (e quota.Entry) {
 		if tag&expires != 0 {
 			e.ExpiresMs = int64(r.Fixed())
 		}
-	case quota.EntryBucket, quota.EntryWindow:
+	case record.KindBucket, record.KindWindow:
 		e.Deadline, e.Amount = time(), int64(r.Uint())
-	case quota.EntryHold:
+	case record.KindHold:
 		e.Hold, e.Deadline, e.Amount = r.Bytes(), time(), int64(r.Uint())
-	case quota.EntryOnce:
+	case record.KindOnce:
 		e.Deadline, e.Fingerprint, e.Reply = time(), r.Fixed(), r.Bytes()
-	case quota.EntrySession:
+	case record.KindSession:
 		e.Deadline, e.Number = time()+command.Time(command.DefaultSessionHorizon), r.Uint()
 		e.Floor = e.Number - r.Uint()
-	case quota.EntryOutcome:
+	case record.KindOutcome:
 		e.Number, e.Fingerprint, e.Reply = r.Uint(), r.Fixed(), r.Bytes()
 	case format1ClockEntry:
 		e.Time = time()

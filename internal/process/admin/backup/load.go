@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // Load is Verify, and then loads the state as a restored replica would. Checksums and digests cannot show that
@@ -20,7 +21,7 @@ func Load(r io.Reader, progress Progress) (Summary, error) {
 		return Summary{}, err
 	}
 	var s restored
-	cut, summary, err := b.read(progress, func(e *quota.Entry, _ bool) error {
+	cut, summary, err := b.read(progress, func(e *entry.Entry, _ bool) error {
 		s.add(e)
 		return nil
 	})
@@ -38,7 +39,7 @@ func (s *restored) load(cut checkpoint.Cut) error {
 	if err != nil {
 		return err
 	}
-	chunks, err := s.chunks(cover.Identity.Secrets, quota.Shift{}, &cut)
+	chunks, err := s.chunks(cover.Identity.Secrets, entry.Shift{}, &cut)
 	if err != nil {
 		return err
 	}
@@ -47,11 +48,11 @@ func (s *restored) load(cut checkpoint.Cut) error {
 	machine.SetFormat(max(cover.Format, format.Supported.Oldest))
 	machine.SetSecrets(cover.Identity.Secrets)
 	machine.Resume(cut.Moment)
-	filter := quota.FilterForChunks(cut.Moment)
+	filter := entry.FilterForChunks(cut.Moment)
 	var left []byte
 	for chunk := 0; chunk < len(chunks) && err == nil; chunk++ {
 		for left = left[:0]; len(chunks[chunk]) > 0; {
-			name, value, rest := quota.CutEntry(chunks[chunk])
+			name, value, rest := entry.Cut(chunks[chunk])
 			left, chunks[chunk] = filter.Append(left, name, value), rest
 		}
 		chunks[chunk], err = nil, machine.Load(chunk, left)

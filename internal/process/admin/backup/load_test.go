@@ -10,7 +10,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // withoutHolds writes a backup anew, with checksums and a digest that are right for what is left.
@@ -22,8 +23,8 @@ func withoutHolds(t *testing.T, whole []byte) []byte {
 		return err
 	}, func(entries []byte) error {
 		var left []byte
-		return errors.Join(quota.ReadEntries(entries, func(e *quota.Entry) error {
-			if e.Kind != quota.EntryHold {
+		return errors.Join(entry.Read(entries, func(e *entry.Entry) error {
+			if e.Kind != record.KindHold {
 				left = e.Append(left)
 			}
 			return nil

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // restoreAndLoad returns the machine that a replica would start with, and the secrets in its folder.
@@ -44,7 +45,7 @@ func rewritten(t *testing.T, file []byte, change func(entries [][]byte) [][]byte
 		return err
 	}, func(chunk []byte) error {
 		var entries [][]byte
-		must(t, quota.ReadEntries(chunk, func(e *quota.Entry) error { entries = append(entries, e.Append(nil)); return nil }))
+		must(t, entry.Read(chunk, func(e *entry.Entry) error { entries = append(entries, e.Append(nil)); return nil }))
 		return w.Add(slices.Concat(change(entries)...))
 	})
 	must(t, err)

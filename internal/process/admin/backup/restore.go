@@ -19,6 +19,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -60,7 +63,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		by = *r.Rewind
 	}
 	var s, ownPlans restored
-	cut, summary, err := b.read(progress, func(e *quota.Entry, _ bool) error {
+	cut, summary, err := b.read(progress, func(e *entry.Entry, _ bool) error {
 		if len(r.Beside) == 0 || !isPlan(e) {
 			s.add(e)
 		} else {
@@ -133,7 +136,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	}
 	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
-	shift := quota.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite), KeepsVersions: len(r.Beside) > 0}
+	shift := entry.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite), KeepsVersions: len(r.Beside) > 0}
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
 			summary.Taken.Format(time.RFC3339), by)
@@ -167,19 +170,19 @@ type restored struct {
 	// lastWrite is the latest Time of any.
 	lastWrite command.Time
 	// format1Holds are by key. Their counters have yet to be told of them.
-	format1Holds map[string][]quota.Entry
+	format1Holds map[string][]entry.Entry
 }
 
-func (s *restored) add(e *quota.Entry) {
+func (s *restored) add(e *entry.Entry) {
 	const blockBytes = 1 << 20
 	s.lastWrite = max(s.lastWrite, e.Time)
-	if e.Kind == quota.EntryHold && e.Generation == 0 {
+	if e.Kind == record.KindHold && e.Generation == 0 {
 		if s.format1Holds == nil {
-			s.format1Holds = map[string][]quota.Entry{}
+			s.format1Holds = map[string][]entry.Entry{}
 		}
-		s.format1Holds[string(e.Key)] = append(s.format1Holds[string(e.Key)], quota.Entry{Deadline: e.Deadline, Amount: e.Amount})
+		s.format1Holds[string(e.Key)] = append(s.format1Holds[string(e.Key)], entry.Entry{Deadline: e.Deadline, Amount: e.Amount})
 	}
-	if e.Kind == quota.EntryHold {
+	if e.Kind == record.KindHold {
 		e.Generation = cmp.Or(e.Generation, firstGeneration)
 	}
 	if len(s.blocks) == 0 || len(s.blocks[len(s.blocks)-1]) >= blockBytes {
@@ -194,7 +197,7 @@ func (s *restored) hash(clock command.Time) []byte {
 	var all [sha256.Size]byte
 	for _, entries := range s.blocks {
 		for len(entries) > 0 {
-			_, _, rest := quota.CutEntry(entries)
+			_, _, rest := entry.Cut(entries)
 			one := sha256.Sum256(entries[:len(entries)-len(rest)])
 			subtle.XORBytes(all[:], all[:], one[:])
 			entries = rest
@@ -205,14 +208,14 @@ func (s *restored) hash(clock command.Time) []byte {
 
 // chunks moves the entries in time, and sorts them into the chunks that a machine with those secrets expects them in.
 // It gives the cut their size, and that machine's Digester.
-func (s *restored) chunks(secrets keyed.Secrets, shift quota.Shift, cut *checkpoint.Cut) (chunks [][]byte, err error) {
+func (s *restored) chunks(secrets keyed.Secrets, shift entry.Shift, cut *checkpoint.Cut) (chunks [][]byte, err error) {
 	config := quota.Config{Chunks: bounds.Chunks}
 	machine := quota.NewMachine(config)
 	defer machine.Close()
 	machine.SetSecrets(secrets)
 	chunks = make([][]byte, config.SavedChunks())
 	for i := 0; i < len(s.blocks) && err == nil; i++ {
-		err = quota.ReadEntries(s.blocks[i], func(e *quota.Entry) error {
+		err = entry.Read(s.blocks[i], func(e *entry.Entry) error {
 			s.attachFormat1Holds(e)
 			if s.former {
 				e.MarkFormer()
@@ -229,7 +232,7 @@ func (s *restored) chunks(secrets keyed.Secrets, shift quota.Shift, cut *checkpo
 		})
 		s.blocks[i] = nil
 	}
-	var size quota.SavedBytes
+	var size store.SavedBytes
 	for chunk := range config.Chunks {
 		size.Owners, size.Dependents = size.Owners+int64(len(chunks[chunk])), size.Dependents+int64(len(chunks[config.Chunks+chunk]))
 	}
@@ -237,8 +240,8 @@ func (s *restored) chunks(secrets keyed.Secrets, shift quota.Shift, cut *checkpo
 	return chunks, err
 }
 
-func (s *restored) attachFormat1Holds(e *quota.Entry) {
-	if e.Kind != quota.EntryCounter {
+func (s *restored) attachFormat1Holds(e *entry.Entry) {
+	if e.Kind != record.KindCounter {
 		return
 	}
 	for _, hold := range s.format1Holds[string(e.Key)] {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // requirePeriodsAfter refuses to put the time back to before what some key's books remember, and names every such key.
@@ -14,7 +14,7 @@ import (
 func (s *restored) requirePeriodsAfter(at command.Time) error {
 	var lines []string
 	for _, block := range s.blocks {
-		if err := quota.ReadEntries(block, func(e *quota.Entry) error {
+		if err := entry.Read(block, func(e *entry.Entry) error {
 			if key := e.MayLackPeriodAfter(at); key != nil {
 				database, name := command.SplitKey(key)
 				lines = append(lines, fmt.Sprintf("  %q in database %d\n", name, database))

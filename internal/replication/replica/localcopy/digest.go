@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // ErrStateDiffers is why a replica whose state may be wrong gives no backup.
@@ -40,7 +40,7 @@ type Digests struct {
 	// outvoted means that the state is known to be wrong, so that no peer may fetch it.
 	outvoted bool
 	// writes are the machine's sums at the ends of its last few eras, oldest first.
-	writes []quota.WriteSum
+	writes []store.WriteSum
 	// suspicious means that those have differed from a peer's, and no checkpoint has been asked for yet.
 	suspicious bool
 	// awaited is a cut after which the peers are asked to hurry their next merge.

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -148,7 +149,7 @@ func (a *applier) queue(c paxos.Chosen, fast bool) {
 	a.shared.Totals.Applied += uint64(len(a.commands))
 	a.Samples.offer(a.commands)
 	answer := a.Answerer(b, commands, fast)
-	a.executor.Apply(a.commands, changeBytes, quota.Timing{Stamp: command.Time(b.Stamp), Delay: command.Time(c.Time - b.Stamp), Perishable: b.Perishable}, answer)
+	a.executor.Apply(a.commands, changeBytes, txn.Timing{Stamp: command.Time(b.Stamp), Delay: command.Time(c.Time - b.Stamp), Perishable: b.Perishable}, answer)
 }
 
 // adopt takes on what the cluster's first Join decided.

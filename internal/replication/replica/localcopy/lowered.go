@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // Commands that were in flight together under larger bounds may need more room than this replica's
@@ -52,7 +52,7 @@ func (c *Copy) StopIfLogIsWedged() {
 }
 
 // checkBatchesAtReplay fails if the unsettled batches have outgrown that.
-func (c *Copy) checkBatchesAtReplay(keys quota.Footprint) error {
+func (c *Copy) checkBatchesAtReplay(keys price.Footprint) error {
 	if c.shared.Bounds.ArePlanned() && c.Paxos.RestatementBytes() > c.shared.Bounds.ReplayBytes(keys, c.shared.Protocol.Replicas) {
 		return errMemoryLowered
 	}

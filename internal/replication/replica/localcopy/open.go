@@ -78,7 +78,7 @@ func (f *LoadedFolder) Load(s *shared.Settings, env shared.Env, kept *label.Kept
 func newMachine(s *shared.Settings) *quota.Machine {
 	m, log := quota.NewMachine(s.Bounds.Machine), s.Log // it may outlive this Node, and must not keep it
 	m.SetTenants(s.CurrentTenants())
-	m.ReportStrays(func(key []byte) {
+	m.ReportOrphans(func(key []byte) {
 		log.Error("a SET came between two holds, so this balance may be wrong: activate format 9, and then set it again", "key", string(key))
 	})
 	return m

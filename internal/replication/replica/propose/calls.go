@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // runnerHost is the replica as its script.Runner sees it.
@@ -37,8 +38,8 @@ func (h *runnerHost) Stamp() command.Time {
 
 func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.host.TurnTime()) }
 
-func (h *runnerHost) Contests() quota.Contests { return h.executor.Summary().Contests }
+func (h *runnerHost) Contests() eval.Contests { return h.executor.Summary().Contests }
 
-func (h *runnerHost) SharesGlance(a, b quota.Reads) bool {
-	return quota.SharesGlance(h.host.Ownership(), h.paxos.Format(), a, b)
+func (h *runnerHost) SharesGlance(a, b eval.Reads) bool {
+	return eval.SharesGlance(h.host.Ownership(), h.paxos.Format(), a, b)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // planningPace is how often a replica asks whether its claims on the tenants' shares should change.
@@ -32,7 +33,7 @@ func (in *intake) proposeClaims(obstacle health.Reason) (next time.Duration) {
 		in.trace.Print("proposed its claims")
 		cmd := list.Command()
 		in.builder.Add(cmd)
-		in.unsettled.fillingBytes += quota.ClaimsBytes(cmd)
+		in.unsettled.fillingBytes += price.ClaimsBytes(cmd)
 		in.noteProposed(in.paxos.Propose(&in.builder, int64(stamp)))
 	}
 	return never

@@ -5,7 +5,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // Conflicts tells the protocol which of the store's commands conflict. It is for one goroutine.
@@ -29,7 +29,7 @@ func (q *Conflicts) Describe(cmd []byte, keys *paxos.Keys) (weight int, err erro
 		return 0, err
 	}
 	q.useKeys(&q.decoded, keys)
-	return quota.MaxChangeBytes(&q.decoded), nil
+	return price.MaxChangeBytes(&q.decoded), nil
 }
 
 func (q *Conflicts) useKeys(d *command.Decoded, keys *paxos.Keys) {
@@ -62,7 +62,7 @@ func describeClaims(list command.Command, keys *paxos.Keys) (weight int, err err
 		return 0, err
 	}
 	keys.Use(claim.ConflictKey(list), paxos.Write)
-	return quota.ClaimsBytes(list), nil
+	return price.ClaimsBytes(list), nil
 }
 
 // NewDecoder returns what ParseFrame needs, for a Node with the given HashKey.

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
@@ -33,7 +33,7 @@ type flight struct {
 	// givenUp says that its clients were told UNKNOWN. The commands may still be
 	// applied, so it keeps its allotment.
 	givenUp   bool
-	allotment quota.Allotment
+	allotment room.Allotment
 	probes    *probes
 }
 
@@ -72,7 +72,7 @@ type flights struct {
 
 	queue     *admit.Queue
 	runner    *script.Runner
-	admission *quota.Admission
+	admission *room.Admission
 
 	// byPosition holds the flights by their position in this replica's lane. oldest
 	// is the first that may still be awaited, and newest the last.

@@ -17,6 +17,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
@@ -51,7 +54,7 @@ type intake struct {
 	stamping struct{ from, to time.Duration }
 
 	// admission is shared with the flights, which hold its allotments.
-	admission  *quota.Admission
+	admission  *room.Admission
 	unsettled  unsettledChanges
 	builder    paxos.BatchBuilder
 	inHand     command.Decoded // the command that is being admitted
@@ -64,7 +67,7 @@ type intake struct {
 	// whether a session has room, and a command that is too large to set aside.
 	awaitsMachine bool
 	// machineRoom is what the machine has been confined to. It is zero while that is its own room.
-	machineRoom quota.Footprint
+	machineRoom price.Footprint
 	// feedReviewedAt is when the size of the feed of events was last looked at.
 	feedReviewedAt time.Duration
 }
@@ -255,7 +258,7 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	if refusal == nil && c.ReservesLate(stamp) {
 		refusal = command.HeldUp
 	}
-	if refusal == nil && quota.IsStaleCommit(cmd, stamp, in.leaps.Landing()) {
+	if refusal == nil && txn.IsStaleCommit(cmd, stamp, in.leaps.Landing()) {
 		refusal = command.AppendNeedsRunner(nil)
 	}
 	in.date(cmd, c.ArrivedAt, stamp)
@@ -298,7 +301,7 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 	if d, held := in.unsettled.holdBack(&in.inHand); held {
 		return in.follow(d, f, c)
 	}
-	decide := func() quota.Decision { return in.admission.Admit(&in.inHand) }
+	decide := func() room.Decision { return in.admission.Admit(&in.inHand) }
 	d := in.guarded(decide)
 	if d.NeedsFinding && in.lookups.add(*c) {
 		in.trace.Print("set a command aside to look up its keys")
@@ -315,7 +318,7 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 		if !in.hasRoomToWait(c) {
 			return false
 		}
-		in.probe(f, in.await(c, quota.Ticket{}))
+		in.probe(f, in.await(c, room.Ticket{}))
 		return true
 	}
 	return in.follow(d, f, c)
@@ -330,7 +333,7 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 	case c.ReservesLate(stamp):
 		in.queue.Reply(c.Source, c.Tag, command.HeldUp)
 	case !c.waited && in.waiting.holdsBack(c.Source):
-		w := in.await(&c.Command, quota.Ticket{Wait: in.admission.WaitFound(c.Body, c.finding)})
+		w := in.await(&c.Command, room.Ticket{Wait: in.admission.WaitFound(c.Body, c.finding)})
 		if w.ticket.Wait == nil && c.finding.Lacks() {
 			in.probe(f, w)
 		}
@@ -343,7 +346,7 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 		}
 		if !c.probed && in.needsProbe(d, &c.Command) && in.keepsItsPlace(c) {
 			in.admission.Retract(d)
-			in.probe(f, in.await(&c.Command, quota.Ticket{}))
+			in.probe(f, in.await(&c.Command, room.Ticket{}))
 			break
 		}
 		if !in.follow(d, f, &c.Command) {
@@ -354,12 +357,12 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 	return true
 }
 
-func (in *intake) admitFound(c *lookup) quota.Decision {
+func (in *intake) admitFound(c *lookup) room.Decision {
 	in.inHand.Decode(c.Body)
 	if d, held := in.unsettled.holdBack(&in.inHand); held {
 		return d
 	}
-	decide := func() quota.Decision { return in.admission.AdmitFound(&in.inHand, c.finding, c.ticket) }
+	decide := func() room.Decision { return in.admission.AdmitFound(&in.inHand, c.finding, c.ticket) }
 	d := in.guarded(decide)
 	if d.Unsure && in.consult() {
 		d = in.guarded(decide)
@@ -368,12 +371,12 @@ func (in *intake) admitFound(c *lookup) quota.Decision {
 }
 
 // guarded refuses a command if the admission finds the machine's memory damaged.
-func (in *intake) guarded(decide func() quota.Decision) (d quota.Decision) {
+func (in *intake) guarded(decide func() room.Decision) (d room.Decision) {
 	if !in.admission.Consulting() {
 		return decide()
 	}
 	if sound := in.executor.Guard(func() { d = decide() }); !sound {
-		return quota.Decision{Refusal: replyLoading}
+		return room.Decision{Refusal: replyLoading}
 	}
 	return d
 }
@@ -394,7 +397,7 @@ func (in *intake) run(c *admit.Command) {
 }
 
 // follow does what the admission has decided, and reports false if the command must wait.
-func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
+func (in *intake) follow(d room.Decision, f *flight, c *admit.Command) bool {
 	w := waiter{c.Source, c.Tag, c.ArrivedAt, c.For, c.Date}
 	switch {
 	case d.Unsure:
@@ -413,7 +416,7 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 		return false
 	}
 	if d.Propose != nil {
-		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(in.decodeProposal(d.Propose)), d.GrowthBytes)
+		in.unsettled.fillingBytes += max(price.MaxChangeBytes(in.decodeProposal(d.Propose)), d.GrowthBytes)
 		in.builder.Add(d.Propose)
 		f.add(w, c.Holding, c.Cost)
 	}

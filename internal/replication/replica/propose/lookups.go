@@ -8,6 +8,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // lookups holds the commands that can be admitted only after a look at their keys: those of a
@@ -24,7 +26,7 @@ type lookups struct {
 	bounds    *bounds.Bounds
 	executor  *executor.Executor
 	queue     *admit.Queue
-	admission *quota.Admission
+	admission *room.Admission
 
 	// groups are oldest first. Only the last may be open.
 	groups []*lookupGroup
@@ -51,17 +53,17 @@ type lookupGroup struct {
 	taken int
 	// The commands' bodies and findings lie in these.
 	bodies   []byte
-	findings quota.Finding
+	findings room.Finding
 	found    bool
 }
 
 type lookup struct {
 	admit.Command
-	reserved quota.Footprint
-	finding  quota.Finding
+	reserved price.Footprint
+	finding  room.Finding
 	// waited means that it has been among those that wait for room, and ticket is what it has brought from there.
 	waited bool
-	ticket quota.Ticket
+	ticket room.Ticket
 	// probed means that this replica has all the writes to its keys that were acknowledged before it came.
 	probed bool
 }
@@ -95,7 +97,7 @@ func (l *lookups) add(c admit.Command) bool {
 	if l.bytes+bytes > l.bounds.LookupBytes() {
 		return false
 	}
-	var reserved quota.Footprint
+	var reserved price.Footprint
 	if !cmd.HasCall() {
 		var ok bool
 		if reserved, ok = l.admission.Reserve(cmd); !ok {
@@ -175,7 +177,7 @@ func (g *lookupGroup) find(m *quota.Machine, stamp command.Time) {
 		for i := range some {
 			bodies[i] = some[i].Body
 		}
-		g.findings = m.FindEach(g.findings, bodies[:len(some)], stamp, func(i int, f quota.Finding) { some[i].finding = f })
+		g.findings = m.FindEach(g.findings, bodies[:len(some)], stamp, func(i int, f room.Finding) { some[i].finding = f })
 	}
 }
 

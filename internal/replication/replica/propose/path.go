@@ -11,7 +11,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // Path takes one incarnation's commands from their sources to the protocol, and their replies back.
@@ -29,7 +30,7 @@ type Path struct {
 func Refusing(c Config) *Path { return &Path{clients: newClients(c, nil)} }
 
 // New returns the Path of a replica that has loaded its state.
-func New(c Config, protocol *paxos.Node, machine *executor.Executor, beacons *beacon.Exchange, admission *quota.Admission) *Path {
+func New(c Config, protocol *paxos.Node, machine *executor.Executor, beacons *beacon.Exchange, admission *room.Admission) *Path {
 	p := &Path{clients: newClients(c, &runnerHost{host: c.Host, paxos: protocol, executor: machine, beacons: beacons})}
 	queue, runner := p.clients.queue, p.clients.runner
 	p.flights = &flights{
@@ -122,13 +123,13 @@ func (p *Path) AwaitsBatches() bool { return p.flights.awaited > 0 }
 func (p *Path) Waiting() bool { return p.AwaitsBatches() || p.lookups.bytes > 0 || p.HasCalls() }
 
 // Admission is what judges the room for new keys.
-func (p *Path) Admission() *quota.Admission { return p.intake.admission }
+func (p *Path) Admission() *room.Admission { return p.intake.admission }
 
 // Confine keeps new keys, and unsettled batches, within the room that every voter of an epoch has.
 func (p *Path) Confine(epoch uint64) { p.intake.confine(epoch) }
 
 // MachineRoom is what the machine has been confined to. It is zero while that is its own room.
-func (p *Path) MachineRoom() quota.Footprint { return p.intake.machineRoom }
+func (p *Path) MachineRoom() price.Footprint { return p.intake.machineRoom }
 
 // LastPosition is that of the last batch of clients' commands in this replica's lane.
 func (p *Path) LastPosition() uint64 { return p.flights.newest }

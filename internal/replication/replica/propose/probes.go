@@ -6,7 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // A replica may not yet have applied the write that made a key or a hold, and would take it for a new one. So before
@@ -15,7 +15,7 @@ import (
 
 // needsProbe reports a refusal that may come of a lag. A lone replica has none. Only
 // the simulator has bounds so small that a command could never come back through the lookups.
-func (in *intake) needsProbe(d quota.Decision, c *admit.Command) bool {
+func (in *intake) needsProbe(d room.Decision, c *admit.Command) bool {
 	return d.MayBeStale && in.host.Voters() > 1 && len(c.Body)+lookupOverheadBytes <= in.bounds.LookupBytes()
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
 // turnAway takes a command from the queue if the machine would only refuse it, which spares the log and the runner.
@@ -13,7 +14,7 @@ func (in *intake) turnAway(c *admit.Command) (turnedAway bool) {
 	cmd, source, tag, cost := command.Command(c.Body), c.Source, c.Tag, c.Cost
 	refusal := in.host.Ownership().Refusal(cmd)
 	switch {
-	case refusal == nil, quota.IsGlanceWithin(in.host.Ownership(), in.paxos.Format(), cmd):
+	case refusal == nil, eval.IsGlanceWithin(in.host.Ownership(), in.paxos.Format(), cmd):
 		return false
 	case cmd.Kind() != command.KindNumbered && cmd.Kind() != command.KindOnce:
 		in.queue.Reply(source, tag, refusal)

@@ -2,7 +2,8 @@ package propose
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // unsettledChanges counts what this replica's unsettled batches may add to the
@@ -44,14 +45,14 @@ func (u *unsettledChanges) mayBeginBatch() bool { return u.bytes < u.laneBytes/4
 func (u *unsettledChanges) batchFull() bool { return u.fillingBytes >= u.laneBytes/4 }
 
 // holdBack refuses a command that is larger than the lane's part, and has one wait that is larger than what is left of it.
-func (u *unsettledChanges) holdBack(c *command.Decoded) (instead quota.Decision, held bool) {
+func (u *unsettledChanges) holdBack(c *command.Decoded) (instead room.Decision, held bool) {
 	left := u.mostBytes - u.bytes - u.fillingBytes
-	if left >= quota.MostAddedBytes || u.mostBytes == 0 {
+	if left >= price.MostAddedBytes || u.mostBytes == 0 {
 		return instead, false
 	}
-	bytes := quota.MaxAddedBytes(c)
+	bytes := price.MaxAddedBytes(c)
 	if bytes > u.mostBytes {
-		return quota.TooLarge(c.Command), true
+		return room.TooLarge(c.Command), true
 	}
 	return instead, bytes > left
 }

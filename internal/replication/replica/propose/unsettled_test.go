@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 func TestALaneHoldsBackWhatWouldPassItsLimit(t *testing.T) {
@@ -13,7 +13,7 @@ func TestALaneHoldsBackWhatWouldPassItsLimit(t *testing.T) {
 	key := strings.Repeat("k", 50)
 	large := command.Op{Kind: command.KindSet, Key: []byte(key), N: 1}.Append(nil).Decoded()
 	var u unsettledChanges
-	for u.limit(limit); u.bytes <= limit; u.bytes += quota.MaxAddedBytes(large) {
+	for u.limit(limit); u.bytes <= limit; u.bytes += price.MaxAddedBytes(large) {
 		if _, held := u.holdBack(large); held {
 			return
 		}

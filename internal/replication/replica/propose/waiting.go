@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 // A command that needs more of its tenant's share than this replica has claimed waits for that claim.
@@ -32,7 +32,7 @@ type waiting struct {
 type waitingCommand struct {
 	admit.Command
 	// ticket is empty for a command that only keeps its place.
-	ticket quota.Ticket
+	ticket room.Ticket
 	since  time.Duration
 	probes *probes
 }
@@ -48,13 +48,13 @@ func (w *waiting) due() time.Duration {
 }
 
 // putsOff has the command that was judged last wait, if that may help, and there is room for it.
-func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
+func (in *intake) putsOff(d room.Decision, c *admit.Command) bool {
 	if d.Refusal == nil || !d.NeedsClaim || in.lookups.bytes > in.bounds.LookupBytes()/2 {
 		return false
 	}
 	wait := in.admission.Wait()
 	if wait != nil {
-		in.await(c, quota.Ticket{Wait: wait})
+		in.await(c, room.Ticket{Wait: wait})
 	}
 	return wait != nil
 }
@@ -65,7 +65,7 @@ func (in *intake) waitsUntil(c *admit.Command) time.Duration {
 	return deadline - min(deadline-c.ArrivedAt, time.Second)/4
 }
 
-func (in *intake) await(c *admit.Command, ticket quota.Ticket) *waitingCommand {
+func (in *intake) await(c *admit.Command, ticket room.Ticket) *waitingCommand {
 	w := waitingCommand{Command: *c, ticket: ticket, since: in.host.TurnTime()}
 	w.Body = slices.Clone(w.Body)
 	in.waiting.commands = append(in.waiting.commands, w)

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
-// A write to a key that a script is contesting yields to it: see quota.Contests. If its connection
+// A write to a key that a script is contesting yields to it: see eval.Contests. If its connection
 // relies on order, that waits in the queue. An edge's does not, and carries other users'
 // commands too. So its write is taken out, and comes back by way of the lookups.
 

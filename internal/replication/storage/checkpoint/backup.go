@@ -11,7 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // BackupMagic is the first line of a backup. Records follow: the cut, each chunk
@@ -141,7 +141,7 @@ func (r *Reader) image(chunk int, cut uint64) (compressed []byte, err error) {
 // Salvage writes a backup of the newest cut, which it folds itself. It is for a store that no replica is using.
 func (s *Store) Salvage(w io.Writer) error {
 	head := s.View().Head
-	r, filter := s.NewReader(), quota.FilterForState(head.Moment)
+	r, filter := s.NewReader(), entry.FilterForState(head.Moment)
 	b, err := BeginBackup(w, head, s.Chunks)
 	if err != nil {
 		return err
@@ -193,7 +193,7 @@ type backupReader struct {
 	buffer       bytes.Buffer // grows as bytes arrive, never on the word of a length
 	decompressed []byte
 	sum, entries uint64
-	digester     quota.Digester
+	digester     entry.Digester
 }
 
 func (b *backupReader) record() (payload []byte, err error) {

@@ -11,7 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // A bundle is a segment on its way to a peer:
@@ -56,7 +57,7 @@ type Want struct {
 type Bundler struct {
 	reader *Reader
 	list   layers
-	filter *quota.Filter
+	filter *entry.Filter
 	// of is the chunks that body holds. It is to grow up to the chunk end, or to about so many bytes.
 	of         span
 	body       wire.Writer
@@ -79,8 +80,8 @@ func (r *Reader) BeginBundle(want Want, bytes int) (*Bundler, error) {
 		return nil, ErrGone
 	}
 	p := &Bundler{reader: r, list: v.current, of: of, end: want.End, bytes: min(bytes, int(r.store.segmentBytes()))}
-	if p.filter = quota.FilterForChanges(of.cut.Moment); of.isImage() {
-		p.filter = quota.FilterForChunks(of.cut.Moment)
+	if p.filter = entry.FilterForChanges(of.cut.Moment); of.isImage() {
+		p.filter = entry.FilterForChunks(of.cut.Moment)
 	}
 	return p, nil
 }
@@ -149,7 +150,7 @@ func (v *View) spanFor(want Want) (of span, ok bool) {
 
 // appendChunk appends a chunk in its compressed form, or nothing if it has no entries. A
 // single layer needs no folding.
-func (r *Reader) appendChunk(dst []byte, list layers, chunk int, since, until uint64, filter *quota.Filter) ([]byte, error) {
+func (r *Reader) appendChunk(dst []byte, list layers, chunk int, since, until uint64, filter *entry.Filter) ([]byte, error) {
 	found, ok := list.between(r.found[:0], chunk, since, until)
 	if r.found = found; ok && len(found) == 1 {
 		compressed, err := found[0].readCompressed(r.store.file, chunk, &r.compressed)
@@ -170,11 +171,11 @@ func (r *Reader) appendChunk(dst []byte, list layers, chunk int, since, until ui
 func (v *View) Received() []uint64 { return v.fetching().reached(v.chunks) }
 
 // FetchedSize is that of the whole state at the newest cut that any chunk has reached.
-func (v *View) FetchedSize() quota.SavedBytes {
+func (v *View) FetchedSize() store.SavedBytes {
 	if list := v.fetching(); len(list) > 0 {
 		return list[len(list)-1].cut.Size
 	}
-	return quota.SavedBytes{}
+	return store.SavedBytes{}
 }
 
 // Fetching reports whether some bundles have been received.
@@ -235,13 +236,13 @@ func (r *Reader) unwrap(bundle []byte) (*segmentWriter, error) {
 // wellFormed checks what folding and loading assume: that each entry parses, and that no name
 // comes twice.
 func (r *Reader) wellFormed(entries []byte) bool {
-	if quota.ReadEntries(entries, func(*quota.Entry) error { return nil }) != nil {
+	if entry.Read(entries, func(*entry.Entry) error { return nil }) != nil {
 		return false
 	}
 	seen := &r.fold.seen
 	for seen.reset(len(entries) / typicalEntryBytes); len(entries) > 0; {
 		var name []byte
-		if name, _, entries = quota.CutEntry(entries); seen.has(name, true) {
+		if name, _, entries = entry.Cut(entries); seen.has(name, true) {
 			return false
 		}
 	}
@@ -330,7 +331,7 @@ func (r *Reader) foldIncoming() error {
 	// When a key drops its holds, no change is recorded for them, so only the key shows that they
 	// are gone. That can be relied on only if every chunk of keys is here, and none is at a later
 	// cut than the holds.
-	owners, keys := quota.NewOwners(), reached[:len(reached)/2]
+	owners, keys := entry.NewOwners(), reached[:len(reached)/2]
 	allKeys, newestKeys := !slices.Contains(keys, 0), slices.Max(keys)
 	var w *segmentWriter
 	defer func() { s.abandon(w) }()
@@ -340,7 +341,7 @@ func (r *Reader) foldIncoming() error {
 		}
 		list := s.View().fetching()
 		cut, _ := list.cut(at)
-		filter := quota.FilterForChunks(cut.Moment)
+		filter := entry.FilterForChunks(cut.Moment)
 		if allKeys && (chunk < len(keys) || at >= newestKeys) {
 			filter = owners.Filter(cut.Moment, uint64(at))
 		}

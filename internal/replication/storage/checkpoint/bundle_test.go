@@ -12,7 +12,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // Some chunks stopped at a checkpoint on their way, and others went past it. No
@@ -89,7 +90,7 @@ func sealed(body []byte) []byte {
 // Loading takes it on trust that no name comes twice, and would never end.
 func TestABundleThatRepeatsANameIsRefused(t *testing.T) {
 	t.Parallel()
-	entry := (&quota.Entry{Kind: quota.EntryCounter, Key: []byte("k")}).Append(nil)
+	entry := (&entry.Entry{Kind: record.KindCounter, Key: []byte("k")}).Append(nil)
 	for copies, want := range map[int]error{1: nil, 2: ErrBundle} {
 		var w wire.Writer
 		of := span{end: 1, cut: Cut{ID: 1}}

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 func TestACatalogOfAnUnknownVersionIsRefused(t *testing.T) {
@@ -28,11 +28,11 @@ func TestACatalogOfAnUnknownVersionIsRefused(t *testing.T) {
 }
 
 func TestACatalogKeepsWhatItsCutsShareOnce(t *testing.T) {
-	secret, digester := strings.Repeat("s", 32), quota.Digester{Key: keyed.Random()}
+	secret, digester := strings.Repeat("s", 32), entry.Digester{Key: keyed.Random()}
 	head := Cut{ID: 9, Cover: []byte("nine" + secret), Digester: digester}
 	for _, cut := range []Cut{
 		{ID: 8, Cover: []byte("eight" + secret), Digester: digester, Checkpoint: true},
-		{ID: 9, Cover: []byte(secret[1:]), Digester: quota.Digester{Key: keyed.Random()}},
+		{ID: 9, Cover: []byte(secret[1:]), Digester: entry.Digester{Key: keyed.Random()}},
 		{ID: 1, Cover: []byte("other")},
 	} {
 		var w wire.Writer

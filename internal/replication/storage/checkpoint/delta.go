@@ -4,7 +4,8 @@ import (
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // syncBytes is the least that is worth a sync of its own. See journal entry 15.
@@ -16,11 +17,11 @@ const syncBytes = 64 << 10
 type delta struct {
 	cut      Cut
 	logStart uint64
-	changes  *quota.Changes
+	changes  *changes.Changes
 
 	// The rest belongs to the worker.
-	acknowledged *quota.Acknowledged
-	bands        *quota.Bands
+	acknowledged *entry.Acknowledged
+	bands        *changes.Bands
 	block, chunk int
 	writer       *segmentWriter
 	// work is what has been done. listedBytes of the changes have been listed, and not folded yet.
@@ -50,7 +51,7 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 	s := r.store
 	if d.writer == nil {
 		d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
-		d.acknowledged, d.bands = quota.NewAcknowledged(d.cut.Moment), d.changes.Bands(s.Chunks)
+		d.acknowledged, d.bands = entry.NewAcknowledged(d.cut.Moment), d.changes.Bands(s.Chunks)
 	}
 	d.writer.suit(bytes)
 	for until := d.work + bytes*foldWork; d.chunk < s.Chunks && d.work < until; {
@@ -99,9 +100,9 @@ func (d *delta) addRun(r *Reader, listed places) error {
 func (d *delta) list(places places) {
 	block := d.bands.Blocks[d.block]
 	for rest := block; len(rest) > 0; {
-		chunk, name, value, after := quota.CutChange(rest)
+		chunk, name, value, after := changes.Cut(rest)
 		d.acknowledged.Note(name, value)
-		places[chunk] = append(places[chunk], uint32(d.block*quota.MaxChangeOffset+len(block)-len(rest)))
+		places[chunk] = append(places[chunk], uint32(d.block*changes.MaxOffset+len(block)-len(rest)))
 		rest = after
 	}
 	d.work += int64(len(block)) * listWork
@@ -113,16 +114,16 @@ func (d *delta) gather(r *Reader, listed *[]uint32) folded {
 	const lookahead, usualPlaces, usualChangeBytes = 12, 4096, 96
 	places, acknowledged, readBytes := *listed, *d.acknowledged, 0
 	change := func(i int) []byte {
-		return d.bands.Blocks[places[i]/quota.MaxChangeOffset][places[i]%quota.MaxChangeOffset:]
+		return d.bands.Blocks[places[i]/changes.MaxOffset][places[i]%changes.MaxOffset:]
 	}
-	r.fold.begin(quota.FilterForChanges(d.cut.Moment), min(len(places), usualPlaces))
+	r.fold.begin(entry.FilterForChanges(d.cut.Moment), min(len(places), usualPlaces))
 	for i := range places {
 		if i+lookahead < len(places) {
 			ahead := change(i + lookahead)
 			prefetch.Slice(ahead[:min(len(ahead), usualChangeBytes)])
 		}
 		at := change(i)
-		_, name, value, rest := quota.CutChange(at)
+		_, name, value, rest := changes.Cut(at)
 		if !acknowledged.Has(name) {
 			r.fold.add(name, value)
 		}

@@ -7,13 +7,13 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // fold lays a chunk's entries over each other. They are added newest first, so
 // the first of each name is the one that counts.
 type fold struct {
-	filter  *quota.Filter
+	filter  *entry.Filter
 	entries []byte
 	seen    nameSet
 	store   *Store
@@ -30,7 +30,7 @@ func (f *fold) count() {
 	}
 }
 
-func (f *fold) begin(filter *quota.Filter, expectedNames int) {
+func (f *fold) begin(filter *entry.Filter, expectedNames int) {
 	f.filter, f.entries = filter, f.entries[:0]
 	f.seen.reset(expectedNames)
 }
@@ -46,9 +46,9 @@ func (f *fold) add(name, value []byte) {
 func (f *fold) addLayer(entries []byte, oldest bool) error {
 	for len(entries) > 0 {
 		f.count()
-		name, value, rest := quota.CutEntry(entries)
+		name, value, rest := entry.Cut(entries)
 		if name == nil {
-			return fmt.Errorf("%w: %w", quota.ErrEntry, ErrDamaged)
+			return fmt.Errorf("%w: %w", entry.ErrMalformed, ErrDamaged)
 		}
 		if entries = rest; oldest && f.seen.count == 0 || !f.seen.has(name, !oldest) {
 			f.entries = f.filter.Append(f.entries, name, value)
@@ -144,12 +144,12 @@ func (s *Store) NewReader() *Reader {
 }
 
 // Read returns a chunk at a cut. The error is ErrGone or a *Damage.
-func (r *Reader) Read(chunk int, cut uint64, filter *quota.Filter) ([]byte, error) {
+func (r *Reader) Read(chunk int, cut uint64, filter *entry.Filter) ([]byte, error) {
 	return r.read(r.store.View().current, chunk, 0, cut, filter, nil)
 }
 
 // read returns what changed in a chunk between two cuts, laid over older entries if there are any.
-func (r *Reader) read(list layers, chunk int, since, until uint64, filter *quota.Filter, under []byte) ([]byte, error) {
+func (r *Reader) read(list layers, chunk int, since, until uint64, filter *entry.Filter, under []byte) ([]byte, error) {
 	var ok bool
 	if r.found, ok = list.between(r.found[:0], chunk, since, until); !ok {
 		return nil, ErrGone

@@ -15,6 +15,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // The tests' stores are a few dozen kilobytes. Names are random, and chunks too
@@ -326,13 +328,13 @@ func (n *node) verify() {
 
 func (n *node) compare(list layers, chunk int, id uint64) error {
 	cut, _ := list.cut(id)
-	entries, err := n.NewReader().read(list, chunk, 0, id, quota.FilterForChunks(cut.Moment), nil)
+	entries, err := n.NewReader().read(list, chunk, 0, id, entry.FilterForChunks(cut.Moment), nil)
 	if err != nil {
 		return err
 	}
 	left := n.keysByChunk(id)[chunk]
-	err = quota.ReadEntries(entries, func(e *quota.Entry) error {
-		if e.Kind == quota.EntryNothing {
+	err = entry.Read(entries, func(e *entry.Entry) error {
+		if e.Kind == record.KindNothing {
 			return nil
 		}
 		want, exists := n.history.states[id][string(e.Key)]
@@ -353,7 +355,7 @@ func (n *node) keysByChunk(id uint64) []int {
 	if h.counts[id] == nil {
 		h.counts[id] = make([]int, n.Chunks)
 		for key := range h.states[id] {
-			h.counts[id][n.machine.ChunkOf(&quota.Entry{Kind: quota.EntryCounter, Key: []byte(key)})]++
+			h.counts[id][n.machine.ChunkOf(&entry.Entry{Kind: record.KindCounter, Key: []byte(key)})]++
 		}
 	}
 	return h.counts[id]

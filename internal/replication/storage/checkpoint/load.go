@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // Load fills an empty machine with the state at Head. each calls its work for 0
@@ -31,7 +32,7 @@ func (s *Store) Load(machine *quota.Machine, each func(n int, work func(i int) e
 }
 
 func (r *Reader) load(machine *quota.Machine, chunk int, head Cut) error {
-	entries, err := r.Read(chunk, head.ID, quota.FilterForChunks(head.Moment))
+	entries, err := r.Read(chunk, head.ID, entry.FilterForChunks(head.Moment))
 	if _, unreadable := err.(*Damage); unreadable {
 		return err
 	}
@@ -45,7 +46,7 @@ func (r *Reader) load(machine *quota.Machine, chunk int, head Cut) error {
 // The error is ErrGone if the store has some chunk only whole.
 func (s *Store) Update(machine *quota.Machine, since uint64) error {
 	v, r := s.View(), s.NewReader()
-	filter := quota.FilterForChanges(v.Head.Moment)
+	filter := entry.FilterForChanges(v.Head.Moment)
 	changes := func(chunk int) ([]byte, error) { return r.read(v.current, chunk, since, v.Head.ID, filter, nil) }
 	return machine.Update(v.Head.Moment, changes, s.CheckLoad)
 }

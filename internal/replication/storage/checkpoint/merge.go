@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
 // merge folds every chunk's deltas up to one cut into its image. It commits as it
@@ -19,7 +19,7 @@ type merge struct {
 	readyChunks int
 
 	// The rest belongs to the worker.
-	filter    *quota.Filter
+	filter    *entry.Filter
 	writer    *segmentWriter
 	digests   []uint64 // of the chunks that are done
 	doneBytes int64
@@ -37,7 +37,7 @@ type merge struct {
 }
 
 func newMerge(v *View, cut Cut) *merge {
-	m := &merge{cut: cut, filter: quota.FilterForState(cut.Moment)}
+	m := &merge{cut: cut, filter: entry.FilterForState(cut.Moment)}
 	m.lastingBytes = v.bytesAfter(cut.ID)
 	for _, s := range v.current {
 		if s.cut.ID > cut.ID || v.isSpare(s) {
@@ -143,7 +143,7 @@ func (m *merge) mayPass(s *Store, damage *Damage) bool {
 // pass leaves the next chunk for the scrub to write again from memory. Its keys are
 // unknown, so from here on no hold or outcome may be dropped for want of an owner.
 func (m *merge) pass(s *Store, rot *Damage) error {
-	m.spoiled, m.rot, m.filter = true, rot, quota.FilterForChunks(m.cut.Moment)
+	m.spoiled, m.rot, m.filter = true, rot, entry.FilterForChunks(m.cut.Moment)
 	m.image(s).addRotten(len(m.digests))
 	return m.endChunk(s, 0)
 }

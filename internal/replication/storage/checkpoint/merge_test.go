@@ -8,7 +8,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // A large node's deltas have many blocks each, and it is their room that makes merges due.
@@ -171,7 +172,7 @@ func TestAMergeWritesALargeChunkInPiecesUnlessItIsBehind(t *testing.T) {
 	const chunkBytes = 3 * usualStepBytes / 2
 	var entries []byte
 	for i := 0; len(entries) < chunkBytes; i++ {
-		entries = (&quota.Entry{Kind: quota.EntryCounter, Key: keyName(i)}).Append(entries)
+		entries = (&entry.Entry{Kind: record.KindCounter, Key: keyName(i)}).Append(entries)
 	}
 	for stepBytes, inPieces := range map[int64]bool{usualStepBytes: true, mostStepBytes: false} {
 		s, err := Open(disktest.NewMemory(), Options{Chunks: 2, Bytes: 64 << 20})

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // A crafted state's values are large, and a client has chosen their chunks and how they compress.
@@ -29,7 +31,7 @@ func newCrafter(t *testing.T, seed uint64) *crafter {
 	machine := newNode(t, c.history).machine
 	for i := range 20_000 {
 		name := fmt.Append(nil, "k", i)
-		chunk := machine.ChunkOf(&quota.Entry{Kind: quota.EntryString, Key: name})
+		chunk := machine.ChunkOf(&entry.Entry{Kind: record.KindString, Key: name})
 		c.byChunk[chunk] = append(c.byChunk[chunk], name)
 	}
 	return c

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // ErrMemoryDiffers means that a chunk in memory is not what the disk says that it
@@ -49,7 +52,7 @@ type memoryCopy struct {
 	chunks   [][]byte
 	bytes    int64
 	// copier is nil between two chunks.
-	copier *quota.Copier
+	copier *store.Copier
 	// lackedBytes is set by its check, if its image finds no room.
 	lackedBytes int64
 }
@@ -78,7 +81,7 @@ func (c *memoryCopy) step(m *quota.Machine, enoughBytes int64, allChunks int) (c
 
 func (k *Manager) advanceScrub() {
 	s := &k.scrub
-	if s.copying == nil && s.checking == nil && k.now >= s.dueAt && (k.now >= s.restUntil || s.hurryFor > 0) && quota.SavesChanges {
+	if s.copying == nil && s.checking == nil && k.now >= s.dueAt && (k.now >= s.restUntil || s.hurryFor > 0) && changes.Saved {
 		s.copying = &memoryCopy{first: s.next, since: k.lastCut}
 	}
 	if c := s.copying; c != nil && !c.complete && !c.stepping {
@@ -169,7 +172,7 @@ func (r *Reader) check(c *memoryCopy, rewrite bool) (repairs int, err error) {
 		return repairs, err
 	}
 	v, damaged := s.View(), 0
-	filter := quota.FilterForChunks(v.Head.Moment)
+	filter := entry.FilterForChunks(v.Head.Moment)
 	for i, copied := range c.chunks {
 		exact, err := r.read(v.current, c.first+i, c.since, c.until, filter, copied)
 		if err != nil {
@@ -180,7 +183,7 @@ func (r *Reader) check(c *memoryCopy, rewrite bool) (repairs int, err error) {
 		saved, err := r.Read(c.first+i, c.until, filter)
 		if err != nil {
 			damaged++
-		} else if !quota.Agree(c.chunks[i], saved) && (len(r.found) == 0 || r.found[len(r.found)-1].cut.ID <= c.since) {
+		} else if !entry.Agree(c.chunks[i], saved) && (len(r.found) == 0 || r.found[len(r.found)-1].cut.ID <= c.since) {
 			return repairs, ErrMemoryDiffers
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // Every image loses most of its chunks, and keeps one. With the larger memory, a
@@ -244,7 +246,7 @@ func TestALargeChunkIsRepairedInAnIdleStore(t *testing.T) {
 	const chunk, largeKeys = 3, 120
 	var keys []int
 	for i, m := 0, quota.NewMachine(machineConfig); len(keys) < largeKeys; i++ {
-		if m.ChunkOf(&quota.Entry{Kind: quota.EntryCounter, Key: keyName(i)}) == chunk {
+		if m.ChunkOf(&entry.Entry{Kind: record.KindCounter, Key: keyName(i)}) == chunk {
 			keys = append(keys, i)
 		}
 	}

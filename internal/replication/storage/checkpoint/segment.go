@@ -12,7 +12,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // Cut is a point in the history at which the state was saved.
@@ -22,12 +23,12 @@ type Cut struct {
 	ID uint64
 	// Cover says which commands lie before the cut. It is opaque here.
 	Cover []byte
-	quota.Moment
-	Size quota.SavedBytes
+	entry.Moment
+	Size store.SavedBytes
 	// Checkpoint means that the replicas agreed to merge up to here.
 	Checkpoint bool
 	// Digester makes the digest of the state here.
-	Digester quota.Digester
+	Digester entry.Digester
 }
 
 // The flags that end a cut. Backups of format 5 have only the first.
@@ -44,7 +45,7 @@ func (c *Cut) write(w *wire.Writer) {
 	if c.Checkpoint {
 		flags = cutIsCheckpoint
 	}
-	if c.Digester != (quota.Digester{}) {
+	if c.Digester != (entry.Digester{}) {
 		flags |= cutHasKey
 	}
 	if c.Kept != "" {
@@ -60,8 +61,8 @@ func (c *Cut) write(w *wire.Writer) {
 
 func readCut(r *wire.Reader) Cut {
 	c := Cut{
-		ID: r.Uint(), Cover: slices.Clone(r.Bytes()), Moment: quota.Moment{Clock: command.Time(r.Fixed()), Era: r.Uint()},
-		Size: quota.SavedBytes{Owners: readSize(r), Dependents: readSize(r)},
+		ID: r.Uint(), Cover: slices.Clone(r.Bytes()), Moment: entry.Moment{Clock: command.Time(r.Fixed()), Era: r.Uint()},
+		Size: store.SavedBytes{Owners: readSize(r), Dependents: readSize(r)},
 	}
 	flags := r.Byte()
 	if c.Checkpoint = flags&cutIsCheckpoint != 0; flags&cutHasKey != 0 {
@@ -85,7 +86,7 @@ func (c Cut) writeBeside(w *wire.Writer, head, previous *Cut) {
 		shared, flags = more, sharesWithPrevious
 	}
 	if c.Cover = c.Cover[:len(c.Cover)-shared]; c.Digester == head.Digester {
-		c.Digester, flags = quota.Digester{}, flags|sharesDigester
+		c.Digester, flags = entry.Digester{}, flags|sharesDigester
 	}
 	if c.Kept != "" && c.Kept == previous.Kept {
 		c.Kept, flags = "", flags|sharesKept

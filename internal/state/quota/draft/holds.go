@@ -32,7 +32,7 @@ func (d *Draft) summarizeHolds(from *store.Store, key []byte, v *record.Value) {
 }
 
 // singleOut takes one of a counter's holds out of the node that stands for it, and gives it its own.
-// No node stands for a stray, which the draft then adopts where the machine would.
+// No node stands for an orphan, which the draft then adopts where the machine would.
 func (d *Draft) singleOut(from *store.Store, c *record.Cell, h record.Hold) {
 	standIn := d.standIns.endingAt[string(c.Key.Name)]
 	if h.Deadline > standIn {

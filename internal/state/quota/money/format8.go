@@ -12,11 +12,11 @@ func (src *source) roomBeside(held int128.Int) int64 {
 	return room.Amount()
 }
 
-// adoptStrays follows a review, and reports whether any budget lacked this hold.
-func (j *jointHold) adoptStrays() (adopted bool) {
+// adoptOrphans follows a review, and reports whether any budget lacked this hold.
+func (j *jointHold) adoptOrphans() (adopted bool) {
 	for _, i := range j.order.budgets {
 		if h := j.holdOn(i); h.Amount > 0 {
-			adopted = j.e.store.AdoptStray(&j.cells[i], h) || adopted
+			adopted = j.e.store.AdoptOrphan(&j.cells[i], h) || adopted
 		}
 	}
 	return adopted

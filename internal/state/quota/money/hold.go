@@ -43,7 +43,7 @@ func (ck *Checker) Settle(op *command.Op, c *record.Cell) {
 	h, open := ck.store.FindHold(key, c)
 	balance := c.Balance
 	if open {
-		ck.store.AdoptStray(c, h)
+		ck.store.AdoptOrphan(c, h)
 		balance = c.Balance.Add(int128.Of(h.Amount - op.N))
 	}
 	if !balance.Fits() {

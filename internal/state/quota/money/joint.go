@@ -180,13 +180,13 @@ func (o *DrawOrder) Decode(draws []record.Draw, held record.Remembered, ops []co
 
 func (j *jointHold) hasRaises(i int) bool { return j.ops[i].Kind == command.KindSlide && !j.ofFormat8 }
 
-// afterlife is for how long the limits may count the hold.
-func (j *jointHold) afterlife() record.Afterlife {
+// retention is for how long the limits may count the hold.
+func (j *jointHold) retention() record.Retention {
 	life := record.LapsedLife
 	for _, i := range j.order.limits {
 		life = max(life, j.cells[i].Ends-j.end)
 	}
-	return record.AfterlifeOf(life, j.end)
+	return record.RetentionOf(life, j.end)
 }
 
 // saveDraws writes the record, whose size depends only on the keys and their kinds. So a raise needs no room for it.
@@ -194,7 +194,7 @@ func (j *jointHold) saveDraws() {
 	b, size := append(j.scratch[:0], byte(len(j.order.budgets))), record.ReceiptHeadBytes
 	deadline := j.end + record.LapsedLife
 	if !j.ofFormat8 {
-		life := j.afterlife()
+		life := j.retention()
 		b, deadline = record.Le.AppendUint32(b[:0], uint32(life)<<8|record.DrawsOfFormat9|uint32(b[0])), j.end+life.Span()
 	}
 	for _, i := range j.order.budgets {
@@ -263,7 +263,7 @@ func (j *jointHold) raise(end command.Time) {
 	}
 	granted := j.judgeRaise()
 	if granted && end != j.end {
-		if adopted := j.adoptStrays(); adopted {
+		if adopted := j.adoptOrphans(); adopted {
 			granted = j.judgeRaise()
 		}
 	}
@@ -345,7 +345,7 @@ func (j *jointHold) raiseBudget(i int, end command.Time) {
 func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	e := j.e
 	j.review()
-	j.adoptStrays()
+	j.adoptOrphans()
 	if j.hasSpend {
 		j.spending.settle()
 	}

@@ -26,7 +26,7 @@ func (ck *Checker) release(name *table.Key, op *command.Op) {
 	ck.txn.OpenForWrite(c, ck.store.KeyOf(op))
 	if h.Amount > 0 && c.Owns(h, c.Now) {
 		c.Change()
-		ck.store.AdoptStray(c, h)
+		ck.store.AdoptOrphan(c, h)
 		c.Balance = c.Balance.Plus(h.Amount)
 		ck.store.Deadlines.Leave(&c.Holds, h)
 	}

@@ -33,7 +33,7 @@ const (
 )
 
 // The draws begin with the count of the budgets. From format 9 that has the bit DrawsOfFormat9, and is followed by the
-// record's afterlife. A check may then take DrawExcessBytes more than it can in a reply, and a sliding window its raises too.
+// record's retention. A check may then take DrawExcessBytes more than it can in a reply, and a sliding window its raises too.
 const (
 	DrawsOfFormat9   = 0x80
 	drawsHeadBytes   = 1 + 3
@@ -175,7 +175,7 @@ func (first Remembered) End() command.Time {
 	if first.IsOfFormat8() {
 		return first.Deadline - LapsedLife
 	}
-	return first.Deadline - Afterlife(Le.Uint32(first.Contents(command.TypeDraws))>>8).Span()
+	return first.Deadline - Retention(Le.Uint32(first.Contents(command.TypeDraws))>>8).Span()
 }
 
 // Pins reports whether some counter may still count on the record, at that agreed clock. A

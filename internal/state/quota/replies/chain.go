@@ -12,7 +12,7 @@ import (
 // with every command of that number, and because only a barrier makes a session forget one.
 
 // HasRunAll reports whether a command's predecessors are known to have run.
-func (k *streak) HasRunAll(follower uint64, after command.Predecessors) bool {
+func (k *sequence) HasRunAll(follower uint64, after command.Predecessors) bool {
 	for distance := range after.Distances {
 		if number := follower - distance; number <= k.session.Floor || !k.hasRun(number) {
 			return false

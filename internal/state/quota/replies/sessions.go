@@ -21,12 +21,12 @@ type Sessions struct {
 	// OverfullPages counts the pages with more outcomes than numbers. Only a faulty client makes one.
 	OverfullPages int
 
-	Horizon command.Time
-	Era     uint64 // counts the barriers
-	ByID    map[command.SessionID]*Session
-	ByChunk [][]*Session
-	Recent  *Session // commands come in runs from one client
-	Streak  streak
+	Horizon  command.Time
+	Era      uint64 // counts the barriers
+	ByID     map[command.SessionID]*Session
+	ByChunk  [][]*Session
+	Recent   *Session // commands come in runs from one client
+	Sequence sequence
 
 	places  places
 	changes *changes.Log

@@ -57,7 +57,7 @@ func (s *collector) advance() {
 // But to delete one takes far longer than to visit it, and commands wait meanwhile. So it is short amid much garbage.
 const LongPageRecords, ShortPageRecords = 1024, 256
 
-// sweepWhereDue sweeps the next page that may have garbage. If none may, it sweeps a short one, for the little that the outlook misses.
+// sweepWhereDue sweeps the next page that may have garbage. If none may, it sweeps a short one, for the little that the sweep map misses.
 func (s *collector) sweepWhereDue(records int) (reclaimed int) {
 	if s.allQuiet = s.skipQuiet(1) == 1; s.allQuiet {
 		return s.sweepPage(ShortPageRecords)

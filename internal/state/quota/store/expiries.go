@@ -11,7 +11,7 @@ import (
 // expiries lists where ids and tombstones lie, by the tick in which they end. Metering makes those by the
 // hundred thousand a second, and in a store that is nearly full a lap would visit dozens of keys to find each.
 //
-// The outlook is told of whatever it leaves out, misses or forgets, so the sweeper's laps find that.
+// The sweep map is told of whatever it leaves out, misses or forgets, so the sweeper's laps find that.
 type expiries struct {
 	byTick map[int64]*[]table.Position
 	// next is the first tick that may have any.
@@ -130,7 +130,7 @@ func (s *Store) expectEnd(key *table.Key, ends command.Time) {
 func (s *Store) limitExpiries() {
 	if forgot := s.Expiries.keepWithin(s.Table.Usage(record.SpaceOnce).Records + s.Table.Usage(record.SpaceHolds).Records); forgot {
 		s.Expiries.leaveOut(0, s.Clock+command.Time(expiryTicks+1)*ExpiryTick, s.Clock)
-		s.Outlook.Doubt()
+		s.SweepMap.Doubt()
 	}
 }
 

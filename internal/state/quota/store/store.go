@@ -40,7 +40,7 @@ type Store struct {
 	dropped               []droppedPages // oldest first
 	PagesPut              int            // since the sweeper last kept pace
 	OpenHolds, JointHolds Endings        // if there is a feed
-	Outlook               outlook
+	SweepMap              sweepMap
 	PlanSum               *atomic.Uint64 // chunks are loaded side by side
 	Census                census
 
@@ -59,7 +59,7 @@ func New(config capacity.Config) *Store {
 	ks := &Store{
 		Config: config, Fixed: config.FixedFootprint(), Limits: config.Limits(), Table: records, Format: format.Supported.Newest,
 		Deadlines: DeadlineTrees{NodePool: NodePool{table: records}}, Census: census{config: config, table: records},
-		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, Outlook: newOutlook(config, records), PlanSum: new(atomic.Uint64),
+		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, SweepMap: newSweepMap(config, records), PlanSum: new(atomic.Uint64),
 		Advances: newAdvances(), Changes: changes.NewLog(config.OffHeap),
 	}
 	if config.FeedBytes > 0 {

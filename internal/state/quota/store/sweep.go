@@ -124,7 +124,7 @@ func (s *Sweeper) Sweep() (more bool) {
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
 func (s *Sweeper) SweepAll() {
-	s.store.Outlook.Doubt()
+	s.store.SweepMap.Doubt()
 	s.Records.Pace.OwedLaps, s.sessionsPace.OwedLaps = 1, 1
 	s.SweepWhatIsOwed()
 	s.Records.sweepNodes(int(s.store.Deadlines.Nodes))

@@ -68,7 +68,7 @@ func (u *update) run() error {
 	if err := u.pass(u.store.Config.SavedChunks(), u.putIn); err != nil {
 		return err
 	}
-	clear(u.store.Outlook.quietUntil)
+	clear(u.store.SweepMap.quietUntil)
 	for _, name := range slices.Sorted(maps.Keys(u.feedEntries)) {
 		if err := entry.Read(u.feedEntries[name], func(e *entry.Entry) error { return u.loader.loadEvents(u.store.ChunkOf(e), e) }); err != nil {
 			return err

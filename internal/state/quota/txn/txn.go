@@ -13,9 +13,9 @@ type Txn struct {
 	store *store.Store
 	// DraftValues is nil except in a draft.
 	DraftValues draftValues
-	// See format8_strays.go.
-	Spoiled      spoiledSets
-	ReportStrays func(key []byte)
+	// See format8_orphans.go.
+	Spoiled       spoiledSets
+	ReportOrphans func(key []byte)
 
 	Writing          command.Parts // nil in a draft
 	Stamp            command.Time

@@ -9,12 +9,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// outlook tells the sweeper where it would find nothing. So a store that fills up with lasting
+// sweepMap tells the sweeper where it would find nothing. So a store that fills up with lasting
 // records does not pay for visiting them over and over.
 //
 // It divides a lap into stretches, and has for each a time before which none of its records
 // becomes garbage. That leaves out those which expiries has listed.
-type outlook struct {
+type sweepMap struct {
 	quietUntil []command.Time
 	shift      int // from a cursor to its stretch
 	// doubtedLaps is how far the sweeper must go without it, since there may be garbage anywhere.
@@ -23,23 +23,23 @@ type outlook struct {
 	lostHolds int64
 }
 
-func newOutlook(config capacity.Config, t *table.Table) outlook {
+func newSweepMap(config capacity.Config, t *table.Table) sweepMap {
 	stretches := 16 * uint64(config.Chunks)
-	return outlook{quietUntil: make([]command.Time, stretches), shift: bits.TrailingZeros64(t.Cursors() / stretches)}
+	return sweepMap{quietUntil: make([]command.Time, stretches), shift: bits.TrailingZeros64(t.Cursors() / stretches)}
 }
 
-func (o *outlook) Doubt() { o.doubtedLaps, o.lostHolds = 1, 0 }
+func (o *sweepMap) Doubt() { o.doubtedLaps, o.lostHolds = 1, 0 }
 
 // LoseHolds is for so many that their counter may disown before the agreed clock has reached their ends.
 func (s *Store) LoseHolds(count uint32) {
-	if s.Outlook.lostHolds += int64(count); s.Outlook.lostHolds > s.Table.Records()/LittleOfALap {
-		s.Outlook.Doubt()
+	if s.SweepMap.lostHolds += int64(count); s.SweepMap.lostHolds > s.Table.Records()/LittleOfALap {
+		s.SweepMap.Doubt()
 	}
 }
 
-func (o *outlook) stretchOf(cursor uint64) uint64 { return cursor >> o.shift }
+func (o *sweepMap) stretchOf(cursor uint64) uint64 { return cursor >> o.shift }
 
-func (o *outlook) startOf(stretch uint64) uint64 { return stretch << o.shift }
+func (o *sweepMap) startOf(stretch uint64) uint64 { return stretch << o.shift }
 
 // NoteEnd must be told of a record that may become garbage sooner than it would have.
 func (s *Store) NoteEnd(at table.Position, ends command.Time) {
@@ -48,16 +48,16 @@ func (s *Store) NoteEnd(at table.Position, ends command.Time) {
 }
 
 func (s *Store) quietUntil(at table.Position) *command.Time {
-	return &s.Outlook.quietUntil[s.Outlook.stretchOf(s.Table.CursorOf(at))]
+	return &s.SweepMap.quietUntil[s.SweepMap.stretchOf(s.Table.CursorOf(at))]
 }
 
 // isQuiet reports whether the sweeper can leave a stretch out.
 func (s *collector) isQuiet(stretch uint64) bool {
-	return s.store.Outlook.quietUntil[stretch] > s.store.Clock && s.trustsOutlook()
+	return s.store.SweepMap.quietUntil[stretch] > s.store.Clock && s.trustsSweepMap()
 }
 
-func (s *collector) trustsOutlook() bool {
-	return s.store.Outlook.doubtedLaps <= 0 && !s.wastesNodes() && s.store.Expiries.ending(s.store.Clock) <= s.store.Table.Records()/LittleOfALap
+func (s *collector) trustsSweepMap() bool {
+	return s.store.SweepMap.doubtedLaps <= 0 && !s.wastesNodes() && s.store.Expiries.ending(s.store.Clock) <= s.store.Table.Records()/LittleOfALap
 }
 
 // LittleOfALap is a part of the store, as one in so many, that is small beside the garbage which a lap may leave.
@@ -71,7 +71,7 @@ func (s *collector) wastesNodes() bool {
 // skipQuiet passes over the quiet stretches at whose start the sweeper stands, for up to that part of a lap,
 // rounded up to a stretch. It returns the part that it has skipped.
 func (s *collector) skipQuiet(mostLaps float64) (laps float64) {
-	o, stretches := &s.store.Outlook, uint64(len(s.store.Outlook.quietUntil))
+	o, stretches := &s.store.SweepMap, uint64(len(s.store.SweepMap.quietUntil))
 	first, skipped := o.stretchOf(s.Cursor), uint64(1)
 	if s.Cursor != o.startOf(first) || !s.isQuiet(first) {
 		return 0
@@ -87,7 +87,7 @@ func (s *collector) skipQuiet(mostLaps float64) (laps float64) {
 // moveOn follows a page from the cursor up to next, where what is left becomes garbage no sooner than ends.
 // Each stretch that began in the page starts afresh. It returns the part of a lap by which it has moved the cursor.
 func (s *collector) moveOn(next uint64, ends command.Time) (laps float64) {
-	o, from, lap := &s.store.Outlook, s.Cursor, s.store.Table.Cursors()
+	o, from, lap := &s.store.SweepMap, s.Cursor, s.store.Table.Cursors()
 	next = cmp.Or(next, lap)
 	if last := o.stretchOf(next); next != lap && o.startOf(last) > from && s.isQuiet(last) {
 		next = o.startOf(last) // from where it can be skipped

@@ -26,7 +26,7 @@ func (w *world) nearbyNumber(n *command.Numbering) command.Command {
 	return command.AppendChained(nil, body, *n, nil)
 }
 
-func TestAStreakDoesWhatItsCommandsDoOneByOne(t *testing.T) {
+func TestASequenceDoesWhatItsCommandsDoOneByOne(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(60) {
 		w, together, alone := newWorld(seed), NewMachine(worldConfig), NewMachine(worldConfig)

@@ -8,11 +8,11 @@ import (
 )
 
 // In format 8 a SET can drop a counter's holds without a step of time. A hold that opens at the same time then gives
-// the new set the generation of the old one. The dropped holds are strays: their records say that the counter owns
+// the new set the generation of the old one. The dropped holds are orphans: their records say that the counter owns
 // them, so a machine that is loaded has them in its tree, while the machine that ran the SET does not.
 //
 // The saved state is the truth. But a log must replay with the answers that were given, so a machine takes a
-// stray back only where it could not go on without it, and takes all the others when format 9 comes into force.
+// orphan back only where it could not go on without it, and takes all the others when format 9 comes into force.
 
 // SetsWithoutStep reports that a SET takes no step, unless it names the moment of its expiry.
 func (s *Store) SetsWithoutStep() bool { return s.Format < format.Nine }
@@ -26,8 +26,8 @@ func (s *Store) GenerationAt(now command.Time) uint64 {
 	return uint64(now) + 2
 }
 
-// AdoptStray puts a hold that the counter owns in its tree, as a load would, unless that has a node for its end.
-func (s *Store) AdoptStray(c *record.Cell, h record.Hold) (wasStray bool) {
+// AdoptOrphan puts a hold that the counter owns in its tree, as a load would, unless that has a node for its end.
+func (s *Store) AdoptOrphan(c *record.Cell, h record.Hold) (wasOrphan bool) {
 	if s.Deadlines.HasEnd(c.Holds.Root, h.Deadline) {
 		return false
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// Laps come often, so the outlook is seldom out of date by chance.
+// Laps come often, so the sweep map is seldom out of date by chance.
 func TestALapLeavesNoGarbageWhateverItSkips(t *testing.T) {
 	t.Parallel()
 	for seed := range worldSeeds(300) {

@@ -12,8 +12,8 @@ import (
 // spoiledSets has, by key, the generation of a set that was dropped while another could still get it.
 type spoiledSets map[string]uint64
 
-// mostReportedStrays keeps a client from flooding the log.
-const mostReportedStrays = 100
+// mostReportedOrphans keeps a client from flooding the log.
+const mostReportedOrphans = 100
 
 // noteDrop is for a set that is about to be dropped. After a step, one of the command's own time has only the holds that it disowns.
 func (t *Txn) noteDrop(c *record.Cell) {
@@ -28,11 +28,11 @@ func (t *Txn) noteDrop(c *record.Cell) {
 
 // noteNewSet is for a set that has just been given its generation.
 func (t *Txn) noteNewSet(c *record.Cell) {
-	if len(t.Spoiled) == 0 || len(t.Spoiled) > mostReportedStrays || t.ReportStrays == nil {
+	if len(t.Spoiled) == 0 || len(t.Spoiled) > mostReportedOrphans || t.ReportOrphans == nil {
 		return
 	}
 	if t.Spoiled[string(c.Key.Name)] == c.Holds.Generation {
-		t.ReportStrays(c.Key.Name)
+		t.ReportOrphans(c.Key.Name)
 	}
 }
 

@@ -8,11 +8,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// withStrays runs one batch, whose SET drops the holds r and a in format 8.
-func withStrays() (m *Machine, reported []string) {
+// withOrphans runs one batch, whose SET drops the holds r and a in format 8.
+func withOrphans() (m *Machine, reported []string) {
 	m = NewMachine(worldConfig)
 	m.SetFormat(format.Eight)
-	m.ReportStrays(func(key []byte) { reported = append(reported, string(key)) })
+	m.ReportOrphans(func(key []byte) { reported = append(reported, string(key)) })
 	for _, line := range []string{
 		"plan set p 1000 0 86400000", "set k 10", "reserve k r 10 50000", "hold a 60000 spend 30 k=p", "set k 100", "hold b 90000 spend 5 k=p",
 	} {
@@ -21,7 +21,7 @@ func withStrays() (m *Machine, reported []string) {
 	return m, reported
 }
 
-func TestAStrayEndsAsInAMachineThatWasLoaded(t *testing.T) {
+func TestAnOrphanEndsAsInAMachineThatWasLoaded(t *testing.T) {
 	ends := map[string][]string{
 		"closed":   {"close a 1000 spend 10 k=p"},
 		"extended": {"hold a 70000 spend 40 k=p", "close a 1000 spend 10 k=p"},
@@ -29,7 +29,7 @@ func TestAStrayEndsAsInAMachineThatWasLoaded(t *testing.T) {
 	}
 	for name, lines := range ends {
 		for _, inScript := range []bool{false, true} {
-			live, _ := withStrays()
+			live, _ := withOrphans()
 			loaded := twinOf(t, live)
 			for _, m := range []*Machine{live, loaded} {
 				if lines == nil {
@@ -55,8 +55,8 @@ func TestAStrayEndsAsInAMachineThatWasLoaded(t *testing.T) {
 	}
 }
 
-func TestFormat9TakesBackTheStraysOfFormat8(t *testing.T) {
-	m, reported := withStrays()
+func TestFormat9TakesBackTheOrphansOfFormat8(t *testing.T) {
+	m, reported := withOrphans()
 	if got := apply(m, parse("debit k 0"), epoch).String(); got != "[1 95]" || !slices.Equal(reported, []string{"k"}) {
 		t.Errorf("format 8 answered [1 95], and its replay gives %s, and reports %q", got, reported)
 	}
