@@ -46,7 +46,7 @@ func WithTLS(config *tls.Config) Option {
 // than half of them. A cluster that is restored from a backup has a new name.
 //
 // That is why it is off. Turn it on if there are only two addresses, or they may lead to another cluster. The gain was not
-// measured (journal/141).
+// measured (journal/bugs/141).
 func WithCluster(name string) Option {
 	return func(s *settings) { s.edge.Cluster = name }
 }

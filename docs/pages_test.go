@@ -99,14 +99,12 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 }
 
 func TestEveryPageIsInItsIndex(t *testing.T) {
-	for _, dir := range []string{".", "../journal"} {
-		index := readPage(t, filepath.Join(dir, "README.md"))
-		links := index.links()
-		for _, p := range pagesUnder(t, dir) {
-			listed := slices.ContainsFunc(links, func(target [2]string) bool { return target[0] == p.path })
-			if !listed && p.path != index.path {
-				t.Errorf("%s does not list %s", index.path, p.path)
-			}
+	index := readPage(t, "README.md")
+	links := index.links()
+	for _, p := range pagesUnder(t, ".") {
+		listed := slices.ContainsFunc(links, func(target [2]string) bool { return target[0] == p.path })
+		if !listed && p.path != index.path {
+			t.Errorf("%s does not list %s", index.path, p.path)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # 1250. The last timing, and the last checks
 
-The store's code in these runs is that of the commit of [1044](1044-waiting-machines-kept-no-time.md). Only tests and documents have changed since.
+The store's code in these runs is that of the commit of [1044](bugs/1044-waiting-machines-kept-no-time.md). Only tests and documents have changed since.
 
 ## The timing
 
@@ -44,6 +44,6 @@ Three rounds failed, each by a limit of ten seconds, and none by a wrong answer.
 
 **The simulator** passed `make sim` and `make sim-strict`.
 
-**On slightly earlier code,** all 153 models passed, and each fuzzer ran for 100 s, which found [1130](1130-a-catalog-moved-an-index-past-the-last-chunk.md). A rehearsal of aimed power cuts passed too.
+**On slightly earlier code,** all 153 models passed, and each fuzzer ran for 100 s, which found [1130](bugs/1130-a-catalog-moved-an-index-past-the-last-chunk.md). A rehearsal of aimed power cuts passed too.
 
 **Not run to the end on this code:** the other `make sim` and `make faults` targets, apart from their short forms in CI; 100,000 fresh seeds; the outage of 15 minutes; the twenty storms; and a machine of two cores.

@@ -7,7 +7,7 @@ A command ran at its batch's stamp, whenever it was chosen. Two wrong answers fo
 - A write whose batch was held up made a key that nobody could see until part of its life had gone. With one
   replica's links stalled for half a second, a key of 400 ms lived 300 on real processes.
 - A machine that woke from a freeze stamped by its old time. Commands that set an end first asked a majority
-  for the time ([822](822-a-frozen-machine-asks-for-the-time.md)), but reads, additions and debits did not, and
+  for the time ([822](bugs/822-a-frozen-machine-asks-for-the-time.md)), but reads, additions and debits did not, and
   found keys that had ended.
 
 The question cost a round trip for every limit, hold, id and script, and did nothing for a batch that was held up after it.

@@ -1,7 +1,7 @@
 # 1320. Claims on a share
 
 **The problem.** A command was stranded at one replica. Another restarted, so had never heard of it, and filled the share. The command then landed, and the tenant had 1.15 of its share.
-Entries [620](620-a-replica-that-was-cut-off-passed-a-share.md), [904](904-a-share-in-the-first-moment-of-a-fault.md) and [945](945-a-replica-that-lagged-saw-room-that-was-gone.md) each closed one such case with one more estimate from the beacons.
+Entries [620](bugs/620-a-replica-that-was-cut-off-passed-a-share.md), [904](bugs/904-a-share-in-the-first-moment-of-a-fault.md) and [945](bugs/945-a-replica-that-lagged-saw-room-that-was-gone.md) each closed one such case with one more estimate from the beacons.
 None could close the kind: what a proposer knew of the others was in its memory alone, and went by its own clock.
 
 ## Options

@@ -46,10 +46,10 @@ The fault scenarios in which three return from a power cut run with strict start
 
 A copy that ran elsewhere *and was vouched for there* needed only two grants, so the original may not hear of it. To the original and the two that were away, that run is the same as one in which no copy was made, so the proof above applies. Keep the first machine off, as for any replacement. `TestTheOriginalOfACopyThatWasVouchedFor` shows it, and the README lists it.
 
-Strict start allows for **one** old disk among those that have rebooted. Two old disks and the two that were away are four, and by the same proof they look like four sound ones. To allow for two, every cold start would need all five, so that a single dead machine and a power cut would need an operator; and three old disks would beat that too. That price has [since been paid](450-two-old-disks-undid-a-debit.md).
+Strict start allows for **one** old disk among those that have rebooted. Two old disks and the two that were away are four, and by the same proof they look like four sound ones. To allow for two, every cold start would need all five, so that a single dead machine and a power cut would need an operator; and three old disks would beat that too. That price has [since been paid](bugs/450-two-old-disks-undid-a-debit.md).
 
 **The attack.** Somebody who had not written this ran 3,000 seeds with every start strict (now `make sim-strict`), with three to seven replicas and power cuts around `vouch` and installs. They also ran the fault suite on volumes that lose unsynced writes. Nothing broke. The empty disk, the stale disk and the pile-up got twins under the default.
 
-**Later.** `vouch` [now refuses a copy](451-a-copy-was-vouched-for.md) that it can tell from its original.
+**Later.** `vouch` [now refuses a copy](bugs/451-a-copy-was-vouched-for.md) that it can tell from its original.
 
 **Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -1,7 +1,7 @@
 # 1340. A settled hold leaves a tombstone
 
 **The problem.** A replica stalled for a second with a reserve in its socket. The caller sent the reserve elsewhere, and settled it. The first try then opened the hold again, and a repeated settle, which the guide calls safe, charged twice.
-Through an outage that could happen however late: see [1240](1240-the-agreed-clock-stood-still-for-a-stranded-reserve.md).
+Through an outage that could happen however late: see [1240](bugs/1240-the-agreed-clock-stood-still-for-a-stranded-reserve.md).
 
 **The mend,** in format 8. Settling overwrites the hold's record with a tombstone (`quota/closed.go`). A reserve that finds one gets `ERR`, and so does its whole `TH.ALL`.
 

@@ -1,6 +1,6 @@
 # 1341. A commit counts its key's holds
 
-**The problem.** `INCRBYFLOAT`, `APPEND`, a `SET` of text and `RENAME` dropped a counter's holds, and what those had taken never came back. [818](818-a-fraction-dropped-a-hold.md) had a mend, and [1097](1097-holds-of-a-counter-that-becomes-a-string.md) showed that it is wrong unless the commit checks the holds too.
+**The problem.** `INCRBYFLOAT`, `APPEND`, a `SET` of text and `RENAME` dropped a counter's holds, and what those had taken never came back. [818](bugs/818-a-fraction-dropped-a-hold.md) had a mend, and [1097](bugs/1097-holds-of-a-counter-that-becomes-a-string.md) showed that it is wrong unless the commit checks the holds too.
 
 **The mend,** in format 8. All of those run in a runner, alone, in a transaction or in a script. There they get `WRONGTYPE` while the counter has open holds. The facts that every commit expects of a key now include how many it has.
 

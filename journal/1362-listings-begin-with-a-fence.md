@@ -9,7 +9,7 @@
 | A fence for every page | Needs nothing in the cursor, but a million keys take 4,000 barriers. |
 | **A fence at cursor 0, and its era in later cursors** | Chosen. `FLUSHDB` already worked so. |
 
-**A barrier conflicts with everything,** fails the commits of scripts that used the time, and could once [stop the agreed clock](960-scans-at-every-replica-stopped-the-agreed-clock.md). Only admins could ask for one. Now any reader can. So:
+**A barrier conflicts with everything,** fails the commits of scripts that used the time, and could once [stop the agreed clock](bugs/960-scans-at-every-replica-stopped-the-agreed-clock.md). Only admins could ask for one. Now any reader can. So:
 
 - All who wait at one time share one fence. It must *begin* after each of them came.
 - They wait before they take the process's one turn at the keys, so later pages of other scans are not held up. In the test of 200 scanners, a purge waited for 8 and 17 scans, where 100 are allowed.

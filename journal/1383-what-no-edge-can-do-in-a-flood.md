@@ -1,13 +1,13 @@
 # 1383. What no edge can do for Envoy in a flood
 
-Two known issues were looked at again, after [1090](1090-a-long-request-was-refused-unread.md) and [1211](1211-a-slow-edge-blamed-the-cluster.md).
+Two known issues were looked at again, after [1090](bugs/1090-a-long-request-was-refused-unread.md) and [1211](bugs/1211-a-slow-edge-blamed-the-cluster.md).
 
 ## Envoy gives up, and admits
 
 Envoy admits a request when its `timeout` passes or its circuit breaker is open, unless `failure_mode_deny` is set. In the second case it sends nothing, and in the first the delay can be all in Envoy or the network.
 Either way no byte from the service reaches it before it decides. So its decision is the same for every service, and no service can change it.
 
-What an edge can do is to count what was admitted. A report that reaches it is now charged even if its call has expired, been reset or lost its connection ([1382](1382-reports-of-usage-were-lost.md)).
+What an edge can do is to count what was admitted. A report that reaches it is now charged even if its call has expired, been reset or lost its connection ([1382](bugs/1382-reports-of-usage-were-lost.md)).
 
 ## A request is refused, though its rules never refuse
 

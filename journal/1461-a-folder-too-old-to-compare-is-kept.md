@@ -1,6 +1,6 @@
 # 1461. A folder that is too old to compare is kept
 
-**Problem.** [Entry 840](840-a-history-remembers-where-it-saw-each-replica.md) proves that a rebooted original beside copies cannot be told from an old disk, once the copies have forgotten its terms. It then took itself for the old disk, and erased the only record of acknowledged commands. The proof says that it cannot tell. It does not say that it must erase.
+**Problem.** [Entry 840](bugs/840-a-history-remembers-where-it-saw-each-replica.md) proves that a rebooted original beside copies cannot be told from an old disk, once the copies have forgotten its terms. It then took itself for the old disk, and erased the only record of acknowledged commands. The proof says that it cannot tell. It does not say that it must erase.
 
 **Chosen.** Such a replica now always stops and keeps its folder, as one with a matching marker already did. That deletes a rule, and `KnownCurrent` with it. The price is that a truly old disk needs an operator to empty it, so format 8 remembers 256 terms and not sixteen. A rolling restart uses up to five.
 

@@ -22,7 +22,7 @@ three times, on one 32-core machine, with `norrland` on 20 million keys.
 So p99 has doubled, and misses its target of 10 ms in every run. It stays within twice its baseline in checkpoints and catch-ups.
 
 On 40,000 connections, just after the peak, p99 was 76 to 117 ms, and the miss share **71 to 85%**. With their generators, that one machine is near its limit.
-In [an earlier comparison](880-a-sudden-load-was-taken-for-an-overload.md#the-runs) the old build's p99 there was 57 and 70 ms on a calm host.
+In [an earlier comparison](bugs/880-a-sudden-load-was-taken-for-an-overload.md#the-runs) the old build's p99 there was 57 and 70 ms on a calm host.
 [The journal](1250-the-last-timing-and-checks.md) has every run, and the commands.
 
 ## p99 during cleanup
@@ -41,7 +41,7 @@ One run of `make p99` gave 1.08x during checkpoints, and 1.19x during catch-ups 
 
 In the miss the disk became several times slower, and the older rule multiplied that by about six. A disk that slows so much still breaks
 the promise. With two cores each, at 470,000 a second and with the older rule, p99 was 22 and **102** ms during merges, and **49** and **131** during a backup.
-[The journal](194-p99-passed-twice-its-baseline.md) has the trace, and every run.
+[The journal](bugs/194-p99-passed-twice-its-baseline.md) has the trace, and every run.
 
 ## On one machine
 
@@ -126,7 +126,7 @@ is killed while that one catches up. These are the last three runs, each of its 
 The latest run's failures were `TRYAGAIN` from seven edges on slow machines. Those edges also raised its baseline, and so flatter
 its ratios. It had a rule for reading connections that made slow edges slower still, which has since been removed; it has not been run again.
 
-Three shorter runs gave 1.0 to 1.4x during the catch-up and the failover. **One with an earlier build gave 12x.** Its likely cause [has been mended](530-the-credit-multiplied-a-slow-spell.md), but that run was not traced, and has not been repeated.
+Three shorter runs gave 1.0 to 1.4x during the catch-up and the failover. **One with an earlier build gave 12x.** Its likely cause [has been mended](bugs/530-the-credit-multiplied-a-slow-spell.md), but that run was not traced, and has not been repeated.
 
 The journal has [the latest run](133-the-mission-and-the-disk.md), [the one before](121-separate-machines-again.md) and [the earlier ones](101-separate-machines-with-the-executor.md), with their commits.
 [scripts/machines](../scripts/machines) makes such runs on your own machines.
@@ -142,7 +142,7 @@ These were measured once or a few times, at earlier commits:
 
 - **A backup of a full store breaks the promise with two cores for each replica,** when it and all five replicas share one disk. That machine kept up 673,000 commands a second through whole merges. At 70% of that, in the one calm run, p99 was [1.7 times the baseline during checkpoints, and 40 times during a backup](124-merges-on-two-cores.md#measured). Most of that was a stall of two seconds, [probably of the shared disk](133-the-mission-and-the-disk.md#a-full-store-on-two-cores), but the backup's median second was at twice the baseline too. **On a busy host checkpoints broke the promise as well:** the ratios were 2.9 and 3.9. In a third run the host raised the baseline itself to 156 ms, and p99 was 53 and 147. No command failed. `scripts/cleanup` measures this.
 - On a busy host, p99 during checkpoints reached [5.1 times the baseline](80-runs-on-one-machine.md#waits-on-two-kinds-of-machine).
-- In a retry storm at three times the capacity, 80% of the capacity should be answered in time. Through edges on a busy machine, callers that give up after 20 ms got [about 50 to 105% on 500 connections, and 30 to 60% on 4,000](126-late-connections-stand-aside.md#old-and-new-in-turn), where refusing alone fills the edge's thread. Those figures are from before the rules last changed; [how soon storms end now](174-a-line-of-sockets-stayed-late.md) was measured apart. [On separate machines](101-separate-machines-with-the-executor.md#storms) next to no answers came in time and recovery took 3 s or more, and that has not been measured since the rules changed.
+- In a retry storm at three times the capacity, 80% of the capacity should be answered in time. Through edges on a busy machine, callers that give up after 20 ms got [about 50 to 105% on 500 connections, and 30 to 60% on 4,000](126-late-connections-stand-aside.md#old-and-new-in-turn), where refusing alone fills the edge's thread. Those figures are from before the rules last changed; [how soon storms end now](bugs/174-a-line-of-sockets-stayed-late.md) was measured apart. [On separate machines](101-separate-machines-with-the-executor.md#storms) next to no answers came in time and recovery took 3 s or more, and that has not been measured since the rules changed.
 
 ## Beside Redis and etcd
 

@@ -1,6 +1,6 @@
 # 1640. Withdrawing a number, and room beside a dead session
 
-[1464](1464-a-killed-edge-kept-a-new-client-out.md) left two faults with one cause. A write whose first copy was lost with a connection, and whose later copies got `OOM`, kept its number for five seconds and then got `UNKNOWN`. Meanwhile replies piled up behind it, and an edge that was killed left those for ten minutes.
+[1464](bugs/1464-a-killed-edge-kept-a-new-client-out.md) left two faults with one cause. A write whose first copy was lost with a connection, and whose later copies got `OOM`, kept its number for five seconds and then got `UNKNOWN`. Meanwhile replies piled up behind it, and an edge that was killed left those for ten minutes.
 
 **The write.** Format 8 has a withdrawal: an empty command under the same number. It conflicts with every copy, through the number's slot. It answers with the outcome if there is one, and otherwise leaves an outcome that stops all copies. The refusal now comes one round trip later. The outcome reuses the fingerprint that already answers for any command of its number, so nothing new is stored.
 

@@ -1,6 +1,6 @@
 # 1643. Sorting a long queue
 
-**Problem.** [A command that had waited for its key](1191-an-early-command-waits-behind-later-ones.md) joined the queue behind thousands of later ones, and its client heard nothing for seconds. Chains end that where they are used, but not at a replica, beside scripts or in format 7.
+**Problem.** [A command that had waited for its key](bugs/1191-an-early-command-waits-behind-later-ones.md) joined the queue behind thousands of later ones, and its client heard nothing for seconds. Chains end that where they are used, but not at a replica, beside scripts or in format 7.
 
 | option | verdict |
 |---|---|

@@ -13,7 +13,7 @@ The last two were found by reading the code.
 So the rules are followed as the bytes pass (`rules.Walk`), with the same matcher of patterns as for a whole value. A descriptor whose entries do not fit in 4 KiB leaves only its rule behind.
 A skimmer holds under 32 KiB whatever the request is, and 32 bytes more for each pattern that a long value may still fit.
 
-Shed calls now wait until the bytes at hand are used up, or for one more read if the buffer was full. That is too short to bring back what lost in [1090](1090-a-long-request-was-refused-unread.md), where all waited for a quarter of their timeout. That run with real Envoy was not repeated.
+Shed calls now wait until the bytes at hand are used up, or for one more read if the buffer was full. That is too short to bring back what lost in [1090](bugs/1090-a-long-request-was-refused-unread.md), where all waited for a quarter of their timeout. That run with real Envoy was not repeated.
 
 **The cost** is linear in the bytes, and about that of reading the request for a call with room (`BenchmarkFindingTheRules`, one run on a busy host):
 

@@ -4,7 +4,7 @@
 
 | option | result |
 |---|---|
-| become an anchor only by serving | built in 1154; it broke the two cases of [1044](1044-waiting-machines-kept-no-time.md) |
+| become an anchor only by serving | built in 1154; it broke the two cases of [1044](bugs/1044-waiting-machines-kept-no-time.md) |
 | the earliest anchor wins | not built: one frozen machine would hold back four right ones |
 | an anchor steps down | not built: it stops writing its stopwatch, so a restart would bring back the time that it had conceded |
 | two ranks, and nobody steps down | chosen |
@@ -21,4 +21,4 @@ In the third, overruled machines still called themselves anchors. They told the 
 **Tests.** `TestAnAnchorThatStartsLateIsAwaited` has eight cases, with restarts, lost folders and a broken link, and two planted bugs.
 Five older planted bugs were then no longer caught, since a later overruling makes up for most of them. Two tests now run in format 7 as well, and the wait for a concession has a test of its own.
 
-**The cost.** Clocks that booted less than a quarter of a second fast are not overruled, since a firm anchor on a new disk may itself be behind by a delay. If the late machine was frozen, keys end late, as [823](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md) chose for one that is heard at once. Once the others have served it is too late, which [1074](1074-what-is-left-of-the-clocks.md) proves.
+**The cost.** Clocks that booted less than a quarter of a second fast are not overruled, since a firm anchor on a new disk may itself be behind by a delay. If the late machine was frozen, keys end late, as [823](bugs/823-a-machine-that-stayed-up-was-outvoted-on-the-time.md) chose for one that is heard at once. Once the others have served it is too late, which [1074](bugs/1074-what-is-left-of-the-clocks.md) proves.

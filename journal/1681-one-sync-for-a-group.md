@@ -1,6 +1,6 @@
 # 1681. One sync for a group
 
-**The problem.** Since [135](135-a-garbled-sector-took-acknowledged-commands.md) every group took two syncs in a row: the ring, and then the tail file.
+**The problem.** Since [135](bugs/135-a-garbled-sector-took-acknowledged-commands.md) every group took two syncs in a row: the ring, and then the tail file.
 Under one sync, a last group with a bad page may be torn, or acknowledged and rotten. Nothing tells which, so it must be mendable.
 
 **The plan that was not built** wrote the whole group a second time, into one of two slots. `metered` logs 145 bytes a command, so five replicas at 1.2 million a second write 870 MB/s, on a disk that does 1,300. Twice that does not fit.

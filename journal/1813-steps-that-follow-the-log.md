@@ -1,6 +1,6 @@
 # 1813. Steps that follow the log
 
-**Problem.** A sync of the log waits behind whatever a checkpoint has just written. [194](194-p99-passed-twice-its-baseline.md) found that small pieces mend that on a narrow disk, and make it worse on one that limits requests. No one size suits both.
+**Problem.** A sync of the log waits behind whatever a checkpoint has just written. [194](bugs/194-p99-passed-twice-its-baseline.md) found that small pieces mend that on a narrow disk, and make it worse on one that limits requests. No one size suits both.
 
 The figures are p99 in ms, from `sim.TestP99StaysWithinTwiceTheUsualDuringACheckpoint`, on disks of 125 MiB a second. Without a checkpoint it is 0.93.
 

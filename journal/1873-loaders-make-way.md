@@ -2,7 +2,7 @@
 
 **The problem.** Credit keeps the cluster full. On four cores, each step of another user's request then waits for a core. That user may miss only 0.1% more than alone, and **that is still missed.**
 
-[193](193-large-writes-starve-an-edge-on-shared-cores.md) timed a tighter credit, and rejected holding the heavy user back, since anybody could then slow the others by being late.
+[193](bugs/193-large-writes-starve-an-edge-on-shared-cores.md) timed a tighter credit, and rejected holding the heavy user back, since anybody could then slow the others by being late.
 Two limits make that safe enough. Only deep pipelines that name no deadline are held, and they are never refused for waiting. And they keep a third of their rate.
 
 [beside-a-loader](../experiments/rival-tenant/beside-a-loader) sends 1,000 lone requests a second beside four pipelines of 1,000, with five replicas and an edge on four cores. Single runs:

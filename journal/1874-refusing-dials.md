@@ -1,6 +1,6 @@
 # 1874. Refusing dials
 
-**The problem.** Storms of HTTP clients outlasted their cause ([881](881-http-callers-were-kept-short-of-connections.md)).
+**The problem.** Storms of HTTP clients outlasted their cause ([881](bugs/881-http-callers-were-kept-short-of-connections.md)).
 
 **The roofline.** Let a request cost r, and a connection that is accepted and closed unread cost a. With three tries for each request, a storm at 80% of the capacity ends by itself only if a is under 0.38 r.
 We measured about 12 µs for a, three quarters of it in `close`, and 38 for r. That leaves nothing for connections that are let in and then given up, and [cheaper requests](1872-http-on-the-loop.md) make it worse.

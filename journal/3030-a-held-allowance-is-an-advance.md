@@ -3,7 +3,7 @@
 ## The problem
 
 In format 8 a hold took the allowance's share from the counter, so a balance meant two things. Every command that read, replaced or ended a counter had to allow for that, and only `SET` tried.
-That lost money ([3002](3002-a-top-up-made-a-debt-of-a-hold.md)), made money, granted an allowance twice and refused what fitted. The guard in `SET` stopped whole clusters.
+That lost money ([3002](bugs/3002-a-top-up-made-a-debt-of-a-hold.md)), made money, granted an allowance twice and refused what fitted. The guard in `SET` stopped whole clusters.
 
 ## The options
 

@@ -26,4 +26,4 @@ Not timed: p99, the peak, TLS, Envoy, groups, and format 8 on the new code.
 | p99 | 10.5, 11.3, 11.0 | 12.5, 11.0, 12.0 |
 | over 20 ms | 0.001%, 0.013%, 0.014% | 0.017%, 0.011%, 0.012% |
 
-`norrland` waits about 0.4 ms longer, and its median p99 is 9% higher. That fits [4101](4101-a-proposer-withholds-its-own-vote.md). No cost shows on `metered`. The peak was not timed.
+`norrland` waits about 0.4 ms longer, and its median p99 is 9% higher. That fits [4101](bugs/4101-a-proposer-withholds-its-own-vote.md). No cost shows on `metered`. The peak was not timed.

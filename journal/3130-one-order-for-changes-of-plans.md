@@ -1,7 +1,7 @@
 # 3130. One order for changes of plans
 
 **The problem.** Each group has a copy of every plan. A change went to each by itself, with no version, and nothing compared the copies.
-So they came apart by [two changes at once](3105-two-changes-of-a-plan-left-the-groups-apart.md), by an interrupted change, and by [a restore](3106-a-restored-group-spent-by-an-old-plan.md).
+So they came apart by [two changes at once](bugs/3105-two-changes-of-a-plan-left-the-groups-apart.md), by an interrupted change, and by [a restore](bugs/3106-a-restored-group-spent-by-an-old-plan.md).
 
 **The options.** Only the last was built. The others fail on paper.
 
@@ -26,6 +26,6 @@ After any change those differ until the next pings, so an edge repairs only a di
 **The standing check** is `simulate -plans`. Admins change a plan two at a time and forget ids while the store splits, through edges that start and stall at random.
 Every look at the plan must agree with the order of acknowledgements, and all groups must end alike. Its first runs ended with different plans, and passed once the stores were larger than the simulator's usual 32 KiB.
 Its seed 1129 found a mistake in this design: a change that was sent while a first split was planned still went on to the child as a command, outside the order.
-It fails with the old spreading of changes put back, and with [3104](3104-a-stalled-edge-lost-a-plan-in-a-first-split.md) put back.
+It fails with the old spreading of changes put back, and with [3104](bugs/3104-a-stalled-edge-lost-a-plan-in-a-first-split.md) put back.
 Seed 1179 ended with different plans too. Its long run had used up a child's room for sessions, so that refused the repair. Copies now need no session.
 Listings, flushes and lists of voters are decided in `edge`, which does I/O, so the simulator does not run them.

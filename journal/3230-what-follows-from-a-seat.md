@@ -1,8 +1,8 @@
 # 3230. What follows from a seat
 
 **The problem.** A start derived its settings from the flags, and a change of voters patched some of them by hand. So a replica that had come to its seat differed from one that had started there.
-Independent checks found five such differences on real processes: [3201](3201-a-grown-cluster-trusted-an-old-disk.md), [3203](3203-a-shrunk-voter-did-not-remake-its-folder.md), [3204](3204-a-shrunk-voter-synced-once.md),
-[3205](3205-the-first-voter-was-told-to-init.md) and [3210](3210-a-new-disk-after-a-shrink-stopped.md). Reading found a sixth: the protocol kept the cap on lanes that the flags had given it, which is up to seven times too high.
+Independent checks found five such differences on real processes: [3201](bugs/3201-a-grown-cluster-trusted-an-old-disk.md), [3203](bugs/3203-a-shrunk-voter-did-not-remake-its-folder.md), [3204](bugs/3204-a-shrunk-voter-synced-once.md),
+[3205](bugs/3205-the-first-voter-was-told-to-init.md) and [3210](bugs/3210-a-new-disk-after-a-shrink-stopped.md). Reading found a sixth: the protocol kept the cap on lanes that the flags had given it, which is up to seven times too high.
 
 **The decision.**
 

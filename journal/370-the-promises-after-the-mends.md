@@ -9,7 +9,7 @@ No acknowledged command was lost, no replicas diverged, and no process crashed o
 Commands were dated up to 186 ms early, until the other two were back. It is the README's "If replicas with slow clocks start while two others are down, time may lag",
 and has its test. Stamps also lagged once by 258 ms, in a trial build, while two right replicas were frozen for 300 ms at a time beside two slow clocks.
 
-**In a full store a refused gRPC call may not be counted, and no longer says so (P77). Still so at 562bf18, and new; mended in [421](421-a-refusal-hid-that-it-had-not-counted.md).** Since [360](360-a-full-store-lifted-bans.md), a budget
+**In a full store a refused gRPC call may not be counted, and no longer says so (P77). Still so at 562bf18, and new; mended in [421](bugs/421-a-refusal-hid-that-it-had-not-counted.md).** Since [360](bugs/360-a-full-store-lifted-bans.md), a budget
 under `charge: always` that has no key gets a plain `OVER_LIMIT`, and nothing is charged. Before, the call failed with `RESOURCE_EXHAUSTED`. The verdict is right, and the guide describes it.
 But a report of usage that was lost now looks like one that was counted. The fault suite's clerk takes every verdict for a charge, so four of its rounds failed:
 both of the front ends, the one of backups in a full store, and the upgrade. The last two pass with `lookAtFailed` switched off. So does this, which shows it in 40 seconds:
@@ -18,7 +18,7 @@ both of the front ends, the one of backups in a full store, and the upgrade. The
 go test ./test/faults -run TestLong -long -books -tls -rate 6000 -rounds 1 -clusters 1 -seed 372900 -repeat 2 -only 'flood of keys'
 ```
 
-**Two fast clocks put time ahead (P21, P22, P26, P95). Mended** in [410](410-slow-echoes-let-fast-clocks-ahead.md). At 61a9206 the front ends' round with seed 370100 dated a command 60 ms
+**Two fast clocks put time ahead (P21, P22, P26, P95). Mended** in [410](bugs/410-slow-echoes-let-fast-clocks-ahead.md). At 61a9206 the front ends' round with seed 370100 dated a command 60 ms
 after its reply. With the starting peers frozen for moments, all five replicas came to lead by 630 ms, and lost that at 1%. The checker could not explain 57 groups of keys, restored backups among them, and explained
 every one once it allowed for that lead. With the mend no stamp led its reply in 37 episodes of wrong clocks, 26 of them just before it landed, and that seed's times were right.
 

@@ -5,8 +5,8 @@ Only the first three rows were built or run. The rest are arguments.
 
 | case | verdict |
 |---|---|
-| A write that two frozen machines took | Mended, in [4101](4101-a-proposer-withholds-its-own-vote.md). |
-| Several rotten pages in the last write | It does not show with the default flags: [4103](4103-a-last-write-that-rots.md). |
+| A write that two frozen machines took | Mended, in [4101](bugs/4101-a-proposer-withholds-its-own-vote.md). |
+| Several rotten pages in the last write | It does not show with the default flags: [4103](bugs/4103-a-last-write-that-rots.md). |
 | An edge is killed with reports | Mended for the process. If the machine is lost in an outage, no majority could have stored them. A reboot could be covered by a disk, and is not. |
 | A try after its receipt has ended | It holds for tries without a date, which is all that programs send over Redis and HTTP. A dated form would be a new feature. |
 | Followers were promoted | A lease, from them or from a witness, stops a connected majority when that is down (P35). |

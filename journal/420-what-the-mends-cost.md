@@ -18,9 +18,9 @@ SERIES="steady:norrland:20 peak:norrland:8" scripts/scenario series
 
 On a calm host, p50 and p99 are about half as high again, and the peak is a sixth lower. No answer was wrong. Deep pipelines of
 48 KB reads through an edge ran at 9,800 to 10,500 a second, against 10,600 to 11,600. Only the mend of
-[410](410-slow-echoes-let-fast-clocks-ahead.md) came later, and it is not in these figures.
+[410](bugs/410-slow-echoes-let-fast-clocks-ahead.md) came later, and it is not in these figures.
 
-**The log's second sync** ([135](135-a-garbled-sector-took-acknowledged-commands.md)) was also timed alone, as c63f49f against its parent, on
+**The log's second sync** ([135](bugs/135-a-garbled-sector-took-acknowledged-commands.md)) was also timed alone, as c63f49f against its parent, on
 2 million keys and a slower host. In each of three turns p50 rose, by 11 to 29%. p99 rose by 3 to 24%, and the peak fell by 3 to 11%.
 That is part of the whole cost. The rest has not been traced to single mends.
 

@@ -4,7 +4,7 @@ The checker that [370](370-the-promises-after-the-mends.md) tells of was not in 
 [test/outside](../test/outside/README.md) now does the same work. It was written by somebody who wrote none of the store, and adds users, TLS, tenants, gRPC,
 the Go client and a second release. [The verdicts](../docs/internals/promises.md) come from it.
 
-[Entry 701](701-loosened-checks-from-outside-reviewed.md) reviews the checks that were changed after they had failed.
+[Entry 701](bugs/701-loosened-checks-from-outside-reviewed.md) reviews the checks that were changed after they had failed.
 
 ## That it can fail
 
@@ -20,7 +20,7 @@ somebody's file. On 59263eb it found the acknowledged write that two old disks l
 about once a second, and no command commutes with one, so a barrier in flight explains it. That was not traced in each case. The episode now makes up to five tries, and the verdict names the exception.
 
 **A repeat that arrives just after its id has ended got `TRYAGAIN`,** with no fault. It showed as 16 errors behind edges and the Go client in the last round, which were counted against P36 and P42.
-That [is mended](680-a-repeat-was-refused-as-its-id-ended.md), and the checker counts such a refusal as any other.
+That [is mended](bugs/680-a-repeat-was-refused-as-its-id-ended.md), and the checker counts such a refusal as any other.
 
 ## Its own mistakes
 

@@ -1,6 +1,6 @@
 # 4408. Slowing down for a laggard
 
-[3216](3216-an-overload-leaves-no-replica-to-spare.md) names two mends for a kill after an overload. The first has now been built.
+[3216](bugs/3216-an-overload-leaves-no-replica-to-spare.md) names two mends for a kill after an overload. The first has now been built.
 
 **The attempt.** While more than a majority is connected, a replica proposes only if one more than a majority is within 50 extensions of its base.
 

@@ -1,7 +1,7 @@
 # 4600: The long suites in format 9
 
 The targets ran unchanged, as root, up to three at a time on eight cores. That was too many: the cores were up to 97% busy, and several targets were not finished.
-No round that was judged lost a command or gave a wrong answer. 259b4ad8 is a local commit: that hour's newest, with the mend of [4602](4602-a-volume-that-stayed-shut-down.md).
+No round that was judged lost a command or gave a wrong answer. 259b4ad8 is a local commit: that hour's newest, with the mend of [4602](bugs/4602-a-volume-that-stayed-shut-down.md).
 At 986d519a, `faults-long`, `-upgrade`, `-scripts`, `-storms` and `-hostile` had failed for want of that.
 
 | target | commit | result |
@@ -14,8 +14,8 @@ At 986d519a, `faults-long`, `-upgrade`, `-scripts`, `-storms` and `-hostile` had
 | `faults-brief` | 986d519a, with 4602 | not finished: the first 9 of 24 rounds passed |
 | `faults-threads` | 259b4ad8 | not finished |
 | `faults-fronts` | | did not run |
-| `outside`, plain and with groups | 986d519a | passed, before the excuses of [4603](4603-what-the-checkers-still-excused.md) were taken out |
-| `outside`, with users | 986d519a | **failed**: P135, which [is mended](4601-spares-never-healed-founders-with-other-addresses.md), and P59 |
+| `outside`, plain and with groups | 986d519a | passed, before the excuses of [4603](bugs/4603-what-the-checkers-still-excused.md) were taken out |
+| `outside`, with users | 986d519a | **failed**: P135, which [is mended](bugs/4601-spares-never-healed-founders-with-other-addresses.md), and P59 |
 
 **The hostile rounds** answered only 3,000 to 3,750 of 5,000 debits in ten seconds. That looks like a lack of cores. In seed 40004 the step before the attack took 51 s.
 Beside just one other target it took 2.8 s, the debits took under 2 s, and the round passed. Seed 40000 also got a `TRYAGAIN` for the user's sessions, which was not traced.

@@ -10,7 +10,7 @@ All were run once more: groups X, C and M at 7674c068, and the others at 0034600
 |---|---|
 | V16, V19, T5 | **broken**, and known issues: a stop after a long overload, a fork of a few milliseconds, and large commands on shared cores |
 | C3 | **broken**, and an assumption: redis-py resends a pipeline |
-| B11, G6 | no verdict, since `restore` now wants `--whole-store` or `--beside`. With those, both held. B11 was only half mended: see [4971](4971-a-backups-files-after-a-split.md). |
+| B11, G6 | no verdict, since `restore` now wants `--whole-store` or `--beside`. With those, both held. B11 was only half mended: see [4971](bugs/4971-a-backups-files-after-a-split.md). |
 | G3 | no verdict, since it waits for an edge that rightly is not ready. Without that wait, it held. |
 
 ## The upgrade
@@ -48,7 +48,7 @@ The line was not kept, and the fifteen rounds that were played to catch it did n
 ## The soak
 
 An hour on 29e5303a, beside the tests, **failed**: one replica's median disk went from 10.5 to 11.8 MiB. Its peak was 12, as everybody's was, and the cause was not traced.
-Memory was level, so the leak of [4951](4951-spare-blocks-grew-with-every-cut.md) is gone. None of 36 million requests failed, and 2,300 comparisons of checkpoints agreed.
+Memory was level, so the leak of [4951](bugs/4951-spare-blocks-grew-with-every-cut.md) is gone. None of 36 million requests failed, and 2,300 comparisons of checkpoints agreed.
 
 ## Leads that nobody followed
 

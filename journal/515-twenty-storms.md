@@ -1,6 +1,6 @@
 # 515. Twenty storms
 
-The promise is that service is normal within 2 s of a storm's cause, for stock clients that name no deadline, at up to 80% of the capacity. The fault suite allows ten seconds, and plays one kind of caller. So [`make storms`](../test/storms/main.go) now plays twenty storms against real processes. It found the bugs of entries [510](510-callers-that-dial-again.md), [511](511-grpc-calls-served-after-their-resets.md), [513](513-a-line-that-went-round-among-the-writers.md) and [514](514-a-verdict-that-came-late-and-renewed-itself.md), and showed that of [512](512-gateways-that-begin-with-a-backlog.md).
+The promise is that service is normal within 2 s of a storm's cause, for stock clients that name no deadline, at up to 80% of the capacity. The fault suite allows ten seconds, and plays one kind of caller. So [`make storms`](../test/storms/main.go) now plays twenty storms against real processes. It found the bugs of entries [510](bugs/510-callers-that-dial-again.md), [511](bugs/511-grpc-calls-served-after-their-resets.md), [513](bugs/513-a-line-that-went-round-among-the-writers.md) and [514](bugs/514-a-verdict-that-came-late-and-renewed-itself.md), and showed that of [512](bugs/512-gateways-that-begin-with-a-backlog.md).
 
 | callers | connections | give up after | and then |
 |---|---|---|---|
@@ -27,11 +27,11 @@ Eight storms were then played at fixed rates, each with and without the second c
 ## The cost
 
 The storms changed nothing in the store, and each mend's entry has its own cost. [Entry 740](740-what-the-later-mends-cost.md) measured them together with others: p99 rose by about a tenth, and the peak fell by 6%.
-Playing all twenty takes about ten minutes of a calm machine with 20 cores, so CI does not. [Entry 881](881-http-callers-were-kept-short-of-connections.md) follows up the suspicion below.
+Playing all twenty takes about ten minutes of a calm machine with 20 cores, so CI does not. [Entry 881](bugs/881-http-callers-were-kept-short-of-connections.md) follows up the suspicion below.
 
 ## For whoever goes on
 
-Entries [720](720-a-slight-overload-was-taken-for-bunches.md), [721](721-a-busy-edge-let-few-connections-in.md) and [723](723-idle-http-connections-took-a-quarter-of-a-core.md) came after those runs, and the twenty have not been played since. Two were, on four cores of a busy host, with callers that were 50 to 330 ms late. `redis/edge1/stall` ended four times in four after entry 721, twice only at a lower load after a start that was not calm; before it, twice in three. `http/edge1/stall` lasted three times in three, at 4,000 to 4,500 a second.
+Entries [720](bugs/720-a-slight-overload-was-taken-for-bunches.md), [721](bugs/721-a-busy-edge-let-few-connections-in.md) and [723](bugs/723-idle-http-connections-took-a-quarter-of-a-core.md) came after those runs, and the twenty have not been played since. Two were, on four cores of a busy host, with callers that were 50 to 330 ms late. `redis/edge1/stall` ended four times in four after entry 721, twice only at a lower load after a start that was not calm; before it, twice in three. `http/edge1/stall` lasted three times in three, at 4,000 to 4,500 a second.
 
 One of the HTTP storms was watched. The edge used 55% of its core before the stall, and never over 86% after it. The port's queue was short for about three seconds, in which the edge went from under 400 connections to 2,900. So **the edge had time to spare while calls were late**, and its callers were short of connections. That points at the short queue itself: the kernel ignores a dial for a second, its caller gives up after 100 ms, and the ignored dials come back together. This is one sample, with callers that were short of time themselves, and no proof. A door that widens as soon as the thread has time to spare is worth a try. The gateways' storms were not profiled.
 

@@ -1,7 +1,7 @@
 # 5150. A settle closes its name, or is refused
 
 **The problem.** A settle that finds no hold leaves a tombstone, so that its reserve cannot open if it turns up late. Where that had no room, 0.3 answered without one. The check from outside met this in its full share, in about one group of 3,000.
-Four mends had gone into that way round: [3011](3011-a-reserve-opened-after-its-settle.md), [4712](4712-a-reserve-behind-its-own-settle.md), [4801](4801-a-long-transactions-settles-close-their-names.md) and [4805](4805-a-reserve-was-granted-and-took-nothing.md). Bounded memory cannot note every name, so something must be refused.
+Four mends had gone into that way round: [3011](bugs/3011-a-reserve-opened-after-its-settle.md), [4712](bugs/4712-a-reserve-behind-its-own-settle.md), [4801](bugs/4801-a-long-transactions-settles-close-their-names.md) and [4805](bugs/4805-a-reserve-was-granted-and-took-nothing.md). Bounded memory cannot note every name, so something must be refused.
 
 | option | |
 |---|---|

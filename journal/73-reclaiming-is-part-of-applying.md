@@ -61,5 +61,5 @@ Two planted bugs at first survived it. A sweeper that is blind to holds on *ever
 
 ## What remains
 
-- A command that brings an ended record back to life adds nothing, so it drives nothing. A client that did so just as the sweeper passed, for every record, could keep more than 1/64. It would have to know where another replica's sweeper is. See [entry 556](556-records-dodged-the-sweeper.md).
+- A command that brings an ended record back to life adds nothing, so it drives nothing. A client that did so just as the sweeper passed, for every record, could keep more than 1/64. It would have to know where another replica's sweeper is. See [entry 556](bugs/556-records-dodged-the-sweeper.md).
 - The blocks that hold the deadlines of holds are freed only when empty, and which are empty differs between replicas. The footprint counts them, but nothing compacts them.

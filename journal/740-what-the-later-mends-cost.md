@@ -31,7 +31,7 @@ Those runs have 64 connections. A few seconds after each peak, four generators o
 | 617bf51 | 14.9 | 50 | 0 | 15.7 | 0 |
 | 1ee7bf4 | 23.6 | 113 | **18%** | 16.4 | 4 |
 
-**So the mends refuse much of a load that was answered before, which [entry 800](800-a-sudden-load-kept-being-refused.md) traces and partly mends.** Both builds are near this machine's limit there, and the generators themselves were 7 to 9 ms late.
+**So the mends refuse much of a load that was answered before, which [entry 800](bugs/800-a-sudden-load-kept-being-refused.md) traces and partly mends.** Both builds are near this machine's limit there, and the generators themselves were 7 to 9 ms late.
 
 A search for the cause was spoiled by the host. These are its runs, of ten seconds on 4 million keys, with no peak before them:
 

@@ -14,9 +14,9 @@ that run would see exactly the same in another run, in which any answer undoes a
 | Five, of which A and B are known to have old disks, and C has rebooted | So has C, but nobody who runs remembers better. |
 | C had started without its volume, and has it again with no reboot | **There is none.** Its marker shows that the disk is current. |
 
-**The last now serves.** It waited only so that `vouch` could accept a copy, which [it no longer does](841-a-copy-was-vouched-for-beside-new-machines.md). `sim.TestABareMajorityServesOnceAVolumeIsMounted` shows it.
+**The last now serves.** It waited only so that `vouch` could accept a copy, which [it no longer does](bugs/841-a-copy-was-vouched-for-beside-new-machines.md). `sim.TestABareMajorityServesOnceAVolumeIsMounted` shows it.
 
-The first five other runs have at most two bad disks. The next two have three, so they lie outside what is promised for a minority, and one could choose to serve. That [was tried](600-empty-folders-let-an-old-disk-serve.md),
+The first five other runs have at most two bad disks. The next two have three, so they lie outside what is promised for a minority, and one could choose to serve. That [was tried](bugs/600-empty-folders-let-an-old-disk-serve.md),
 and undid a command. A replica with an old disk must not vote, whatever else is wrong, and one mistake can cause all three faults: a wrong table of mounts, or a restore of every volume. So these wait too, for one `vouch`.
 
 C could spare D and E the second and third waits, by promising never to serve without one of them. But then A, B and C would have to wait if D and E failed, with no reboot at all. That only moves the wait to a majority that answers today.

@@ -92,13 +92,13 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 	// stored. There is no gain to measure; journal/24 says what the digest covers.
 	flags.BoolVar(&verify, "verify", false, "only verify FILE, which exists already")
 	// This gets a state out of one folder. It is off because that may lack acknowledged commands; turn it on only when the
-	// majority is lost. The gain was not measured (journal/272).
+	// majority is lost. The gain was not measured (journal/bugs/272).
 	flags.StringVar(&salvage.Dir, "salvage", "", "when the majority is lost: save the newest state in this stopped replica's `folder`")
 	// This gets something out of a folder whose log is damaged. It is off because acknowledged commands are then missing; turn it on
-	// when no other folder is better. There is no gain to measure; journal/3504 has the reasons.
+	// when no other folder is better. There is no gain to measure; journal/bugs/3504 has the reasons.
 	flags.BoolVar(&salvage.Partial, "partial", false, "with --salvage, do without the commands from any damage in the log on")
 	// This gets a cluster past a command at which all its replicas halt. It is off because that command is then lost; turn it on with
-	// the place that status names. There is no gain to measure; journal/3237 has the reasons.
+	// the place that status names. There is no gain to measure; journal/bugs/3237 has the reasons.
 	flags.StringSliceVar(&salvage.Skip, "skip", nil, "with --salvage, leave out the steps at these `places`, at which replicas halt")
 	// This lets one group be saved, as for a resize. It is off so that a schedule from before a split does not go on with a part
 	// of the keys. There is no gain to measure; journal/1990 has the reasons.

@@ -37,7 +37,7 @@ when one fails, without charging twice.`,
 	flags.StringSliceVar(&own.Replicas, "replicas", nil, "the replicas' --listen `addresses`, with a slash between groups")
 	// A name lets the edge start while most of its addresses are down, and keeps it from any other cluster. It is off because
 	// a restore changes the name; turn it on if the edge has only two addresses, or they may lead elsewhere. The gain was not
-	// measured (journal/141).
+	// measured (journal/bugs/141).
 	flags.StringVar(&own.Cluster, "cluster", "", "use only the cluster or store of this `name`, and start with any one address that leads to it (default: the one that most lead to)")
 	flags.StringVar(&own.User, "user", "", "the `name` under which the edge connects to the replicas")
 	flags.StringVar(&own.SecretFile, "secret-file", "", "`file` with that user's secret")

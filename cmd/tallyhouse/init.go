@@ -52,7 +52,7 @@ cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 	group.declare(cmd)
 	// This lets init run before every start of a pod that is being founded. It is off because a second init is usually a
 	// mistake that should be heard of; turn it on only in a step that may be repeated. The gain was not measured
-	// (journal/250).
+	// (journal/bugs/250).
 	cmd.Flags().BoolVar(&ifEmpty, "if-empty", false, "succeed, and change nothing, if the folder is in use")
 	return cmd
 }

@@ -48,7 +48,7 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet, leastThreads int) {
 	flags.StringVar(&c.Certs.CA, "tls-ca", "", "`file` of the authority that signed the replicas' certificates")
 	// This spares the certificates and the users file. It is off because anybody who reaches a port can then spend or delete
 	// everything; turn it on only in a closed test network. It saves the 8% or less that TLS and users cost (journal/64);
-	// journal/156 has the check that it lifts.
+	// journal/bugs/156 has the check that it lifts.
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback even without credentials")
 
 	flags.IntVar(&c.Limits.MaxConnections, "max-connections", 0,

@@ -47,7 +47,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 	rewind.declare(cmd)
 	cmd.Flags().StringSliceVar(&beside, "beside", nil, "as for restore, if the followers have missed a split or a change of a plan: new backup `files` of running groups")
 	// This promotes a follower whose folder is damaged. It is off because that may be the only copy of what lies beyond the damage;
-	// turn it on once the folder has been copied, or given up. There is no gain to measure; journal/4002 has the reasons.
+	// turn it on once the folder has been copied, or given up. There is no gain to measure; journal/bugs/4002 has the reasons.
 	cmd.Flags().BoolVar(&partial, "partial", false, "give up whatever lies beyond any damage in this follower's folder")
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")

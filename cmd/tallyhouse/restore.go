@@ -62,7 +62,7 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 	cmd.Flags().BoolVar(&alone, "alone", false, "restore one group of a store from its own file, without the other groups' files")
 	cmd.Flags().StringSliceVar(&beside, "beside", nil, "new backup `files` of running groups: all that were split from this one after FILE was taken, or else any one; the same on every replica")
 	// This lets a group be restored with no look at the others. It is off because a group that runs on may have this one's slots or
-	// newer plans; turn it on for a drill, or when every group goes back. There is no gain to measure; journal/3700 has the reasons.
+	// newer plans; turn it on for a drill, or when every group goes back. There is no gain to measure; journal/bugs/3700 has the reasons.
 	cmd.Flags().BoolVar(&whole, "whole-store", false, "your word that every group of this store is being restored, and none runs on")
 	rewind.declare(cmd)
 	// This lets the release before run the new cluster. It is off because commands then keep that release's meanings; turn it on
@@ -81,7 +81,7 @@ type rewindFlag struct {
 
 func (r *rewindFlag) declare(cmd *cobra.Command) {
 	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
-	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
+	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/bugs/470).
 	cmd.Flags().DurationVar(&r.by, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")
 	// This lets a rewind go back further than some books reach. It is off because those keys can then get an allowance
 	// twice; turn it on once you have kept the list of them. There is no gain to measure; journal/bugs/5102 has the reasons.

@@ -32,7 +32,7 @@ func main() {
 	// outside" runs both. The gain was not measured (journal/430).
 	flag.BoolVar(&r.cluster.Secure, "secure", false, "with users, tenants and TLS")
 	// This checks the promises on groups. It is off because it plays none of the episodes; "make outside" runs both.
-	// There is no gain to measure (journal/3710).
+	// There is no gain to measure (journal/bugs/3710).
 	flag.BoolVar(&r.withGroups, "groups", false, "split the cluster twice, in place of the episodes")
 	flag.DurationVar(&r.cluster.Patience, "patience", 10*time.Second, "how long a process that must answer may go without")
 	flag.BoolVar(&r.load.Timed, "timed", true, "also judge when things happen, which needs about five calm cores")

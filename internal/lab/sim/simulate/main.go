@@ -40,7 +40,7 @@ func main() {
 	old := flag.Bool("old", false, "run plain seeds that all begin in an earlier format")
 	recovery := flag.Bool("recovery", false, "run the seeds in which a cluster of format 7 or 8 is recovered and activated")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
-	// after a change to what is hashed. The entry journal/491 has what it found.
+	// after a change to what is hashed. The entry journal/bugs/491 has what it found.
 	collide := flag.Bool("collide", false, "leave hashes only four bits; seeds that fill a store cannot run so")
 	flag.Parse()
 	if *collide {

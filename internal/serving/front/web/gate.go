@@ -135,7 +135,7 @@ func readGate(r *http.Request) (op command.Op, refusal int, err error) {
 		return op, 0, badRequest(`"op" must be take, window, slide or debit`)
 	}
 	// This spares Traefik a connection for each request. It is off because a request can then be charged twice when an
-	// edge dies; turn it on for limits where that does no harm. The gain was not measured (journal/3313).
+	// edge dies; turn it on for limits where that does no harm. The gain was not measured (journal/bugs/3313).
 	if keep := take("keep_alive", "false"); keep != "true" && keep != "false" {
 		return op, 0, badRequest(`"keep_alive" must be true or false`)
 	}

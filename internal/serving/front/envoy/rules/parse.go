@@ -181,7 +181,7 @@ func (p *parser) descriptor(n *yaml.Node, depth int) *node {
 	}
 	// Shadow mode counts and never refuses, and quota mode makes rules alternatives. Both are off because they admit what a
 	// plain rule would refuse. Turn the first on to try a new limit, and the second where any of several budgets may pay.
-	// There is no gain to measure (journal/51 and journal/168).
+	// There is no gain to measure (journal/51 and journal/bugs/168).
 	rule := &Rule{Shadow: m.flag("shadow_mode"), Quota: m.flag("quota_mode"), Metadata: metadata(m)}
 	if limit := m.get("rate_limit"); limit != nil {
 		p.rateLimit(rule, limit)
@@ -214,7 +214,7 @@ func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 	rule.Name = m.text("name")
 	rule.Replaces = replaces(m, rule.Name)
 	// This spares a rule its command. It is off because the rule then limits nobody; turn it on to exempt a value from a wider
-	// rule. The gain was not measured (journal/168).
+	// rule. The gain was not measured (journal/bugs/168).
 	if rule.Unlimited = m.flag("unlimited"); rule.Unlimited {
 		if Units[strings.ToUpper(m.text("unit"))] != 0 {
 			m.refuse("unit", "has no meaning in an unlimited rule")
