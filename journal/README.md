@@ -5,22 +5,35 @@ Why Tallyhouse is as it is: each decision with its options and numbers, the desi
 An entry tells what was true when it was written, and a later one may replace it. For what is true now, read
 [the documents](../docs/README.md). The code of the losing designs is in [experiments/](../experiments/README.md).
 
-## Twelve decisions that explain the design
+## Key decisions
 
-| | decision | entry |
-|---|---|---|
-| 1 | The number is the share of requests that miss 20 ms in the worst 10 seconds. | [1](01-main-job-and-target.md) |
-| 2 | Fast and classic ballots run at once, so a collision costs no recovery. | [2](02-overlapping-ballots.md) |
-| 3 | Commands are shaped so that they really commute. | [13](13-making-commands-commute.md) |
-| 4 | Edges batch for gateways, since packets are the first limit. | [3](03-edges.md) |
-| 5 | One thread carries a request, and another applies it. | [64](64-one-thread-for-the-request-path.md), [87](87-the-executor.md) |
-| 6 | A checkpoint saves changes, and waits for nobody. | [57](57-checkpoints-of-changes.md) |
-| 7 | A command is admitted by the most that it could add, and tenants' room is claimed in the log. | [52](52-admission-by-construction.md), [1320](1320-claims-on-a-share.md) |
-| 8 | The votes check a command's time. | [1300](1300-the-vote-is-the-question-for-the-time.md) |
-| 9 | After a reboot, no disk is trusted by itself. | [134](134-one-old-disk-undid-a-debit.md) |
-| 10 | Scripts run on one replica, and only their effects are agreed. | [90](90-where-scripts-run.md) |
-| 11 | Overload is judged by what is measured, with one rule everywhere. | [61](61-one-rule-for-overload.md), [75](75-overload-without-guessing.md) |
-| 12 | A new format comes into force at a barrier, so an upgrade needs no stop. | [106](106-upgrades-without-a-stop.md) |
+| question | chosen | what lost | entry |
+|---|---|---|---|
+| The number to improve | The share of requests that miss 20 ms in the worst 10 seconds. | p99 alone, which hides a total stall of almost 100 ms. | [1](01-main-job-and-target.md) |
+| Collisions | Fast and classic ballots overlap, so commands that commute go on. | The protocol as published, where one collision stops all; a coordinator in every quorum, which is one sequence again. | [2](02-overlapping-ballots.md), [27](27-ballots-compared.md) |
+| Commands that commute | No reply or digest keeps a trace of their order, or of when a replica swept. | The obvious code, such as removing a counter at zero, or an add that records its time. | [13](13-making-commands-commute.md) |
+| A command's time | The votes check its stamp, and a late batch runs at a later time. | Asking a majority for the time first: one more round trip, and no help for a batch that is held up afterwards. | [1300](1300-the-vote-is-the-question-for-the-time.md) |
+| A start after a reboot | A bare majority waits for the others, or for an operator. | Serving at once, which let one old disk undo a debit. | [134](134-one-old-disk-undid-a-debit.md) |
+| Changing the voters | One barrier ends an epoch, and the next begins from there. | Joint quorums, which add a second set to every fast quorum. | [1890](1890-changing-the-voters.md) |
+| Many gateways | Stateless edges batch for them, since packets are the first limit. | Direct connections alone: a bare echo had a p99 of about a second at 60,000 lone requests a second. | [3](03-edges.md) |
+| A request's path | One thread reads the sockets, runs the protocol and writes. | A debit that met 14 goroutines. It took twice the cores, though its peak was higher. | [64](64-one-thread-for-the-request-path.md) |
+| Applying commands | One executor, on a thread beside the protocol's. | Applying on the protocol's thread, which missed ten times as often; several executors, which lost to the cost of handing commands between cores. | [87](87-the-executor.md), [1831](1831-more-threads-for-the-executor.md) |
+| Overload | Each user is judged by its own share of the best recent rate, and a verdict lasts a second. | Seven triggers; then one forecast for the whole process, which a single reader could steer. | [61](61-one-rule-for-overload.md), [75](75-overload-without-guessing.md) |
+| Keys in memory | Slabs under an extendible index, with no pause that grows with the keys. | Go's map, which the collector scans; hashed pages, which waste room; a log, which needs compacting. | [10](10-the-table.md) |
+| The log | One sync for a group, with a page of parity to mend it. | Two syncs in a row; a second copy of each group, which the disk has no speed for. | [1681](1681-one-sync-for-a-group.md) |
+| Checkpoints | Only changes are saved, and merged into the base at one agreed cut. | Walking all keys, which ran 70 to 83% of the time with 20 million. | [57](57-checkpoints-of-changes.md) |
+| Catching up | One stream that a donor pushes. | One piece in each round trip, which never caught up from 40 ms away. | [71](71-catching-up-is-one-stream.md) |
+| Staying in bounds | A command counts at the most that it could add, from admission until it is applied. | Judging by what the proposer saw, which put 197 MiB on a disk bound of 16. | [52](52-admission-by-construction.md) |
+| A tenant's share | Each proposer claims a cap on what it has unsettled. | Estimates in a proposer's memory, which a restart lost; refusing in the state machine, which makes each tenant one hot key. | [1320](1320-claims-on-a-share.md) |
+| Scripts | One replica runs a script, and proposes what it did. | Running it on every replica: quicker for one caller, but long loops delayed everybody. | [90](90-where-scripts-run.md) |
+| Plans and allowances | A plan is an id that never ends, and its use is a record beside the key. | A file on each replica, which they reload at different moments; a key for each period, which a command cannot name. | [1930](1930-where-plans-and-books-live.md) |
+| A hold on an allowance | It is an advance, stored only in the hold's record. | Taking it from the counter, so that a balance meant two things. That lost money and made it. | [3030](3030-a-held-allowance-is-an-advance.md) |
+| A settle with no room | It closes its name, or is refused. | Answering without a tombstone, after four mends of that; a pool of tombstones, which one tenant could fill. | [5150](5150-a-settle-closes-its-name-or-is-refused.md) |
+| More than one cluster | Groups own hash slots, as part of their state. In a split, a command stays with the parent until that answers. | Slots in a flag, which replicas could differ on; sending it to the child at once, which charged twice in the model. | [1720](1720-fixed-groups.md), [1910](1910-the-split.md) |
+| Upgrades | An operator activates a format, and a barrier brings it into force. | Stopping all five; activating automatically, which closes the way back unattended. | [106](106-upgrades-without-a-stop.md) |
+| Old formats | Old data recovers in its own format, and clients are refused until a newer one is activated. | Serving on, with wrong answers that could not be mended; converting each folder alone, which loses acknowledged commands. | [5050](5050-no-service-in-old-formats.md) |
+| Replaying old logs | The prices of records are frozen literals, which the layout must fit. | Prices worked out from the layout, where one byte less refused an acknowledged add; a second engine for old logs. | [5400](5400-format-9-recorded-and-priced.md) |
+| Judging a history | The order of a counter's commands is read off its balances. | A general search, which did not finish in 30 seconds with 25 replies lost. | [22](22-judging-histories.md) |
 
 ## Adding an entry
 
