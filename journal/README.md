@@ -15,9 +15,9 @@ An entry tells what was true when it was written, and a later one may replace it
 | A command's time | The votes check its stamp, and a late batch runs at a later time. | Asking a majority for the time first: one more round trip, and no help for a batch that is held up afterwards. | [1300](1300-the-vote-is-the-question-for-the-time.md) |
 | A start after a reboot | A bare majority waits for the others, or for an operator. | Serving at once, which let one old disk undo a debit. | [134](134-one-old-disk-undid-a-debit.md) |
 | Changing the voters | One barrier ends an epoch, and the next begins from there. | Joint quorums, which add a second set to every fast quorum. | [1890](1890-changing-the-voters.md) |
-| Many gateways | Stateless edges batch for them, since packets are the first limit. | Direct connections alone: a bare echo had a p99 of about a second at 60,000 lone requests a second. | [3](03-edges.md) |
-| A request's path | One thread reads the sockets, runs the protocol and writes. | A debit that met 14 goroutines. It took twice the cores, though its peak was higher. | [64](64-one-thread-for-the-request-path.md) |
-| Applying commands | One executor, on a thread beside the protocol's. | Applying on the protocol's thread, which missed ten times as often; several executors, which lost to the cost of handing commands between cores. | [87](87-the-executor.md), [1831](1831-more-threads-for-the-executor.md) |
+| Many gateways | Stateless edges batch for them, since packets are the first limit. | Direct connections alone: on the machines measured, a bare echo had a p99 of about a second at 60,000 lone requests a second. | [3](03-edges.md) |
+| A request's path | One thread reads the sockets, runs the protocol and writes. | A debit that met 14 goroutines. That version took twice the cores, though its peak was higher. | [64](64-one-thread-for-the-request-path.md) |
+| Applying commands | One executor, on a thread beside the protocol's. | Applying on the protocol's thread, which missed ten times as often in one run; several executors, which lost to the cost of handing commands between cores. | [87](87-the-executor.md), [1831](1831-more-threads-for-the-executor.md) |
 | Overload | Each user is judged by its own share of the best recent rate, and a verdict lasts a second. | Seven triggers; then one forecast for the whole process, which a single reader could steer. | [61](61-one-rule-for-overload.md), [75](75-overload-without-guessing.md) |
 | Keys in memory | Slabs under an extendible index, with no pause that grows with the keys. | Go's map, which the collector scans; hashed pages, which waste room; a log, which needs compacting. | [10](10-the-table.md) |
 | The log | One sync for a group, with a page of parity to mend it. | Two syncs in a row; a second copy of each group, which the disk has no speed for. | [1681](1681-one-sync-for-a-group.md) |
