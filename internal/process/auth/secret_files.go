@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -30,8 +31,18 @@ func newSecretFiles(dir string, inForce map[string]fileVersion) *secretFiles {
 
 // fileVersion is what a file held when it was taken. The zero version is of no file.
 type fileVersion struct {
-	file    os.FileInfo
+	file    fileID
 	secrets []digest
+}
+
+// fileID has the time of a file's birth, since one that is removed and made again often gets the same inode.
+type fileID struct {
+	info os.FileInfo
+	born time.Time
+}
+
+func (f fileID) is(other fileID) bool {
+	return os.SameFile(f.info, other.info) && f.born.Equal(other.born)
 }
 
 // mayBeCutBy reports a text that ends within what may be a new secret. One that begins with a secret in force is no easier to guess than that.
@@ -53,7 +64,7 @@ func (s *secretFiles) read(path string) (secrets, warnings []string, err error) 
 	if err != nil {
 		return nil, nil, fmt.Errorf("secret file: %w", err)
 	}
-	if was := s.before[path]; os.SameFile(was.file, file) && was.mayBeCutBy(text) {
+	if was := s.before[path]; was.file.is(file) && was.mayBeCutBy(text) {
 		s.after[path] = was
 		return nil, nil, fmt.Errorf("%s %w", path, errUnfinished)
 	}
@@ -66,13 +77,13 @@ func (s *secretFiles) read(path string) (secrets, warnings []string, err error) 
 	return secrets, warnings, err
 }
 
-func readText(path string) ([]byte, os.FileInfo, error) {
+func readText(path string) ([]byte, fileID, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, fileID{}, err
 	}
 	defer file.Close()
 	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	info, statErr := file.Stat()
-	return text, info, errors.Join(err, statErr)
+	return text, fileID{info, birthOf(file)}, errors.Join(err, statErr)
 }
