@@ -63,6 +63,9 @@ func commitOf(m *Machine, c command.Command, insists command.Insistence) command
 	return commit
 }
 
+// hitOnAWindow uses the time, and begins no life that a late commit could move.
+var hitOnAWindow = command.Op{Kind: command.KindWindow, Key: []byte("k"), N: 1, Limit: 5, PeriodMs: 400}.Append(nil)
+
 func TestACommitThatUsedTheTimeFailsInALateBatch(t *testing.T) {
 	for _, c := range []struct {
 		stampMs, runsMs int64
@@ -70,7 +73,7 @@ func TestACommitThatUsedTheTimeFailsInALateBatch(t *testing.T) {
 		fails           bool
 	}{{0, 20, 0, false}, {0, 50, 0, true}, {0, 50, 1, false}, {0, 150, 1, true}, {150, 150, 1, false}} {
 		m := machineIn(format.Eight)
-		if got := applyLate(m, commitOf(m, setFor("k", 400), c.insists), c.stampMs, c.runsMs); got.NeedsRunner() != c.fails {
+		if got := applyLate(m, commitOf(m, hitOnAWindow, c.insists), c.stampMs, c.runsMs); got.NeedsRunner() != c.fails {
 			t.Errorf("%+v got %v", c, got)
 		}
 	}
@@ -88,7 +91,7 @@ func TestATimelessCommitSeesWhatHasEndedSinceItsDraftFromFormatEightOn(t *testin
 
 func TestACommitIsStaleAfterALeapOrALongWait(t *testing.T) {
 	m := machineIn(format.Eight)
-	timed, insisting, timeless := commitOf(m, setFor("k", 400), 0), commitOf(m, setFor("k", 400), 250), commitOf(m, parse("get k"), 0)
+	timed, insisting, timeless := commitOf(m, hitOnAWindow, 0), commitOf(m, hitOnAWindow, 250), commitOf(m, parse("get k"), 0)
 	for i, c := range []struct {
 		commit           command.Command
 		stampMs, leaptMs int64

@@ -41,5 +41,5 @@ func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.host
 func (h *runnerHost) Contests() eval.Contests { return h.executor.Summary().Contests }
 
 func (h *runnerHost) SharesGlance(a, b eval.Reads) bool {
-	return eval.SharesGlance(h.host.Ownership(), h.paxos.Format(), a, b)
+	return eval.SharesGlance(h.host.Ownership(), a, b)
 }

@@ -1,7 +1,6 @@
 package draft
 
 import (
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
@@ -29,7 +28,7 @@ func (l *draftLives) reset() {
 
 // EndOfLife is the expiry of a key that is to live so long. The caller may only put it, and not show it.
 func (d *Draft) EndOfLife(lifeMs int64) (unixMs int64) {
-	if d.M.Store.Format < format.Nine || lifeMs > command.MaxPeriodMs {
+	if lifeMs > command.MaxPeriodMs {
 		d.fixEnds()
 	}
 	d.lives.endMs = d.nowMs() + lifeMs
@@ -102,7 +101,7 @@ func (d *Draft) takesEffect(op *command.Op) bool {
 
 // onlyBeginsLife reports an op that does the same at any time, but for the end that it gives its key.
 func (d *Draft) onlyBeginsLife(op *command.Op) bool {
-	if d.M.Store.Format < format.Nine || !eval.BeginsLife(op) {
+	if !eval.BeginsLife(op) {
 		return false
 	}
 	switch old := d.peek(op.Key).ExpiresMs; {
@@ -125,7 +124,7 @@ func (d *Draft) withLife(put command.Op) command.Op {
 // livesOfCommit is for one that has writes, and has used the time.
 func (d *Draft) livesOfCommit() command.Lives {
 	switch {
-	case d.M.Store.Format < format.Nine || len(d.lives.begun) == 0 && !d.lives.begunRecord:
+	case len(d.lives.begun) == 0 && !d.lives.begunRecord:
 		return command.NoLives
 	case d.lives.fixed:
 		return command.FixedLives

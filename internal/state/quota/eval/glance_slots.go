@@ -9,12 +9,12 @@ import (
 // A glance serves many calls, each of which has a slot of its own. From format 9 on a group takes one for any keys that it owns.
 
 // SharesGlance reports whether a group would take one glance for two calls. One that is about to give slots away is not asked to.
-func SharesGlance(o *slot.Ownership, f format.Number, a, b Reads) bool {
+func SharesGlance(o *slot.Ownership, a, b Reads) bool {
 	if !o.HasSlots() {
 		return true
 	}
 	first, second := a.slot(o), b.slot(o)
-	return max(first, second) < slot.Count && (first == second || f >= format.Nine && o.Stage() != slot.StagePlanned && o.Owns(first) && o.Owns(second))
+	return max(first, second) < slot.Count && (first == second || o.Stage() != slot.StagePlanned && o.Owns(first) && o.Owns(second))
 }
 
 func (reads Reads) slot(o *slot.Ownership) slot.Slot {
@@ -27,7 +27,7 @@ func (reads Reads) slot(o *slot.Ownership) slot.Slot {
 	return found
 }
 
-// IsGlanceWithin reports one that a group takes, though its keys may be in several slots.
+// IsGlanceWithin reports one that a group takes, though its keys may be in several slots. The logs of format 8 are replayed without that.
 func IsGlanceWithin(o *slot.Ownership, f format.Number, cmd command.Command) bool {
 	if f < format.Nine || !cmd.IsCommit() {
 		return false
