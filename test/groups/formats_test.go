@@ -55,11 +55,15 @@ func TestAStandbyThatHasMissedAnActivationIsPromotedBesideAnotherGroup(t *testin
 	promoted.await("TH.SPEND {b}plan 0 PLAN pro", "[1 5 ")
 }
 
+func previousRelease(t *testing.T) (binary string) {
+	return localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse")
+}
+
 // splitInFormat8 has the previous release leave a split unfinished in that format, with {a} in the child. Both then run this release.
 func splitInFormat8(t *testing.T) (c *local.Cluster, parent, child *local.Process) {
 	longtest.Mark(t)
 	t.Parallel()
-	previous := localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse")
+	previous := previousRelease(t)
 	config := oneCluster(1)
 	config.Binary = previous
 	c = localtest.New(t, config)
@@ -92,13 +96,48 @@ func TestASplitOfFormat8IsFinishedBeforeTheActivation(t *testing.T) {
 	connect(t, child).await("GET {a}", "70")
 }
 
+const oldChild = "this split began below format 9"
+
 // Such a child does not know that it is provisional, so it may serve elsewhere, restored from a backup.
 func TestAChildOfFormat8IsNotTakenForLost(t *testing.T) {
 	c, parent, child := splitInFormat8(t)
 	file := backUpAlone(t, parent)
 	child.Kill()
-	const refusal = "this split began below format 9"
-	tool(t, false, refusal, splitOf(c.Replicas, "--child-lost", "--wait", "1s")...)
+	tool(t, false, oldChild, splitOf(c.Replicas, "--child-lost", "--wait", "1s")...)
 	restoreFrom(t, parent, file, "--whole-store")
-	tool(t, false, refusal, splitOf(c.Replicas, "--child-lost", "--child-http", child.HTTP)...)
+	tool(t, false, oldChild, splitOf(c.Replicas, "--child-lost", "--child-http", child.HTTP)...)
+}
+
+// That release restores it into format 9, where it looks like a parent whose child is provisional.
+func TestAChildOfFormat8IsNotTakenForLostByAParentThatThePreviousReleaseRestored(t *testing.T) {
+	c, parent, child := splitInFormat8(t)
+	parentsFile, childsFile := backUpAlone(t, parent), backUpAlone(t, child)
+	child.Kill()
+	must(t, parent.Wipe())
+	must(t, exec.Command(previousRelease(t), restoreOf(parent, parentsFile, "--alone", "--whole-store")...).Run())
+	bringUp(t, parent)
+	moved := localtest.New(t, oneCluster(1)).Replicas[0]
+	restoreFrom(t, moved, childsFile, "--whole-store")
+	connect(t, moved).await("GET {a}", "70")
+
+	lost := splitOf(c.Replicas, "--child-lost", "--wait", "1s", "--child-http", child.HTTP)
+	tool(t, false, oldChild, lost...)
+	restoreFrom(t, parent, backUpAlone(t, parent), "--whole-store")
+	tool(t, false, oldChild, lost...)
+	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", moved.HTTP)...)
+}
+
+func TestALostChildOfFormat9IsReplacedAfterARestore(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.New(t, oneCluster(1))
+	parent := c.Replicas[0]
+	restoreFrom(t, parent, storedBackup(t, "format9"), "--keep-format")
+	child := addFollower(t, c, parent)
+	cede(t, c.Replicas, []*local.Process{child}, halfWithHolds...)
+	connect(t, child).await("SET {a} 70", "OK")
+	child.Kill()
+	restoreFrom(t, parent, backUpAlone(t, parent), "--whole-store")
+	tool(t, true, "is done", splitOf(c.Replicas, "--child-lost", "--to", addFollower(t, c, parent).Peer, "--child-http", child.HTTP)...)
+	expectToBeStopped(t, child)
 }

@@ -65,7 +65,7 @@ func (a *Amendment) Advance(n *Node) error {
 		return errStepProposed
 	case !n.local.Barriers.Orderly() || !n.local.Room.ForBatch():
 		return errors.New("this replica is not in touch with a working majority")
-	case n.paxos.Format() < format.Nine && a.ChildLost:
+	case a.ChildLost && n.Ownership().MayHaveOldChild(n.paxos.Format()):
 		return fmt.Errorf("%w; %w", slot.ErrOldChild, ErrNoStep)
 	case n.paxos.Format() < format.Nine && n.Ownership().Stage() != slot.StageCeded && a.Verb != slot.VerbUndo && a.Verb != slot.VerbConclude:
 		return fmt.Errorf("no split begins below format 9: finish the upgrade with 'tallyhouse activate'; %w", ErrNoStep)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 )
 
@@ -25,8 +26,16 @@ var ErrProvisional = errors.New("the split that made this group is unfinished: r
 var ErrUnfinished = errors.New("a split is unfinished, and 'tallyhouse split' must end it first")
 
 // ErrOldChild is why a child of version 0.2's format is never replaced. It may have moved, split or been restored, unknown to its parent.
-var ErrOldChild = errors.New("this split began below format 9, so nothing could stop the new group if it still ran: " +
+var ErrOldChild = errors.New("this split began below format 9, or a restore has hidden whether it did, so nothing might stop the new group if it still ran: " +
 	"start its replicas, and run this without --child-lost. If they are gone for good, erase their folders, and replace them with version 0.3")
+
+// MayHaveOldChild reports whether ErrOldChild is due from a parent in that format, which stays while it keeps a child's keys.
+// A restore gives it a newer one. One into format 10 records no Former child if that may be old. Version 0.3 records
+// any, so a parent that was restored into format 9 cannot tell.
+func (o *Ownership) MayHaveOldChild(f format.Number) bool {
+	isRestored := o.Stage() == StageCeded && o.Leaving().Members == ""
+	return f < format.Nine || isRestored && (f < format.Ten || len(o.Former) == 0)
+}
 
 // WithChildAsFormer returns the Former children of a cluster, followed by the one that has its frozen slots now, if that is known.
 func (o *Ownership) WithChildAsFormer(cluster uint64) []Former {

@@ -111,7 +111,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
-	former := ownership.WithChildAsFormer(cover.Identity.Cluster)
+	former, mayBeOld := ownership.WithChildAsFormer(cover.Identity.Cluster), ownership.MayHaveOldChild(taken)
 	ownership = ownership.Restored()
 	if former != nil {
 		ownership.Former = former
@@ -131,7 +131,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		s.blocks, s.lastWrite = append(s.blocks, plans.blocks...), max(s.lastWrite, plans.lastWrite)
 		origin, summary.Group = slices.Concat(origin, []byte(ownership.Encode()), plans.hash(0)), replica.DescribeGroup(ownership)
 	}
-	if ownership != nil && taken < format.Nine {
+	if ownership != nil && mayBeOld && cover.Format >= format.Ten {
 		ownership.Former = nil // such a child may have gone anywhere, so its first addresses must not pass for a way to stop it
 	}
 	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Encode()

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
@@ -18,7 +17,8 @@ import (
 // whyNotLost looks for any sign of life of the child. A process that is paused answers nothing, but its port still takes connections.
 func (s *run) whyNotLost(ctx context.Context) error {
 	child, members := s.child()
-	if s.beganInOldFormat(ctx, members) {
+	report := s.parent.client.Gather(ctx, []string{s.parent.speaker}, 0)[0].Report
+	if report != nil && s.parent.ownership.MayHaveOldChild(report.Format) { // the voter that takes the step checks this too
 		return slot.ErrOldChild
 	}
 	if len(child.addrs) == 0 {
@@ -44,16 +44,6 @@ func (s *run) whyNotLost(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// beganInOldFormat goes by the parent's format, which stays while it keeps a child's keys. A restore
-// gives it a newer one, and shows an old one by recording no former child.
-func (s *run) beganInOldFormat(ctx context.Context, members roster.Roster) bool {
-	if members.Members == nil && len(s.parent.ownership.Former) == 0 {
-		return true
-	}
-	report := s.parent.client.Gather(ctx, []string{s.parent.speaker}, 0)[0].Report
-	return report != nil && report.Format < format.Nine
 }
 
 // unnamedFormer returns the addresses of the last former child that --child-http lacks.
