@@ -65,11 +65,11 @@ func (s *sum) shownCommand(backend submit.Backend) string {
 	return strings.Join(words, " ")
 }
 
-// quoted keeps a visitor's text one argument of redis-cli.
+// quoted keeps a visitor's text one argument of redis-cli, and keeps a shell from running it.
 func quoted(word []byte) string {
 	var escaped strings.Builder
 	for _, c := range word {
-		if c <= ' ' || c > '~' || strings.IndexByte(`"'\`, c) >= 0 {
+		if c <= ' ' || c > '~' || strings.IndexByte("\"'\\`$;&|<>()", c) >= 0 {
 			fmt.Fprintf(&escaped, `\x%02x`, c)
 		} else {
 			escaped.WriteByte(c)

@@ -112,3 +112,16 @@ func TestAReportThatIsLeftOutlastsARefusalOfItsReceiptsLife(t *testing.T) {
 		t.Errorf("%d were charged:\n%s", usedBy(next, "ann"), &next.log)
 	}
 }
+
+// An operator may paste the command into a shell, by mistake.
+func TestAVisitorsTextInALoggedCommandIsOneWordAndRunsNothing(t *testing.T) {
+	for key, want := range map[string]string{
+		"shop:tokens=red{shop}": `shop:tokens=red{shop}`,
+		"a b\n'\"\\":            `"a\x20b\x0a\x27\x22\x5c"`,
+		"$(a);`b`|c&<d>":        `"\x24\x28a\x29\x3b\x60b\x60\x7cc\x26\x3cd\x3e"`,
+	} {
+		if got := quoted([]byte(key)); got != want {
+			t.Errorf("%q is shown as %s, not as %s", key, got, want)
+		}
+	}
+}
