@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
@@ -94,6 +95,20 @@ func TestASplitOfFormat8IsFinishedBeforeTheActivation(t *testing.T) {
 	tool(t, true, "is done", splitOf(c.Replicas)...)
 	tool(t, true, "", "activate", "10", "--http", store)
 	connect(t, child).await("GET {a}", "70")
+}
+
+// The runbook asks for that, since an activation cannot be undone.
+func TestAStoreOfFormat8IsBackedUpBeforeTheActivation(t *testing.T) {
+	c, parent, child := splitInFormat8(t)
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	folder := filepath.Join(t.TempDir(), "backup")
+	save := []string{"backup", folder, "--http", parent.HTTP + "/" + child.HTTP}
+	tool(t, true, "in format 8, with slots 8192-16383", save...)
+	child.Kill()
+	tool(t, false, "", save...)
+	if keys := tool(t, true, "", "export", folder); !strings.Contains(keys, "\n{a},") {
+		t.Errorf("the backup lacks the child's key:\n%s", keys)
+	}
 }
 
 const oldChild = "this split began below format 9"

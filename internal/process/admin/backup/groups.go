@@ -32,7 +32,7 @@ func SaveAll(ctx context.Context, client status.Client, addrs []string, path str
 		summary, err := saveSeen(ctx, client, addrs, view, path, alone, Bar("saving"))
 		return []Part{{Path: path, Summary: summary}}, err
 	}
-	if view.Health == status.Unavailable {
+	if view.Health == status.Unavailable && !view.AwaitsActivation() {
 		return nil, fmt.Errorf("a backup needs every group of the store: %s", view.Summary)
 	}
 	if IsStream(path) {

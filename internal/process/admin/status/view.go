@@ -215,6 +215,9 @@ func (m Member) inOldFormat() bool { return m.Report != nil && m.Report.NotReady
 
 func (v View) inOldFormat() bool { return slices.ContainsFunc(v.Replicas, Member.inOldFormat) }
 
+// AwaitsActivation reports that the cluster, or some group of the store, is Unavailable only for its format. Its state can still be saved.
+func (v View) AwaitsActivation() bool { return slices.ContainsFunc(v.Clusters(), View.inOldFormat) }
+
 func judge(members []Member) (health, summary string) {
 	voting, stalled, waiting, size := 0, 0, 0, len(members)
 	for _, m := range members {
