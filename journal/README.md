@@ -357,4 +357,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 4980: [The last timings, and the checks on calm cores](4980-the-last-timings-and-the-checks-on-calm-cores.md)
 - 4990: [The last checks of 0.3](4990-the-last-checks-of-0.3.md)
 
+## Other decisions
+
+- 5350: [One queue for CI, with cores of its own for each job](5350-one-queue-for-ci.md)
+
 <!-- End of the generated part. -->
