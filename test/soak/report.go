@@ -22,8 +22,11 @@ type gauge struct {
 	bound *int
 }
 
+var disk = gauge{"disk MiB", func(s *sample) float64 { return s.DiskMiB }, diskMiB}
+
 var gauges = []gauge{
-	{"disk MiB", func(s *sample) float64 { return s.DiskMiB }, diskMiB},
+	disk,
+	{"other files MiB", func(s *sample) float64 { return s.OtherFilesMiB }, nil},
 	{"resident MiB", func(s *sample) float64 { return s.ResidentMiB }, memoryMiB},
 	{"open files", func(s *sample) float64 { return s.OpenFiles }, nil},
 	{"goroutines", func(s *sample) float64 { return s.Goroutines }, nil},
@@ -47,10 +50,14 @@ func report() error {
 	if err != nil {
 		return err
 	}
+	marks, err := os.ReadFile(inOut(marksFile))
+	if err != nil {
+		return err
+	}
 	printLevels(processes)
 	var verdicts []error
 	for _, p := range processes {
-		verdicts = append(verdicts, p.checkBounds(), p.checkLevel())
+		verdicts = append(verdicts, p.checkBounds(), p.checkLevel(p.mayRegrowTo(processes, string(marks))))
 	}
 	result, err := workload.LoadResult(inOut(resultFile))
 	if err == nil {
@@ -121,16 +128,30 @@ func (p series) secondAndLastQuarter(g gauge) (second, last float64) {
 }
 
 func (p series) checkBounds() error {
-	disk, memory := p.peak(func(s *sample) float64 { return s.DiskMiB }), p.peakResidentMiB()
-	if p.isReplica() && (disk > float64(*diskMiB) || memory > float64(*memoryMiB)) {
-		return fmt.Errorf("%s passed a bound: disk %.1f of %d MiB, memory %.1f of %d MiB", p.name(), disk, *diskMiB, memory, *memoryMiB)
+	files, memory := p.peak(disk.of), p.peakResidentMiB()
+	if p.isReplica() && (files > float64(*diskMiB) || memory > float64(*memoryMiB)) {
+		return fmt.Errorf("%s passed a bound: disk %.1f of %d MiB, memory %.1f of %d MiB", p.name(), files, *diskMiB, memory, *memoryMiB)
 	}
 	return nil
 }
 
-func (p series) checkLevel() (err error) {
+// mayRegrowTo is zero unless a replica has been wiped. Its state's file keeps the size of its busiest moment, such as a
+// catch-up, until the next wipe. So its folder may be small in one quarter and large in another, but no larger than some folder was in the first half.
+func (p series) mayRegrowTo(all []series, marks string) (diskMiB float64) {
+	if !strings.Contains(marks, " wipe: "+p.name()+"\n") {
+		return 0
+	}
+	for _, other := range all {
+		diskMiB = max(diskMiB, other[:len(other)/2].peak(disk.of))
+	}
+	return diskMiB
+}
+
+func (p series) checkLevel(regrownDiskMiB float64) (err error) {
 	for _, g := range gauges {
-		if second, last := p.secondAndLastQuarter(g); len(p) >= leastSamplesForLevel && last > second*levelWithin {
+		second, last := p.secondAndLastQuarter(g)
+		hasOnlyRegrown := g.name == disk.name && last <= regrownDiskMiB
+		if len(p) >= leastSamplesForLevel && last > second*levelWithin && !hasOnlyRegrown {
 			err = errors.Join(err, fmt.Errorf("%s: %s grew from %.1f to %.1f", p.name(), g.name, second, last))
 		}
 	}

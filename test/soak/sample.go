@@ -23,6 +23,8 @@ type sample struct {
 
 	// These come from the kernel.
 	DiskMiB, ResidentMiB, PeakResidentMiB, OpenFiles, MachineLoad float64
+	// OtherFilesMiB is a folder without its largest file, which has the saved state.
+	OtherFilesMiB float64
 	// These come from the process's metrics.
 	Goroutines, HeapGoalMiB, Keys, Fullness, CheckpointID, Checkpoints float64
 }
@@ -59,7 +61,7 @@ func measure(p *local.Process) sample {
 		time.Sleep(time.Second / looksAtDisk)
 		s.DiskMiB = max(s.DiskMiB, float64(p.DiskBytes())/mib)
 	}
-	s.UnixMs = time.Now().UnixMilli()
+	s.UnixMs, s.OtherFilesMiB = time.Now().UnixMilli(), float64(bytesBesideLargest(p.Dir))/mib
 
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
 	s.ResidentMiB, s.PeakResidentMiB = after(status, "\nVmRSS:")/1024, after(status, "\nVmHWM:")/1024
@@ -74,6 +76,17 @@ func measure(p *local.Process) sample {
 	s.Keys, s.Fullness = metric("tallyhouse_keys"), metric("tallyhouse_fullness_ratio")
 	s.CheckpointID, s.Checkpoints = metric("tallyhouse_checkpoint_id"), metric("tallyhouse_checkpoints_total")
 	return s
+}
+
+func bytesBesideLargest(dir string) int64 {
+	var total, largest int64
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if file, err := entry.Info(); err == nil {
+			total, largest = total+file.Size(), max(largest, file.Size())
+		}
+	}
+	return total - largest
 }
 
 func scrape(p *local.Process) []byte {
