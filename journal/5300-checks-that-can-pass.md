@@ -1,7 +1,6 @@
 # 5300: Checks that can pass, and that keep their alarms
 
 [4990](4990-the-last-checks-of-0.3.md) left three things. A line that states may differ had been lost. No round of `make outside` passed, half of them only because the search gave up. And the soak failed on the size of a folder.
-[5301](5301-rounds-of-the-check-from-outside-for-0.4.md) has the rounds that followed.
 
 ## Alarms
 
@@ -24,11 +23,12 @@ Three changes. **None can turn a wrong history into "held",** since that verdict
 
 | change | why | alone |
 |---|---|---|
-| After giving up, search again with no unknown write, then one, and so on. | A wrong guess at a lost write shows late. | 2 of 34,000 groups stayed undecided in three rounds. Both had few unknown writes, so the guess that those were the whole cause was wrong. |
-| Treat states as one if no remaining request can tell them apart. | Any of several racing tries may have made an id or a closed name, and each gives it another end. Those combinations multiplied. | Both were decided. The worst of a round's 424 slowest groups took 298,000 of the 300,000 steps, which is no margin. |
+| After giving up, search again with no unknown write, then one, and so on. | A wrong guess at a lost write shows late. | 4 of 46,500 groups stayed undecided in four rounds. The one that was read had five unknown writes, so those were not the whole cause. |
+| Treat states as one if no remaining request can tell them apart. | Any of several racing tries may have made an id or a closed name, and each gives it another end. Those combinations multiplied. | The two that were tried were decided. The worst of a round's 424 slowest groups took 298,000 of the 300,000 steps, which is no margin. |
 | Search hastily first: place at once a write that changes nothing just now. | Refusals and repeats were tried in every order. | The second and third worst fell from 156,000 and 118,000 steps to 63,000 and 40,000. The worst still took 297,000. |
 
 The tail is heavy: a tenfold limit leaves about a tenth as many groups. So a group that all four searches give up on gets thirty times the steps, unless the round has failed already. The short round in CI does not wait for that.
+With all of this, those four groups are held, and so is a fifth from a round under the race detector.
 
 A mistake in the second change could only give a false "broken". Each short cut has a test, and those of the first two were seen to fail without them.
 

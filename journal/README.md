@@ -359,6 +359,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 
 ## Other decisions
 
+- 5300: [Checks that can pass, and that keep their alarms](5300-checks-that-can-pass.md)
 - 5350: [One queue for CI, with cores of its own for each job](5350-one-queue-for-ci.md)
 
 <!-- End of the generated part. -->
