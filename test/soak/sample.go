@@ -63,10 +63,7 @@ func measure(p *local.Process) sample {
 	}
 	s.UnixMs, s.OtherFilesMiB = time.Now().UnixMilli(), float64(bytesBesideLargest(p.Dir))/mib
 
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
-	s.ResidentMiB, s.PeakResidentMiB = after(status, "\nVmRSS:")/1024, after(status, "\nVmHWM:")/1024
-	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.PID()))
-	s.OpenFiles = float64(len(files))
+	s.readProc(p)
 	load, _ := os.ReadFile("/proc/loadavg")
 	s.MachineLoad = after(load, "")
 
@@ -76,6 +73,17 @@ func measure(p *local.Process) sample {
 	s.Keys, s.Fullness = metric("tallyhouse_keys"), metric("tallyhouse_fullness_ratio")
 	s.CheckpointID, s.Checkpoints = metric("tallyhouse_checkpoint_id"), metric("tallyhouse_checkpoints_total")
 	return s
+}
+
+// readProc leaves a process out unless it has run throughout, since the kernel may give a dead one's id to any other.
+func (s *sample) readProc(p *local.Process) {
+	pid := p.PID()
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+	if p.Running() && p.PID() == pid {
+		s.ResidentMiB, s.PeakResidentMiB = after(status, "\nVmRSS:")/1024, after(status, "\nVmHWM:")/1024
+		s.OpenFiles = float64(len(files))
+	}
 }
 
 func bytesBesideLargest(dir string) int64 {
