@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -28,6 +29,9 @@ func (w *world) tryAbstentions() {
 
 func (w *world) abstainInTurn() {
 	clients := newClients(w)
+	if w.foundingFormat() < format.Supported.Served { // see RunRecovery
+		clients.command = w.timelessCommand
+	}
 	for range abstentionStrikes {
 		w.heal(w.machines)
 		w.requireAnswers(w.machines)

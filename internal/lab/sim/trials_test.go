@@ -33,6 +33,15 @@ func TestStrandedTriesChargeOnce(t *testing.T) {
 	wantTrialToPass(t, (*world).tryStranded, 160)
 }
 
+// Replicas abstain only in format 7, in which no plain seed begins. They still do while they recover its folders.
+func TestFalseAbstentionsInFormat7(t *testing.T) {
+	longtest.Mark(t)
+	wantTrialToPass(t, func(w *world) {
+		w.foundedIn, w.upgrade.rand = format.First, w.rand
+		w.tryAbstentions()
+	}, 100)
+}
+
 func TestAMinorityOfClocksCannotHurryTime(t *testing.T) {
 	longtest.Mark(t)
 	wantTrialToPass(t, (*world).tryWrongMinority, 40)
