@@ -38,12 +38,22 @@ func TestTheSettlesOfALongTransactionCloseTheirNames(t *testing.T) {
 }
 
 func TestALongTransactionThatVersion3LoggedWithoutRoomLeavesItsNamesOpen(t *testing.T) {
-	m := NewMachine(worldConfig)
-	m.SetFormat(format.Nine)
-	apply(m, parse("set k 64"), epoch)
-	apply(m, manySettlesOn("k", store.ManySettles+1), epoch)
-	if err := errUnlessReplyBegins(m, "reserve k h0 5 1000", epoch, "[1 59]"); err != nil {
-		t.Error(err)
+	for name, c := range map[string]struct {
+		transaction command.Command
+		want        string
+	}{
+		"128 settles": {manySettlesOn("k", store.ManySettles), "ERR"},
+		"129 settles": {manySettlesOn("k", store.ManySettles+1), "[1 59]"},
+		"many parts":  {parse("multi settle k h0 0" + strings.Repeat("; get k", 900)), "[1 59]"},
+		"many bytes":  {parse("multi settle k h0 0" + strings.Repeat("; settle k "+strings.Repeat("h", 300)+" 0", 120)), "[1 59]"},
+	} {
+		m := NewMachine(worldConfig)
+		m.SetFormat(format.Nine)
+		apply(m, parse("set k 64"), epoch)
+		apply(m, c.transaction, epoch)
+		if err := errUnlessReplyBegins(m, "reserve k h0 5 1000", epoch, c.want); err != nil {
+			t.Errorf("after %s, %v", name, err)
+		}
 	}
 }
 

@@ -23,6 +23,9 @@ func TestASettleIsRefusedRatherThanLeaveItsNameOpen(t *testing.T) {
 				if reply.Code() == command.CodeOOM {
 					break
 				}
+				if i > 1e5 || !l.m.Footprint().Within(l.m.store.Config.Bounds()) || l == inShare && l.usedBytes(0) > claim.Ceiling(testShareBytes) {
+					t.Fatalf("format %d, in %s: %d settles are still admitted, and take %v", f, where, i, l.m.Footprint())
+				}
 				if err := errUnlessReplyBegins(l.m, fmt.Sprint("reserve a:k h", i, " 5 1000"), l.now, "ERR"); err != nil {
 					t.Fatalf("format %d, in %s: after a settle that got %v, %v", f, where, reply, err)
 				}
