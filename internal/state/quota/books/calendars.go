@@ -49,6 +49,12 @@ func (b *Books) Follow(calendar *command.Calendar, nowMs int64) (turned bool, er
 	return true, nil
 }
 
+// Stay is Follow for a calendar with periods of the present length, which is never refused.
+func (b *Books) Stay(nowMs int64) (turned bool) {
+	turned, _ = b.Follow(&command.Calendar{Unit: command.Fixed, LengthMs: b.LongestMs}, nowMs)
+	return turned
+}
+
 // turn opens the period that has a time, after one of about its length.
 func (b *Books) turn(calendar *command.Calendar, nowMs int64) {
 	var carried int64
@@ -134,5 +140,17 @@ func (b *Books) begin(start, end int64) {
 	for i := range b.aside {
 		b.aside[i].add(b.Open)
 	}
+	earlier := slices.Collect(b.Periods)
 	b.closeOpen(Period{Start: start, End: end})
+	b.keepLong(earlier[min(len(earlier), KeptPeriods):])
+}
+
+// keepLong puts back those of the periods just forgotten that ended less than twice their length ago, as far as there is room.
+// Otherwise three hours under an hourly plan would take a month's row away before it was invoiced.
+func (b *Books) keepLong(forgotten []Period) {
+	for _, p := range forgotten {
+		if closed := p.append(b.closed); b.Open.Start < p.End+2*(p.End-p.Start) && len(closed) <= KeptPeriods*maxPeriodBytes {
+			b.closed = closed
+		}
+	}
 }

@@ -22,6 +22,11 @@ func (e *Entry) MayLackPeriodAfter(at command.Time) (key []byte) {
 	var b books.Books
 	b.Decode(e.Remembered().Contents(command.TypeBooks))
 	periods := slices.Collect(b.Periods)
+	for i := 1 + books.KeptPeriods; i < len(periods); i++ {
+		if periods[i].End < periods[i-1].Start { // it may have outlasted the periods that followed it
+			periods = periods[:i]
+		}
+	}
 	if len(periods) <= books.KeptPeriods || slices.ContainsFunc(periods, func(p books.Period) bool { return command.Time(0).PlusMs(p.Start) <= at }) {
 		return nil
 	}

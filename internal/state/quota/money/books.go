@@ -52,6 +52,10 @@ func (a *account) load(ks *store.Store, op *command.Op, c *record.Cell, p *comma
 	} else {
 		a.turned, err = a.Follow(&p.Calendar, c.NowMs())
 	}
+	if err != nil && op.Flags.Any(command.FlagActual|command.FlagForce) { // the call has run, and a refusal would make it free
+		a.Decode(held.Contents(command.TypeBooks))
+		a.turned, err = a.Stay(c.NowMs()), nil
+	}
 	a.allowance, a.drawnBefore, a.alerts = p.Allowance, a.Drawn(), append(a.alerts[:0], p.Alerts...)
 	a.alerted = 100 - a.Unalerted
 	a.wasLowered = !ks.Rules.AlertsOnlyOnCrossing && !a.turned && a.LongestMs == longestMs && a.percentGone() > a.alerted
