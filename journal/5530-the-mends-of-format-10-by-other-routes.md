@@ -20,6 +20,8 @@ That is a calendar of like length, so it gains no allowance. It can put off the 
 **Replicas of 0.3 and 0.4 differ when a hold on a key of 505 to 512 bytes lapses.** [Entry 5000](5000-a-hold-finds-its-counter-without-books.md) foresaw it, and the changelog did not tell. A random load with such keys met it at its first checkpoint in each of four runs.
 With no lapses, with keys of up to 504 bytes, or with 0.4 alone, it did not. We found no mend: to report as 0.3 does takes a name that lives only in memory, and restarted replicas of 0.4 would then differ. It is a known issue.
 
+**One hold on a key of over 504 bytes made every `TH.PURGE BOOKS` of its prefix fail,** in 0.3 too. Its empty books were listed, and no command may name them. The purge now passes over them.
+
 **Two changes had no line in the changelog.** A budget that renews by `SET .. NX EX` never renews once a close with `SPEND` has overdrawn it. And a key that was last charged in format 9 gets no alerts from a smaller allowance.
 
 ## What held

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,4 +121,16 @@ func TestAQueuedScriptLosesAPlanThatIsRevokedBeforeExec(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.play("EXEC → [-NOPERM…under the plan 'p'…")
+}
+
+// The hold gives that key empty books, which only keep its name.
+func TestAHoldOnAKeyTooLongForAPlanStopsNoPurgeOfBooks(t *testing.T) {
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{})})
+	long := strings.Repeat("c", 505)
+	dial(t, addr).play(`
+		TH.PLAN SET pro ALLOWANCE 10 OVERDRAFT 9 → OK
+		TH.SPEND c:7 4 PLAN pro → [1 15 4 …
+		TH.HOLD x 9000 SPEND c:7 9 PLAN pro THEN ` + long + ` → [1 [1 …
+		TH.PURGE BOOKS c 0 → ["0" 1]
+		TH.PURGE BOOKS ` + long + ` 0 EXACT → -ERR a key with a plan has at most 504 bytes`)
 }

@@ -125,9 +125,13 @@ func purgeBooksOfKey(r *request, l command.Listing, options [][]byte) error {
 	} else if l.Cursor != 0 {
 		return errExactCursor
 	}
+	key := append(command.DatabasePrefix(r.database), l.Prefix...)
+	if len(key) > command.MaxAccountBytes {
+		return fmt.Errorf("ERR a key with a plan has at most %d bytes", command.MaxAccountBytes)
+	}
 	return r.aside(nil, r.server.planning, func() error {
 		r.auditAction("th.purge", fmt.Sprintf("books of '%s'", l.Prefix))
-		reply, err := runAlone(r, command.PurgeBooks(append(command.DatabasePrefix(r.database), l.Prefix...)))
+		reply, err := runAlone(r, command.PurgeBooks(key))
 		if err != nil {
 			return err
 		}
@@ -165,8 +169,8 @@ func purgePages(r *request, l command.Listing) error {
 
 // removeListed returns how many of the items were still there.
 func removeListed(r *request, l command.Listing, items [][]byte) (removed int64, err error) {
-	if l.Of == command.Books { // only those that TH.BOOKS shows
-		items = slices.DeleteFunc(items, func(item []byte) bool { return databaseOf(item) != r.database })
+	if l.Of == command.Books {
+		items = slices.DeleteFunc(items, func(item []byte) bool { return !mayHavePeriodsIn(r.database, item) })
 	}
 	left, err := removeEach(r, items, l.Removal)
 	if err == nil && len(left) > 0 && l.Of == command.Holds {
@@ -175,12 +179,12 @@ func removeListed(r *request, l command.Listing, items [][]byte) (removed int64,
 	return int64(len(items) - len(left)), err
 }
 
-// databaseOf is that of a listed item's key.
-func databaseOf(item command.Reply) int {
+// mayHavePeriodsIn reports whether TH.BOOKS could show a listed item. The books of a key that is too long for a plan only keep its name for a hold.
+func mayHavePeriodsIn(database int, item command.Reply) bool {
 	_, fields, _ := item.CutArray()
 	key, _, _ := fields.Next()
-	database, _ := command.SplitKey(key.Bytes)
-	return database
+	own, _ := command.SplitKey(key.Bytes)
+	return own == database && len(key.Bytes) <= command.MaxAccountBytes
 }
 
 // removeEach returns the items that their commands did not find.
