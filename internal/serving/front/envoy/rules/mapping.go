@@ -56,11 +56,29 @@ func (p *parser) mapping(n *yaml.Node, known ...string) mapping {
 			m.warn(name, "is blank, and is taken to be left out")
 		} else if form.InCurlyQuotes(m.get(name)) {
 			m.warn(name, form.CurlyQuotes)
-		} else if r, found := invisibleIn(resolve(m.get(name)).Value); found {
-			m.warn(name, "has the invisible character %U (%s), and matches only text that has it too", r, nameOf(r))
+		} else {
+			m.dropInvisible(name)
 		}
 	}
 	return m
+}
+
+// dropInvisible makes a field mean what its reader sees, since a rule that matches nothing lifts its limit.
+// Inside a text such a character may stand for a space, for nothing or for itself, so that is refused.
+func (m mapping) dropInvisible(name string) {
+	n := *resolve(m.get(name))
+	if n.Style&yaml.TaggedStyle != 0 {
+		return
+	}
+	seen := strings.TrimFunc(n.Value, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
+	if r, found := invisibleIn(cmp.Or(seen, n.Value)); found {
+		m.refuse(name, "has the invisible character %U (%s); if it is meant, write !!str before the text", r, nameOf(r))
+	} else if seen != n.Value {
+		r, _ := invisibleIn(n.Value)
+		m.warn(name, "has the invisible character %U (%s), which is left out; if it is meant, write !!str before the text", r, nameOf(r))
+		n.Value, n.Line = seen, m.lineOf(name)
+		m.fields[name] = n
+	}
 }
 
 // invisibleIn finds a character that a web page, a template or a YAML block has left in a text.

@@ -121,7 +121,6 @@ func TestWhatHasNoEffectOrIsGuessedGetsAWarning(t *testing.T) {
 		list + "- key: a\n  value: \u200b/login":    "4: value has the invisible character U+200B",
 		list + "- key: a\n  value: >\n    /login\n": "4: value has the invisible character U+000A (a line break",
 		list + "- key: a\n  value: '/login '":       "4: value has the invisible character U+0020",
-		list + "- key: us\u00ader":                  "3: key has the invisible character U+00AD",
 		"domain: d\u2060":                           "1: domain has the invisible character U+2060",
 
 		limit + "unit: day":                                  "5: requests_per_unit is missing",
