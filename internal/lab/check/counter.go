@@ -39,6 +39,7 @@ func (a *action) debit(e entry, now span) (entry, bool) {
 	}
 	charged := e.credit(-a.n)
 	if a.verb == verbReserve {
+		charged = charged.aboutToHold(now.plus(a.ms), now)
 		charged.holds = slices.Insert(slices.Clone(e.holds), at, hold{name: a.hold, amount: a.n, deadline: now.plus(a.ms)})
 	}
 	// Even in a refused TH.ALL, later checks of the key see this one's charge.
@@ -48,10 +49,10 @@ func (a *action) debit(e entry, now span) (entry, bool) {
 	return charged, a.reports(true, charged)
 }
 
-func (a *action) settle(e entry) (entry, bool) {
+func (a *action) settle(e entry, now span) (entry, bool) {
 	at, open := e.findHold(a.hold)
 	if open {
-		e = e.release(e.holds[at]).credit(-a.n)
+		e = e.release(e.holds[at]).credit(-a.n).keepingDebt(now)
 	}
 	return e, !open && a.reply.lost() || a.reports(open, e)
 }
@@ -82,11 +83,11 @@ func (a *action) set(e entry, now span) (entry, bool) {
 	}
 	next := entry{}.credit(a.n)
 	if !e.losesHoldsToASet() {
-		next.holds, next.borrowed = e.holds, e.borrowed
+		next.holds, next.borrowed, next.owes, next.longHold = e.holds, e.borrowed, e.owes, e.longHold
 	}
-	if a.has(flagExpires) {
+	if a.has(flagExpires) && !next.isInDebt() {
 		next.mortal, next.deadline = true, a.deadline(now)
-	} else if a.has(flagKeepTTL) && e.kind == counter {
+	} else if a.has(flagKeepTTL|flagExpires) && e.kind == counter {
 		next.mortal, next.deadline = e.mortal, e.deadline
 	}
 	return next, ok
@@ -99,7 +100,7 @@ func (a *action) expire(e entry, now span) (entry, bool) {
 	deadline := a.deadline(now)
 	may, mayNot := true, false
 	switch {
-	case a.has(flagNX) && e.mortal, a.has(flagXX|flagGT) && !e.mortal:
+	case e.isInDebt(), a.has(flagNX) && e.mortal, a.has(flagXX|flagGT) && !e.mortal:
 		may, mayNot = false, true
 	case a.has(flagGT):
 		may, mayNot = deadline.hi > e.deadline.lo, deadline.lo <= e.deadline.hi

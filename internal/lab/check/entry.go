@@ -84,6 +84,9 @@ type fields struct {
 	format8 bool
 	// borrowed means that such a hold has taken the counter below zero, and that it has had holds ever since.
 	borrowed bool
+	// owes means that the last SPEND which its balance paid for left it below zero.
+	// longHold means that a hold has been given over a day since it last had none.
+	owes, longHold bool
 	// lent is of books: what SPENDs that ended at their key took of a held allowance, and do not owe yet.
 	lent int64
 }

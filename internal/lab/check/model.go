@@ -256,7 +256,7 @@ func (a *action) apply(e entry, now span) (entry, bool) {
 	case verbDebit, verbReserve:
 		return a.debit(e, now)
 	case verbSettle:
-		return a.settle(e)
+		return a.settle(e, now)
 	case verbTake, verbThrottle:
 		return a.take(e, now)
 	case verbWindow:

@@ -179,17 +179,31 @@ func (sp *spend) repay(s state) {
 	}
 }
 
-// keepingDebt is for a key whose balance has just paid for a SPEND. If that is below zero, it loses
-// its expiry. If its open holds may yet make that good, it lasts for at least a day instead.
-func (e entry) keepingDebt(format8 bool, now span) entry {
-	const dayMs = 24 * 3600 * 1000
+const dayMs = 24 * 3600 * 1000
+
+func (e entry) isInDebt() bool { return e.owes && e.value.hi < 0 }
+
+// havingPaid is for a key whose balance has just paid for a SPEND.
+func (e entry) havingPaid(format8 bool, now span) entry {
+	e.owes = !format8 && e.value.hi < 0
+	return e.keepingDebt(now)
+}
+
+// keepingDebt takes the expiry off a key that is in debt. If holds of up to a day may yet make that good, it lasts for at least a day instead.
+func (e entry) keepingDebt(now span) entry {
 	switch {
-	case format8 || !e.mortal || e.value.hi >= 0:
-	case e.value.plus(e.held()).hi < 0:
+	case !e.mortal || !e.isInDebt():
+	case e.longHold || e.value.plus(e.held()).hi < 0:
 		e.mortal, e.deadline = false, span{}
 	default:
 		e.deadline = e.deadline.later(now.plus(dayMs))
 	}
+	return e
+}
+
+// aboutToHold comes before a hold on the key is opened or raised.
+func (e entry) aboutToHold(end, now span) entry {
+	e.longHold = e.longHold && len(e.holds) > 0 || end.lo-now.lo > dayMs+0.5
 	return e
 }
 
@@ -210,7 +224,7 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	s := slices.Clone(before)
 	for i, src := range sp.sources {
 		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), format8, now); due > 0 {
-			s[src.key] = s[src.key].credit(-due).keepingDebt(format8, now)
+			s[src.key] = s[src.key].credit(-due).havingPaid(format8, now)
 		}
 	}
 	return s, a.showsSpent(s, sp.grants(short), shares, format8, now)
@@ -267,7 +281,7 @@ func (c *clause) raiseSpend(first int, s state, at standing, end, now span) (dra
 		if n > 0 {
 			s[key] = s[key].credit(-n)
 		}
-		s[key] = s[key].holdingMore(hold{c.joint.holdName, n, end, true}, at.format8)
+		s[key] = s[key].holdingMore(hold{c.joint.holdName, n, end, true}, at.format8, now)
 	}
 	for i := 0; i < len(more) && a.spend.grants(short) && !a.has(flagUncharged); i++ {
 		src, own := &a.spend.sources[i], more[i]
@@ -312,8 +326,8 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		paid := min(ofBalances.amount-held, max(shares[i]-advanced[i], 0)) // by a balance that has gone
 		payable := min(s[src.key].value.plus(held).amount(), max(shares[i]-paid-advanced[i], 0))
 		due := paid + src.useAllowance(s, shares[i]-paid, payable, at.format8, now)
-		if s[src.key] = ofBalances.settleCounter(due, s[src.key], c.joint.holdName); due > 0 {
-			s[src.key] = s[src.key].keepingDebt(at.format8, now)
+		if s[src.key] = ofBalances.settleCounter(due, s[src.key], c.joint.holdName, now); due > 0 {
+			s[src.key] = s[src.key].havingPaid(at.format8, now)
 		}
 		unpaid -= shares[i]
 	}

@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,13 +61,17 @@ func TestADebtOutlivesTheExpiryOfItsKey(t *testing.T) {
 		lines []string
 		want  string
 	}{
-		"a close":            {[]string{"hold x 50 spend 60 k", "close x 30000 spend 500 k"}, `"-400"`},
-		"an overdraft":       {[]string{"spend 130 a=p k"}, `"-30"`},
-		"a forced charge":    {[]string{"spend 130 k force"}, `"-30"`},
-		"beside a hold":      {[]string{"hold x 5000 spend 40 k", "spend 80 k force", "close x 30000 spend 40 k"}, `"-20"`},
-		"a hold makes good":  {[]string{"hold x 5000 spend 40 k", "spend 80 k force", "close x 30000 spend 0 k"}, "nil"},
-		"no debt":            {[]string{"spend 100 k"}, "nil"},
-		"a counter of Redis": {[]string{"incrby k -130", "spend 0 k", "spend 1 k"}, "nil"},
+		"a close":                    {[]string{"hold x 50 spend 60 k", "close x 30000 spend 500 k"}, `"-400"`},
+		"an overdraft":               {[]string{"spend 130 a=p k"}, `"-30"`},
+		"a forced charge":            {[]string{"spend 130 k force"}, `"-30"`},
+		"beside a hold":              {[]string{"hold x 5000 spend 40 k", "spend 80 k force", "close x 30000 spend 40 k"}, `"-20"`},
+		"a hold makes good":          {[]string{"hold x 5000 spend 40 k", "spend 80 k force", "close x 30000 spend 0 k"}, "nil"},
+		"a settle beside it":         {[]string{"reserve k r 40 5000", "spend 80 k force", "settle k r 40"}, `"-20"`},
+		"a later expiry":             {[]string{"spend 130 k force", "add k 10", "expire k 100"}, `"-20"`},
+		"a paid debt":                {[]string{"spend 130 k force", "add k 100", "expire k 100"}, "nil"},
+		"a debt that is overwritten": {[]string{"spend 130 k force", "set k 5", "expire k 100"}, "nil"},
+		"no debt":                    {[]string{"spend 100 k"}, "nil"},
+		"a counter of Redis":         {[]string{"incrby k -130", "spend 0 k", "spend 1 k"}, "nil"},
 	} {
 		m := NewMachine(worldConfig)
 		for _, line := range []string{"plan set p 0 50 1000", "set k 100", "expire k 100"} {
@@ -77,6 +83,26 @@ func TestADebtOutlivesTheExpiryOfItsKey(t *testing.T) {
 		m.Barrier(at(later))
 		if got := ask(restore(t, worldConfig, stateOf(m)), "get k", at(later)).String(); got != c.want {
 			t.Errorf("%s: the balance is %s, and not %s", name, got, c.want)
+		}
+	}
+}
+
+func TestADebtOutlastsTheHoldsThatMightHaveCoveredIt(t *testing.T) {
+	const hourMs = money.DebtGraceMs / 24
+	for name, story := range map[string]map[int64]string{
+		"a long hold":   {0: "hold x 200000000 spend 40 k; spend 80 k force", 40: "close x 30000 spend 40 k"},
+		"a raised hold": {0: "hold x 80000000 spend 40 k; spend 80 k force", 20: "hold x 80000000 spend 40 k", 40: "close x 30000 spend 40 k"},
+	} {
+		m := NewMachine(worldConfig)
+		story[0] = "set k 100; expire k 100; " + story[0]
+		for _, hour := range slices.Sorted(maps.Keys(story)) {
+			for line := range strings.SplitSeq(story[hour], "; ") {
+				m = twinOf(t, m)
+				apply(m, parse(line), at(hour*hourMs))
+			}
+		}
+		if got := ask(m, "get k", at(200*hourMs)).String(); got != `"-20"` {
+			t.Errorf("after %s the balance is %s", name, got)
 		}
 	}
 }

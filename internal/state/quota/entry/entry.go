@@ -24,7 +24,8 @@ type Entry struct {
 	// Marked says that the key is watched, and has not changed since its Time.
 	Marked bool
 	// Borrowed says that one of a counter's holds has taken it below zero.
-	Borrowed bool
+	Borrowed  bool
+	DebtMarks record.DebtMarks
 	// Time is a key's last write. Unless the key is marked or opaque, it is zero if the agreed clock has passed that.
 	// A hold whose Deadline is not after its key's Time has already come back.
 	Time     command.Time
@@ -162,8 +163,8 @@ func AppendValue(v *record.Value, dst, key []byte, balance int128.Int) []byte {
 			dst = record.AppendUint56(dst, uint64(v.Turnover))
 		}
 	case record.KindCounter:
-		if v.ExpiresMs != 0 {
-			tag, dst = tag|record.TagExpires, record.Le.AppendUint64(dst, uint64(v.ExpiresMs))
+		if word := v.ExpiryWord(); word != 0 {
+			tag, dst = tag|record.TagExpires, record.Le.AppendUint64(dst, word)
 		}
 		if v.Holds.Generation != 0 {
 			tag, dst = tag|record.TagHolds, record.Le.AppendUint64(record.Le.AppendUint64(dst, v.Holds.Word()), uint64(v.Holds.Latest))
@@ -193,7 +194,7 @@ func appendOpaque(v *record.Value, dst, key []byte) []byte {
 
 // KeyValue is the reverse of appendKeyEntry, but for the holds' amounts.
 func (e *Entry) KeyValue() record.Value {
-	v := record.Value{Kind: e.Kind, Last: e.Time, Marked: e.Marked, Balance: e.Balance, ExpiresMs: e.ExpiresMs, Amount: e.Amount, Worth: e.Worth, Turnover: e.Turnover, Since: e.Since, Data: e.Data, Holds: record.HoldSet{Generation: e.Generation, Borrowed: e.Borrowed}}
+	v := record.Value{Kind: e.Kind, Last: e.Time, Marked: e.Marked, Balance: e.Balance, ExpiresMs: e.ExpiresMs, DebtMarks: e.DebtMarks, Amount: e.Amount, Worth: e.Worth, Turnover: e.Turnover, Since: e.Since, Data: e.Data, Holds: record.HoldSet{Generation: e.Generation, Borrowed: e.Borrowed}}
 	if e.Kind == record.KindNothing {
 		v.MarkEnds = e.Deadline
 	} else if e.Kind != record.KindCounter {
@@ -321,11 +322,11 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 		return tag&(record.TagWide|record.TagExpires|record.TagHolds) == 0 && e.Deadline > e.Time && e.Worth.Valid()
 	}
 	if tag&record.TagExpires != 0 {
-		e.ExpiresMs = int64(v.Uint64())
+		e.ExpiresMs, e.DebtMarks = record.SplitExpiryWord(v.Uint64())
 	}
 	if e.Kind.IsOpaque() {
 		e.Data = v.Take(uint64(len(v.Rest())))
-		return tag&(record.TagWide|record.TagHolds) == 0 && !e.Marked && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes &&
+		return tag&(record.TagWide|record.TagHolds) == 0 && !e.Marked && e.DebtMarks == (record.DebtMarks{}) && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes &&
 			(e.Kind != record.KindPaged || record.ValidHead(e.Data))
 	}
 	if tag&record.TagHolds != 0 {

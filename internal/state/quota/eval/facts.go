@@ -75,7 +75,7 @@ func (cm *Committer) SpellFacts(dst []byte, op *command.Op) []byte {
 		dst = spellNumbers(dst, advanced.Hi, int64(advanced.Lo), int64(c.Since), int64(c.Turnover)) // it has no eighth, unlike the next
 	}
 	low := int64(c.Balance.Lo)
-	dst = spellNumbers(dst, int64(c.Kind), low, c.Balance.Hi-low>>63, c.ExpiresMs, int64(c.Ends), c.Amount, int64(c.Worth), cm.holdsFact(&c))
+	dst = spellNumbers(dst, int64(c.Kind), low, c.Balance.Hi-low>>63, int64(c.ExpiryWord()), int64(c.Ends), c.Amount, int64(c.Worth), cm.holdsFact(&c))
 	if held := cm.store.Deadlines.Sum(c.Holds.Root).Sub(cm.store.Deadlines.SumUpTo(c.Holds.Root, c.Now)); held.Positive() && !cm.store.Rules.IgnoresOpenHolds {
 		// A SPEND tells a debt from what is only held, and a joint hold its own counter from a later one.
 		dst = spellNumbers(dst, held.Hi, int64(held.Lo), int64(c.Holds.Word()))
@@ -156,7 +156,7 @@ func (cm *Committer) appendFacts(dst []byte, v *record.Value) []byte {
 		contents = cm.store.Fingerprint(cm.txn.Contents(v))
 	}
 	dst = append(dst, byte(v.Kind))
-	for _, word := range [...]uint64{v.Balance.Lo, uint64(v.Balance.Hi), uint64(v.ExpiresMs), uint64(v.Ends), uint64(v.Amount), uint64(v.Worth), contents} {
+	for _, word := range [...]uint64{v.Balance.Lo, uint64(v.Balance.Hi), v.ExpiryWord(), uint64(v.Ends), uint64(v.Amount), uint64(v.Worth), contents} {
 		dst = record.Le.AppendUint64(dst, word)
 	}
 	return dst

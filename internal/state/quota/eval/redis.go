@@ -78,9 +78,9 @@ func (e *Evaluator) set(op *command.Op, c *record.Cell) {
 	}
 	e.txn.DropBorrowedHolds(c)
 	e.assign(c, op.N)
-	if op.TTLMs != 0 {
+	if op.TTLMs != 0 && !c.IsInDebt() { // INCREX is committed as a SET
 		e.expireAt(c, c.ExpiryOf(op))
-	} else if !op.Flags.Any(command.FlagKeepTTL) {
+	} else if op.TTLMs == 0 && !op.Flags.Any(command.FlagKeepTTL) {
 		c.ExpiresMs = 0
 	}
 }

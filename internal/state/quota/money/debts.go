@@ -2,30 +2,50 @@ package money
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
-// DebtGraceMs is for how long a key outlasts a shortfall that its open holds may yet make good. It must be the same on every replica.
+// No expiry ends a debt that a SPEND has made. The key is marked, takes no new expiry while it is below zero, and loses the
+// one that it has. But if its open holds may yet make the debt good, it is merely given time for them all to end.
+// Otherwise what they give back would turn a promotion into lasting credit.
+
+// DebtGraceMs is that time. It must be the same on every replica. A script's draft does not know when holds end, so it is fixed.
 const DebtGraceMs = 24 * books.HourMs
 
-// keepDebts sees that no debt ends with the expiry of its key. It follows a SPEND that has been charged or closed.
-//
-// A key that would owe something even if all its holds came back loses its expiry. One that owes only while they
-// are open is merely given time for them to end, or what they give back would turn a promotion into lasting credit.
+// keepDebts follows a SPEND that has been charged or closed.
 func (s *spending) keepDebts() {
 	if s.e.store.Rules.DebtsExpire {
 		return
 	}
 	for i := range s.all.ops {
-		c := s.cell(i)
-		if !s.all.ops[i].IsSource() || !s.sources[i].hasPaid || c.ExpiresMs == 0 || !c.Balance.Less(int128.Int{}) {
-			continue
-		}
-		c.Change()
-		if s.e.store.BalanceWithHolds(&c.Value).Less(int128.Int{}) {
-			c.ExpiresMs = 0
-		} else {
-			c.ExpiresMs = max(c.ExpiresMs, c.NowMs()+DebtGraceMs)
+		if c := s.cell(i); s.all.ops[i].IsSource() && s.sources[i].hasPaid && c.Exists() {
+			if owes := c.Balance.Less(int128.Int{}); owes || c.Owes {
+				c.Change()
+				c.Owes = owes
+				s.e.keepDebt(c)
+			}
 		}
 	}
+}
+
+// keepDebt follows a change to a counter, or to its holds.
+func (ck *Checker) keepDebt(c *record.Cell) {
+	switch {
+	case !c.IsInDebt() || c.ExpiresMs == 0:
+	case c.HadLongHold || ck.store.BalanceWithHolds(&c.Value).Less(int128.Int{}):
+		c.ExpiresMs = 0
+	default:
+		c.ExpiresMs = max(c.ExpiresMs, c.NowMs()+DebtGraceMs)
+	}
+}
+
+// addHold also notes a hold that the grace would not outlast.
+func (ck *Checker) addHold(c *record.Cell, names txn.OpenedHold, end command.Time, amount int64) record.Hold {
+	if !ck.store.Rules.DebtsExpire {
+		c.HadLongHold = c.HadLongHold && c.Holds.Root != 0 || end > c.Now.PlusMs(DebtGraceMs)
+	}
+	return ck.txn.AddHold(c, names, end, amount)
 }

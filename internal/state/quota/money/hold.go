@@ -33,7 +33,7 @@ func (ck *Checker) judgeRepeat(op *command.Op, held int64) meter.Verdict {
 
 // openHold remembers an amount that has just been debited.
 func (ck *Checker) openHold(op *command.Op, c *record.Cell) {
-	key, h := ck.store.HoldKeyOf(op), ck.txn.AddHold(c, txn.OpenedHold{Key: op.Key, Name: op.Hold}, c.Now.PlusMs(op.TTLMs), op.N)
+	key, h := ck.store.HoldKeyOf(op), ck.addHold(c, txn.OpenedHold{Key: op.Key, Name: op.Hold}, c.Now.PlusMs(op.TTLMs), op.N)
 	ck.store.WriteHold(key, h)
 	ck.store.NoteEnd(key.Position(), min(h.Deadline, c.Deadline()))
 }
@@ -55,6 +55,7 @@ func (ck *Checker) Settle(op *command.Op, c *record.Cell) {
 		c.Change()
 		c.Balance = balance
 		ck.store.Deadlines.Leave(&c.Holds, h)
+		ck.keepDebt(c)
 	} else if !h.IsClosed(ck.store.Clock) && !ck.txn.SparesTombstones && !ck.store.Rules.LeavesUnknownHoldsOpen {
 		ck.store.CloseHold(key, c.Now)
 	}

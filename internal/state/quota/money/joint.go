@@ -334,11 +334,12 @@ func (j *jointHold) raiseBudget(i int, end command.Time) {
 	if d.Held == 0 {
 		return
 	}
-	d.Generation = e.txn.AddHold(c, txn.OpenedHold{Key: op.Key, Name: j.record.Name, Joint: true}, end, d.Held).Generation
+	d.Generation = e.addHold(c, txn.OpenedHold{Key: op.Key, Name: j.record.Name, Joint: true}, end, d.Held).Generation
 	if old.Amount > 0 {
 		e.store.Deadlines.Leave(&c.Holds, old)
 	}
 	c.Holds.Borrowed = c.Holds.Borrowed || j.ofFormat8 && op.N > 0 && c.Balance.Less(int128.Int{})
+	e.keepDebt(c)
 }
 
 // close runs TH.CLOSE.
@@ -391,5 +392,6 @@ func (j *jointHold) closeBudget(i int) {
 	}
 	if h.Amount > 0 {
 		j.e.store.Deadlines.Leave(&c.Holds, h)
+		j.e.keepDebt(c)
 	}
 }

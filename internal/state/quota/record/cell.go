@@ -59,7 +59,7 @@ func (c *Cell) ExpiryOf(op *command.Op) int64 {
 
 func (c *Cell) SkipsExpire(op *command.Op) bool {
 	ms, expires := c.ExpiryOf(op), c.ExpiresMs != 0
-	return !c.Exists() ||
+	return !c.Exists() || c.IsInDebt() ||
 		op.Flags.Any(command.FlagNX) && expires ||
 		op.Flags.Any(command.FlagXX) && !expires ||
 		op.Flags.Any(command.FlagGT) && (!expires || ms <= c.ExpiresMs) ||

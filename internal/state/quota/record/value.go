@@ -36,6 +36,7 @@ type Value struct {
 	Balance   int128.Int
 	ExpiresMs int64 // the last millisecond of its life, as in Redis; zero for none
 	Holds     HoldSet
+	DebtMarks
 
 	// A bucket or window.
 	Ends   command.Time // when it is full again, or over
@@ -115,7 +116,7 @@ func Uint56(b []byte) uint64 {
 func (v *Value) packs() bool {
 	const spareBits = 64 - packedBalanceBits
 	balance := int64(v.Balance.Lo)
-	return v.ExpiresMs != 0 && uint64(v.ExpiresMs) < 1<<packedExpiryBits && v.Holds.Generation == 0 &&
+	return v.ExpiresMs != 0 && uint64(v.ExpiresMs) < 1<<packedExpiryBits && v.Holds.Generation == 0 && v.DebtMarks == (DebtMarks{}) &&
 		v.Kind == KindCounter && v.Balance.Fits() && balance<<spareBits>>spareBits == balance
 }
 
@@ -191,7 +192,7 @@ func (v *Value) layout() (tag byte, size int) {
 	if !v.Balance.Fits() {
 		tag, size = tag|TagWide, size+8
 	}
-	if v.ExpiresMs != 0 {
+	if v.ExpiryWord() != 0 {
 		tag, size = tag|TagExpires, size+8
 	}
 	if v.Holds.Generation != 0 {
@@ -242,7 +243,7 @@ func (v *Value) Encode(b []byte, tag byte) {
 		b = b[8:]
 	}
 	if tag&TagExpires != 0 {
-		Le.PutUint64(b, uint64(v.ExpiresMs))
+		Le.PutUint64(b, v.ExpiryWord())
 		b = b[8:]
 	}
 	if tag&TagHolds != 0 {
@@ -294,7 +295,8 @@ func (v *Value) Decode(b []byte) {
 		v.Balance.Hi, b = int64(Le.Uint64(b)), b[8:]
 	}
 	if tag&TagExpires != 0 {
-		v.ExpiresMs, b = int64(Le.Uint64(b)), b[8:]
+		v.ExpiresMs, v.DebtMarks = SplitExpiryWord(Le.Uint64(b))
+		b = b[8:]
 	}
 	if tag&TagHolds != 0 {
 		v.Holds = HoldSet{Root: NodeID(Le.Uint32(b[8:])), Soonest: command.Time(Le.Uint64(b[12:])), Latest: command.Time(Le.Uint64(b[20:]))}
