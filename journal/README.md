@@ -361,6 +361,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 
 - 5300: [Checks that can pass, and that keep their alarms](5300-checks-that-can-pass.md)
 - 5350: [One queue for CI, with cores of its own for each job](5350-one-queue-for-ci.md)
+- 5501: [A refund goes back by the books](5501-a-refund-goes-back-by-the-books.md)
 - 5530: [The mends of format 10, by other routes](5530-the-mends-of-format-10-by-other-routes.md)
 - 5550: [The operator's side of 0.4, tried by other routes](5550-the-operators-side-of-0.4-tried-by-other-routes.md)
 

@@ -692,5 +692,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 5203: [Refunds, waits and refusals through Envoy and the gate](5203-refunds-waits-and-refusals-through-envoy.md)
 - 5204: [Reports have sessions of their own](5204-reports-have-sessions-of-their-own.md)
 - 5250: [Another cluster's backups, secret files, and slips in files](5250-backups-secrets-and-slips.md)
+- 5500: [A debt could still end with its key](5500-a-debt-could-still-expire.md)
 
 <!-- End of the generated part. -->

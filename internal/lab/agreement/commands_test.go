@@ -51,7 +51,10 @@ func (w *world) opOf(kinds ...command.Kind) command.Command {
 }
 
 func (w *world) spendOn(keys ...[]byte) command.Command {
-	s := command.Spend{N: w.orHuge(w.Int64N(12)), Options: among(w, 0, 0, 0, command.FlagUpTo, command.FlagForce)}
+	return w.drawOn(command.Spend{N: w.orHuge(w.Int64N(12)), Options: among(w, 0, 0, 0, command.FlagUpTo, command.FlagForce)}, keys)
+}
+
+func (w *world) drawOn(s command.Spend, keys [][]byte) command.Command {
 	for _, key := range keys {
 		source := command.Source{Key: key}
 		if w.IntN(w.planless) == 0 {
@@ -124,6 +127,8 @@ func (w *world) bare() command.Command {
 			return w.plan()
 		case 1:
 			return command.Op{Kind: command.KindDel, Flags: command.FlagBooks, Key: w.key()}.Append(nil)
+		case 2, 3:
+			return w.drawOn(command.Spend{N: w.orHuge(1 + w.Int64N(12)), Options: command.FlagRefund}, w.someKeys(3))
 		}
 		return w.spendOn(w.someKeys(3)...)
 	case 5:

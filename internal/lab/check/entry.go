@@ -89,6 +89,8 @@ type fields struct {
 	owes, longHold bool
 	// lent is of books: what SPENDs that ended at their key took of a held allowance, and do not owe yet.
 	lent int64
+	// ofBalance and ofOthers are of books: what their key's balance has paid in the period, and what keys without a plan have.
+	ofBalance, ofOthers int64
 }
 
 type hold struct {

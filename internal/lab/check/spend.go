@@ -15,6 +15,7 @@ import (
 type spend struct {
 	n       int64
 	upTo    bool
+	refunds bool
 	sources []source
 	// words are all that follow SPEND.
 	words []string
@@ -44,6 +45,8 @@ func (p *parser) spend(r reply) (actions []action) {
 			sp.sources = append(sp.sources, source{key: p.key()})
 		case p.accept("UPTO"):
 			sp.upTo = true
+		case p.accept("REFUND"):
+			sp.refunds = sp.n > 0
 		default:
 			more = false
 		}
@@ -165,7 +168,7 @@ func (src *source) useAllowance(s state, cost, payable int64, format8 bool, now 
 	if covered > 0 {
 		old := s[src.books]
 		lent := old.lent + max(covered-src.unheldAllowance(s), 0)*bit(src.last && !format8)
-		s[src.books].fields = fields{kind: books, value: old.value.plus(covered), mortal: true, deadline: src.periodEnd(s, now), lent: lent}
+		s[src.books].fields = fields{kind: books, value: old.value.plus(covered), mortal: true, deadline: src.periodEnd(s, now), lent: lent, ofBalance: old.ofBalance, ofOthers: old.ofOthers}
 	}
 	return cost - covered
 }
@@ -214,6 +217,9 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	if a.has(flagFirstRoom) {
 		return before, shares != nil && a.reply.isInt(shares[0])
 	}
+	if shares != nil && sp.refunds {
+		return a.refund(before, now)
+	}
 	short := sp.divide(shares, nil)
 	if shares == nil {
 		return nil, false
@@ -225,6 +231,7 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	for i, src := range sp.sources {
 		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), format8, now); due > 0 {
 			s[src.key] = s[src.key].credit(-due).havingPaid(format8, now)
+			sp.book(s, i, due, now)
 		}
 	}
 	return s, a.showsSpent(s, sp.grants(short), shares, format8, now)
@@ -328,6 +335,7 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		due := paid + src.useAllowance(s, shares[i]-paid, payable, at.format8, now)
 		if s[src.key] = ofBalances.settleCounter(due, s[src.key], c.joint.holdName, now); due > 0 {
 			s[src.key] = s[src.key].havingPaid(at.format8, now)
+			a.spend.book(s, i, due, now)
 		}
 		unpaid -= shares[i]
 	}

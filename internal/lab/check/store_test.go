@@ -118,6 +118,12 @@ func TestModelAcceptsDebtsOnCreditsThatExpire(t *testing.T) {
 		"TH.PLAN SET P ALLOWANCE 2 OVERDRAFT 6 EVERY 200")
 }
 
+func TestModelAcceptsRefundsOfSpends(t *testing.T) {
+	wantAccepted(t, strings.Split(`SET W N PX T; TH.ADD W N; TH.ADD R N; GET W; GET R; TH.SPEND R N PLAN P THEN W; TH.SPEND W N THEN R PLAN P;
+		TH.CLOSE J SPEND R 12 PLAN P THEN W; TH.SPEND R N PLAN P THEN W REFUND; TH.SPEND W N THEN R PLAN P REFUND`, ";"),
+		"TH.PLAN SET P ALLOWANCE 5 OVERDRAFT 6 EVERY 200")
+}
+
 // The rules of format 8, in which a SET can drop holds, must excuse nothing in a later one.
 func TestASetThatDropsAHoldPassesOnlyInFormat8(t *testing.T) {
 	for _, format8 := range []bool{true, false} {

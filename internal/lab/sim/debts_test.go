@@ -15,7 +15,8 @@ func (w *world) tryDebts() {
 	trial.healAll()
 	trial.insist(trial.machines[0], func() spoken { return setPlan("credit", 5, 60, command.MaxPeriodMs) })
 	trial.meterInAStorm(func() spoken {
-		next := pick(trial.rand, typed("SET pack 10 PX 100"), typed("TH.SPEND acme 25 PLAN credit THEN pack"), typed("PEXPIRE pack 100"), typed("GET pack"), typed("PTTL pack"))
+		next := pick(trial.rand, typed("SET pack 10 PX 100"), typed("TH.SPEND acme 25 PLAN credit THEN pack"), typed("TH.SPEND acme 9 PLAN credit THEN pack REFUND"),
+			typed("PEXPIRE pack 100"), typed("GET pack"), typed("PTTL pack"))
 		switch {
 		case trial.chance(0.1):
 			return typed("TH.INSPECT acme")

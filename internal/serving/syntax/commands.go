@@ -51,7 +51,7 @@ func init() {
 		row("th.slide", 5, 0, (*Translator).slide, "key n limit period_ms", "Counts n against a sliding window."),
 		row("th.reserve", 5, 0, (*Translator).reserve, "key hold n ttl_ms", "Debits n, which comes back unless it is settled in time."),
 		row("th.settle", 4, 0, (*Translator).settle, "key hold actual", "Closes a hold and charges the actual amount."),
-		row("th.spend", -3, 0, (*Translator).spendAlone, "key n [PLAN plan] [THEN key [PLAN plan] ...] [UPTO]", "Draws n from allowances and credits, in order."),
+		row("th.spend", -3, 0, (*Translator).spendAlone, "key n [PLAN plan] [THEN key [PLAN plan] ...] [UPTO | REFUND]", "Draws n from allowances and credits, in order."),
 		row("th.all", -4, 0, (*Translator).all, "check [check ...]", "Charges every DEBIT, SPEND, TAKE, WINDOW, SLIDE and RESERVE check, or none."),
 		row("th.hold", -4, hasID, (*Translator).hold, "name ttl_ms check [check ...]", "Holds every DEBIT, SPEND, TAKE, WINDOW and SLIDE check or none; raises and extends an open hold."),
 		row("th.close", -3, hasID, (*Translator).close, "name [KEEP ms] check [check ...]", "Settles a hold of TH.HOLD at the real amounts, once."),

@@ -10,7 +10,11 @@ import (
 
 func (t *Translator) spendAlone() {
 	start := len(t.Out)
-	sources := t.spend(t.emit)
+	s := t.readSpend()
+	if s.Options == 0 && t.Word("REFUND") && s.N != 0 {
+		s.Options = command.FlagRefund
+	}
+	sources := t.emitSpend(s, t.emit)
 	if len(t.Args) > 0 {
 		t.Fail(fmt.Errorf("ERR expected PLAN, THEN or UPTO, not '%s'", Clip(t.Args[0])))
 	}
@@ -20,6 +24,10 @@ func (t *Translator) spendAlone() {
 
 // spend reads "key n [PLAN plan] [THEN key [PLAN plan] ...] [UPTO]", and emits an op for each key.
 func (t *Translator) spend(emit func(command.Op)) (sources int) {
+	return t.emitSpend(t.readSpend(), emit)
+}
+
+func (t *Translator) readSpend() command.Spend {
 	t.expect("key")
 	s := command.Spend{Sources: append(t.sources[:0], command.Source{Key: t.Bytes()}), N: t.NamedInt("n")}
 	for more := true; more; {
@@ -38,6 +46,10 @@ func (t *Translator) spend(emit func(command.Op)) (sources int) {
 			more = false
 		}
 	}
+	return s
+}
+
+func (t *Translator) emitSpend(s command.Spend, emit func(command.Op)) (sources int) {
 	for op := range s.Ops {
 		op.Key = t.inDatabase(op.Key)
 		emit(op)

@@ -33,7 +33,7 @@ type Source struct {
 type Spend struct {
 	N       int64
 	Sources []Source
-	// Options are FlagUpTo or FlagForce.
+	// Options are FlagUpTo, FlagForce, or in a command of its own FlagRefund.
 	Options Flags
 }
 
@@ -63,6 +63,16 @@ func (s Spend) Append(dst []byte) Command {
 // IsSource reports whether a check is one of the sources of a SPEND.
 func (op *Op) IsSource() bool { return op.Flags.Any(SourceFlags) }
 
+// RefundsSpend reports whether any of the parts is a source of a SPEND with FlagRefund.
+func (p Parts) RefundsSpend() bool {
+	for i := range p {
+		if op := &p[i].Op; op.Kind == KindDebit && op.Flags.Any(FlagRefund) && op.IsSource() {
+			return true
+		}
+	}
+	return false
+}
+
 // UsesBooks reports whether the op may read or change its key's books.
 func (op *Op) UsesBooks() bool {
 	return op.Flags.Any(FlagPlan) && op.Kind != KindPlan || op.Flags.Any(FlagBooks) && op.Kind == KindDel
@@ -83,7 +93,7 @@ type spendSpan struct{ start, end int }
 func (v *validator) source(op *Op, start int) error {
 	plan, calendar := op.PlanNames()
 	switch {
-	case op.Kind.IsLimit(), op.Flags.Any(FlagRefund), op.Flags.Any(FlagSpend) == op.Flags.Any(FlagThen), op.Flags.all(FlagUpTo | FlagForce):
+	case op.Kind.IsLimit(), op.Flags.Any(FlagRefund) && (op.N == 0 || op.Flags.Any(FlagUpTo|FlagHeld)), op.Flags.Any(FlagSpend) == op.Flags.Any(FlagThen), op.Flags.all(FlagUpTo | FlagForce):
 		return errMalformed
 	case !op.Flags.Any(FlagPlan):
 	case !validPlanName(plan) || calendar != nil && !validPlanName(calendar):
@@ -100,7 +110,7 @@ func (v *validator) source(op *Op, start int) error {
 	var earlier Op
 	for r, count := (Reader{data: v.data[v.spend.start:start]}), 2; !r.Done(); count++ {
 		switch r.Op(&earlier); {
-		case earlier.N != op.N || (earlier.Flags ^ op.Flags).Any(FlagUpTo|FlagForce):
+		case earlier.N != op.N || (earlier.Flags ^ op.Flags).Any(FlagUpTo|FlagForce|FlagRefund):
 			return errMalformed
 		case bytes.Equal(earlier.Key, op.Key):
 			return errSameSource
@@ -119,7 +129,7 @@ var (
 // sourceCheck is opCommand for a part of a KindSpend, or one of a KindAll that IsSource.
 func (v *validator) sourceCheck(op *Op, parent Kind, start int) error {
 	isSecondSpend := op.Flags.Any(FlagSpend) && v.spend.end == start
-	if op.Kind != KindDebit || parent == KindSpend && isSecondSpend {
+	if op.Kind != KindDebit || parent == KindSpend && isSecondSpend || parent != KindSpend && op.Flags.Any(FlagRefund) {
 		return errMalformed
 	}
 	plain := *op

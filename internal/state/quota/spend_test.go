@@ -22,7 +22,7 @@ func parseSpend(line string) command.Spend {
 	s := command.Spend{N: number(words[0])}
 	for _, word := range words[1:] {
 		key, plan, planned := strings.Cut(word, "=")
-		switch option := map[string]command.Flags{"upto": command.FlagUpTo, "force": command.FlagForce}[word]; {
+		switch option := map[string]command.Flags{"upto": command.FlagUpTo, "force": command.FlagForce, "refund": command.FlagRefund}[word]; {
 		case option != 0:
 			s.Options |= option
 		case planned:
@@ -81,12 +81,18 @@ func (w *world) underPlans() command.Command {
 		c.SetArrival(w.stamp() - 8*command.Millisecond)
 		return c
 	}
-	return w.spend(w.IntN(w.keys))
+	if first := w.IntN(w.keys); first > 0 || w.IntN(3) > 0 {
+		return w.spend(first)
+	}
+	return w.spendWith(0, command.Spend{N: 1 + w.Int64N(7), Options: command.FlagRefund})
 }
 
 // spend draws on the keys from the first-th on.
 func (w *world) spend(first int) command.Command {
-	s := command.Spend{N: w.Int64N(7), Options: pick(w, 0, 0, 0, command.FlagUpTo, command.FlagUpTo, command.FlagForce)}
+	return w.spendWith(first, command.Spend{N: w.Int64N(7), Options: pick(w, 0, 0, 0, command.FlagUpTo, command.FlagUpTo, command.FlagForce)})
+}
+
+func (w *world) spendWith(first int, s command.Spend) command.Command {
 	if w.IntN(30) == 0 {
 		s.N = math.MaxInt64
 	}

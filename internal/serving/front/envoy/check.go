@@ -207,7 +207,7 @@ func (c *check) op() command.Op {
 	switch {
 	case c.hits == 0 || c.looking: // a plain read, which commutes with other reads
 		op.N = 0
-	case c.refund && c.Sources != nil: // it has just one; see refundsToUnknownSource
+	case c.refund && len(c.Sources) == 1 && !hasPlan(c.Sources):
 		op.Flags, op.Key = command.FlagRefund, c.Sources[0].Key
 	case c.refund:
 		op.Flags = command.FlagRefund
@@ -269,6 +269,7 @@ func (c *check) readProbe(reply command.Reply) error {
 
 func (c *check) record(reply command.Reply) {
 	c.verdict, c.err = readVerdict(reply, c.Sources)
+	c.noteShortRefund(reply)
 	// An empty budget has room for a debit of nothing. But whoever looks is
 	// about to spend, and an account that never paid must not get a free call.
 	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= c.owed) && !(c.looking && c.verdict.Left < c.hits)

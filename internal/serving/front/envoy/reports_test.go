@@ -265,7 +265,7 @@ func TestAReportWhoseCostIsNoNumberCountsAsLost(t *testing.T) {
 }
 
 func TestARefundThatIsRefusedIsLoggedOnce(t *testing.T) {
-	f := start(t, metered+"  - {key: planned, rate_limit: {algorithm: budget, charge: always, plan: pro}}\n", Config{})
+	f := start(t, metered+"  - {key: planned, rate_limit: {algorithm: budget, charge: always, sources: [{name: a}, {name: b}]}}\n", Config{})
 	callAs(dial(t, f.listen(t), nil), "", "shop", "planned=ann refund", "planned=bob refund")
 	if log := f.log.String(); strings.Count(log, "takes no refund") != 1 || !strings.Contains(log, "rule=shop.planned") {
 		t.Errorf("the log is:\n%s", log)

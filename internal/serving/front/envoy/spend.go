@@ -1,6 +1,9 @@
 package envoy
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -9,7 +12,11 @@ import (
 // A budget with a plan or several sources is charged by a SPEND, which takes the place of its debit.
 
 func spendFor(debit command.Op, sources []command.Source) (s command.Spend, isSpend bool) {
-	return command.Spend{N: debit.N, Sources: sources, Options: debit.Flags}, sources != nil && !debit.Flags.Any(command.FlagRefund)
+	return command.Spend{N: debit.N, Sources: sources, Options: debit.Flags}, sources != nil && (!debit.Flags.Any(command.FlagRefund) || hasPlan(sources))
+}
+
+func hasPlan(sources []command.Source) bool {
+	return slices.ContainsFunc(sources, func(s command.Source) bool { return s.Plan != nil })
 }
 
 // appendAlone appends an op as a command of its own.
@@ -21,12 +28,19 @@ func appendAlone(dst []byte, op command.Op, sources []command.Source) command.Co
 }
 
 var errRefundHasNoSource = &ask.Error{Code: command.CodeErr,
-	Text: "a budget with a plan or several sources takes no refund, since a call does not say what paid; charge the real cost after the response"}
+	Text: "a budget with several sources and no plan takes no refund, since no books say what paid; charge the real cost after the response"}
 
-// refundsToUnknownSource reports whether the check would give hits back without knowing which allowance or counter they came from.
-// Any guess could turn an allowance or a promotion into credit that never ends.
+// refundsToUnknownSource reports whether the check would give hits back without knowing which counter they came from.
+// Any guess could turn a promotion into credit that never ends.
 func (c *check) refundsToUnknownSource() bool {
-	return c.refund && c.hits > 0 && (len(c.Sources) > 1 || len(c.Sources) == 1 && c.Sources[0].Plan != nil)
+	return c.refund && c.hits > 0 && len(c.Sources) > 1 && !hasPlan(c.Sources)
+}
+
+// noteShortRefund tells the caller of the hits that the open period's books could not take back.
+func (c *check) noteShortRefund(reply command.Reply) {
+	if s, isSpend := reply.Spent(); c.refund && c.Sources != nil && isSpend && s.Amount < c.hits {
+		c.bar(&ask.Error{Code: command.CodeErr, Text: fmt.Sprintf("only %d of %d hits were refunded, since the open period's books do not say what paid for the rest", s.Amount, c.hits)})
+	}
 }
 
 // appendInAll appends the parts of a TH.ALL that stand for an op.

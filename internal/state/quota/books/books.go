@@ -12,8 +12,8 @@ import (
 // ids, and only commands on the key touch them. The counter itself knows nothing of them, so no top-up, expiry
 // or deletion of it can cancel an allowance or lose what was used.
 //
-// Nothing is entered while it is only held, and a close is entered in the period in which it runs. So a
-// period's figures only rise, and are final once the agreed clock has passed its end.
+// Nothing is entered while it is only held, and a close is entered in the period in which it runs. Only the open
+// period takes a refund. So a period's figures are final once the agreed clock has passed its end.
 
 // KeptPeriods is how many later periods must end before one is forgotten.
 const KeptPeriods = 3

@@ -42,6 +42,8 @@ func (ck *Checker) All(p command.Parts) {
 		ck.txn.Out = command.AppendError(ck.txn.Out, command.CodeErr, textMixedRates)
 	} else if err := ck.openSpends(all, nil, ck.store.Rules.HoldsInBalance); err != nil {
 		ck.txn.Out = command.AppendError(ck.txn.Out, command.CodeErr, err.Error())
+	} else if all.alone && all.ops[0].Flags.Any(command.FlagRefund) {
+		all.spending.refund()
 	} else if granted := ck.judgeAll(all); all.namesClosedHold() {
 		ck.txn.Out = txn.AppendClosedHold(ck.txn.Out)
 	} else if !ck.store.Rules.ChargesPartialRepeats && all.repeatsInPart() {

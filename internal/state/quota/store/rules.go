@@ -45,6 +45,8 @@ type rules struct {
 	WaitLeavesOutForcedCharge bool
 	// DebtsExpire means that a key which a SPEND leaves in debt keeps its expiry.
 	DebtsExpire bool
+	// RefundsNoSpends means that a SPEND with FlagRefund is not admitted.
+	RefundsNoSpends bool
 	// PeriodsRunToTheirEnds means that shorter periods wait for the open one to end, and that no lead-in has an allowance of its own.
 	PeriodsRunToTheirEnds bool
 	// AlertsOnlyOnCrossing means that an alert is skipped if a smaller allowance puts it behind a key.
@@ -77,6 +79,7 @@ func RulesOf(f format.Number) rules {
 		TakesLateReserveForOnce:   f < format.Ten,
 		WaitLeavesOutForcedCharge: f < format.Ten,
 		DebtsExpire:               f < format.Ten,
+		RefundsNoSpends:           f < format.Ten,
 		PeriodsRunToTheirEnds:     f < format.Ten,
 		AlertsOnlyOnCrossing:      f < format.Ten,
 		InspectsNoBooks:           f < format.Ten,
