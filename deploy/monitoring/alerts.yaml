@@ -198,6 +198,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses its new Envoy rules, and would not start with them. Its log names the line."
 
+      - alert: TallyhouseEnvoyShutOut
+        expr: sum by (instance) (rate(tallyhouse_envoy_calls_total{answer=~"Unauthenticated|PermissionDenied"}[1m])) / sum by (instance) (rate(tallyhouse_envoy_calls_total[1m])) > 0.1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} fails {{ $value | humanizePercentage }} of Envoy's calls for a wrong secret or a missing right, so Envoy may admit everything. The audit log says who called."
+
       - alert: TallyhouseUsageLost
         expr: sum by (instance, reason) (increase(tallyhouse_envoy_reports_lost_total[10m])) > 0
         labels: {severity: ticket}

@@ -204,6 +204,20 @@ tests:
           - {labels: '{alertname="TallyhouseRestarting"}', value: 1}
           - {labels: '{alertname="TallyhouseRulesRefused"}', value: 1}
 
+  - name: a stranger calls now and then, and then Envoy's secret is wrong
+    interval: 15s
+    input_series:
+      - {series: 'tallyhouse_envoy_calls_total{instance="e",answer="OK"}', values: 0+1000x40 40000x40}
+      - {series: 'tallyhouse_envoy_calls_total{instance="e",answer="Unauthenticated"}', values: 0+1x40 1040+1000x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseEnvoyShutOut"}', value: 1}
+
   - name: an edge fails one command in 10,000, and then one in 100
     interval: 15s
     input_series:

@@ -114,6 +114,9 @@ func TestStrangersAreRefused(t *testing.T) {
 			t.Errorf("%s: got %q, want %s", why, c.got, c.want)
 		}
 	}
+	if got := testutil.ToFloat64(f.server.metrics.calls.WithLabelValues("Unauthenticated")); got != 3 {
+		t.Errorf("%v calls were counted as unauthenticated", got)
+	}
 
 	if got := callAs(conn, gateway, "shop", "user=ann", "user="+strings.Repeat("x", largeRequestBytes)); got != "OVER_LIMIT" {
 		t.Errorf("a huge message: got %q", got)
