@@ -220,6 +220,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5200: [Counts across an edit of an Envoy rule](5200-counts-across-an-edit-of-an-envoy-rule.md)
 - 5201: [Envoy's settings that lose no usage](5201-envoy-settings-that-lose-no-usage.md)
 - 5202: [A report that an edge leaves has a name](5202-a-left-report-has-a-name.md)
+- 5501: [A refund goes back by the books](5501-a-refund-goes-back-by-the-books.md)
 
 ## Overload
 
@@ -324,6 +325,10 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 2120: [A move from Redis, tried from outside](2120-a-move-from-redis-tried-from-outside.md)
 - 4020: [Standing checks of the operator's tools](4020-standing-checks-of-the-operators-tools.md)
 - 4108: [The assumptions, one by one](4108-the-assumptions-one-by-one.md)
+- 5300: [Checks that can pass, and that keep their alarms](5300-checks-that-can-pass.md)
+- 5350: [One queue for CI, with cores of its own for each job](5350-one-queue-for-ci.md)
+- 5530: [The mends of format 10, by other routes](5530-the-mends-of-format-10-by-other-routes.md)
+- 5550: [The operator's side of 0.4, tried by other routes](5550-the-operators-side-of-0.4-tried-by-other-routes.md)
 
 ## Recorded runs
 
@@ -356,13 +361,5 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 4950: [The long suites, on cores of their own](4950-the-long-suites-on-cores-of-their-own.md)
 - 4980: [The last timings, and the checks on calm cores](4980-the-last-timings-and-the-checks-on-calm-cores.md)
 - 4990: [The last checks of 0.3](4990-the-last-checks-of-0.3.md)
-
-## Other decisions
-
-- 5300: [Checks that can pass, and that keep their alarms](5300-checks-that-can-pass.md)
-- 5350: [One queue for CI, with cores of its own for each job](5350-one-queue-for-ci.md)
-- 5501: [A refund goes back by the books](5501-a-refund-goes-back-by-the-books.md)
-- 5530: [The mends of format 10, by other routes](5530-the-mends-of-format-10-by-other-routes.md)
-- 5550: [The operator's side of 0.4, tried by other routes](5550-the-operators-side-of-0.4-tried-by-other-routes.md)
 
 <!-- End of the generated part. -->
