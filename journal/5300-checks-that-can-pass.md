@@ -1,6 +1,7 @@
 # 5300: Checks that can pass, and that keep their alarms
 
 [4990](4990-the-last-checks-of-0.3.md) left three things. A line that states may differ had been lost. No round of `make outside` passed, half of them only because the search gave up. And the soak failed on the size of a folder.
+[5301](5301-rounds-of-the-check-from-outside-for-0.4.md) has the rounds that followed.
 
 ## Alarms
 

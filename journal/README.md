@@ -362,4 +362,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 4980: [The last timings, and the checks on calm cores](4980-the-last-timings-and-the-checks-on-calm-cores.md)
 - 4990: [The last checks of 0.3](4990-the-last-checks-of-0.3.md)
 
+## Other decisions
+
+- 5301: [Rounds of the check from outside for 0.4](5301-rounds-of-the-check-from-outside-for-0.4.md)
+
 <!-- End of the generated part. -->
