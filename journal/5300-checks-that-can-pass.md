@@ -53,3 +53,14 @@ Those levels are 14% apart, and the rule allowed 10%. The replica that is never 
 
 The last row is the one that is looser, and there the old rule could not tell a leak from health. Such a leak would also have to outlast restarts, which work the free space out anew from the catalog.
 `TestAWipedFolderMayRegrowButNotLeak` plants each kind in samples. No leak was planted in a real store.
+
+### The hour
+
+On 46118ccf none of 36 million requests failed, 2,282 checkpoints agreed, and no process raised an alarm. Every gauge was level, by the old rule too.
+The other files were measured beside the run, since its sampler was older than that gauge.
+
+**It failed all the same,** by one sample of 496 MiB for a replica that had been killed 0.9 s before. That sample has 12 open files and not 80, so the kernel must have given the id to another process.
+The sampler now leaves out a process that has not run throughout. No hour has been run since.
+
+**Memory can still fail a healthy run.** A restarted replica climbs from about 100 to 140 MiB in some minutes, and stays there. Judged after 41 minutes, one had gone from 116 to 135; after the hour, from 124 to 126.
+That rule was left alone. The replica that is never restarted is seldom frozen either, so it would not show a leak that comes with each fault.
