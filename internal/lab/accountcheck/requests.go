@@ -1,0 +1,175 @@
+package accountcheck
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A call is one that is open. Its amounts are never changed in place.
+type call struct {
+	holds amounts
+	end   int64
+}
+
+// An obstacle is what refuses a request.
+type obstacle struct {
+	limit       string
+	level, wait int64
+}
+
+// The waits that are not worked out.
+const (
+	never       = -1
+	behindHolds = 1000
+)
+
+// A spell is a run of like refusals.
+type spell struct {
+	limit                     string
+	level, first, last, count int64
+}
+
+// held sums the holds at a level and below it, and counts their calls.
+func (c *customer) held(level string) amounts {
+	sum := amounts{}
+	for k, open := range c.calls {
+		if covers(level, k.path) {
+			sum["calls"]++
+			for meter, n := range open.holds {
+				sum[meter] += n
+			}
+		}
+	}
+	return sum
+}
+
+// request is CHARGE and BEGIN.
+func (c *customer) request(o order) any {
+	id := key{o.path, o.id}
+	open, isOpen := c.calls[id]
+	_, hasReceipt := c.receipts[id]
+	switch {
+	case hasReceipt && o.verb == "BEGIN", isOpen && o.verb == "CHARGE":
+		return Err
+	case hasReceipt:
+		return c.verdict(o, nil)
+	}
+	asked, holds := amounts{"requests": flag(!isOpen), "calls": flag(!isOpen && o.verb == "BEGIN")}, amounts{}
+	for _, meter := range meters {
+		holds[meter] = max(open.holds[meter], o.amounts[meter])
+		asked[meter] = holds[meter] - open.holds[meter]
+	}
+	refusal := c.obstacle(o.path, asked)
+	switch {
+	case refusal != nil:
+		c.note(*refusal)
+	case o.verb == "BEGIN":
+		delete(c.calls, id)
+		c.calls[id] = call{holds, c.lapse()}
+		c.charge(o.path, amounts{"requests": asked["requests"]})
+	default:
+		c.charge(o.path, asked)
+		c.leaveReceipt(id)
+	}
+	return c.verdict(o, refusal)
+}
+
+func (c *customer) end(o order) any {
+	id := key{o.path, o.id}
+	_, isOpen := c.calls[id]
+	if _, hasReceipt := c.receipts[id]; hasReceipt || !isOpen && o.word == "IFOPEN" {
+		return int64(0)
+	}
+	delete(c.calls, id)
+	c.charge(o.path, o.amounts)
+	c.leaveReceipt(id)
+	return 2 - flag(isOpen)
+}
+
+func (c *customer) charge(path string, charged amounts) {
+	c.count(path, charged)
+	c.wallet.charge(charged, c.term("allowance", 0))
+}
+
+func (c *customer) leaveReceipt(id key) {
+	if id.name != "" {
+		c.receipts[id] = c.now + c.term("keep", 30*second)
+	}
+}
+
+// lapse returns the end of a call that begins now.
+func (c *customer) lapse() int64 {
+	lease := c.term("lease", minute)
+	end, others := (c.now/lease+2)*lease, map[int64]bool{}
+	for _, open := range c.calls {
+		others[open.end] = true
+	}
+	if len(others) == 2 && !others[end] {
+		return c.lastLapse(c.name)
+	}
+	return end
+}
+
+// lastLapse returns the latest end of a call at a level or below it.
+func (c *customer) lastLapse(level string) (end int64) {
+	for k, open := range c.calls {
+		if covers(level, k.path) {
+			end = max(end, open.end)
+		}
+	}
+	return end
+}
+
+// obstacle returns nil if all that is asked for fits.
+func (c *customer) obstacle(path string, asked amounts) *obstacle {
+	if slices.Max(slices.Collect(maps.Values(asked))) == 0 {
+		return nil
+	}
+	var all []obstacle
+	judge := func(l limit, fitsWithoutHolds bool) {
+		switch n := asked[l.meter]; {
+		case fitsWithoutHolds:
+			all = append(all, obstacle{l.name, l.level, behindHolds})
+		case n > l.size:
+			all = append(all, obstacle{l.name, l.level, never})
+		default:
+			all = append(all, obstacle{l.name, l.level, l.until(n)})
+		}
+	}
+	for i, level := range levels(path) {
+		if c.set[level]["suspended"] != "" {
+			return &obstacle{"suspended", int64(i + 1), never}
+		}
+		for _, l := range c.limits(level) {
+			if n := asked[l.meter]; n > 0 && n > l.left() {
+				judge(l, n <= l.left()+l.held)
+			}
+		}
+	}
+	if asked["cost"] > c.available() {
+		money := limit{name: "money", meter: "cost", level: 1, size: c.term("allowance", 0), endsIn: c.wallet.end - c.now}
+		judge(money, asked["cost"] <= c.funds())
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	worst := slices.MinFunc(all, func(a, b obstacle) int { // without its sign, never is the longest wait
+		return cmp.Or(cmp.Compare(uint64(b.wait), uint64(a.wait)), cmp.Compare(a.level, b.level), cmp.Compare(a.limit, b.limit))
+	})
+	return &worst
+}
+
+func (c *customer) note(refusal obstacle) {
+	latest := spell{refusal.limit, refusal.level, c.now, c.now, 1}
+	for i, s := range c.spells {
+		if s.limit == latest.limit && s.level == latest.level && c.now-s.last <= minute {
+			latest.first, latest.count = s.first, s.count+1
+			c.spells = slices.Delete(c.spells, i, i+1)
+			break
+		}
+	}
+	c.spells = lastOf(append(c.spells, latest), 8)
+}
+
+func lastOf[V any](list []V, n int) []V { return list[max(0, len(list)-n):] }
