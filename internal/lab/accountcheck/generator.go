@@ -31,6 +31,7 @@ type Generator struct {
 	customers []string
 	limits    []string   // the few that this run sets
 	queue     [][]string // to be sent first
+	instant   bool       // whether time stands still until the queue is empty
 	recent    []sent     // to be repeated or ended
 	ids       int
 }
@@ -53,7 +54,11 @@ func NewGenerator(seed uint64, mix Mix) *Generator {
 	if mix == Huge {
 		g.customers, g.pace = g.customers[:1], pick[int64](g, 1, 20*second)
 	}
-	for range 2 + g.rand.IntN(6) {
+	limits := 2 + g.rand.IntN(6)
+	if mix == Fixed { // a limit that is too low is never raised, and would hide all others
+		limits, g.pace = g.rand.IntN(4), pick[int64](g, 20, 300)
+	}
+	for range limits {
 		g.limits = append(g.limits, pick(g, limitNames...), pick(g, "calls", pick(g, limitNames...)))
 	}
 	for _, tier := range tierNames {
@@ -74,6 +79,7 @@ func (g *Generator) Customers() []string { return g.customers }
 // Time returns a time for the next command. It creeps, jumps, lands beside round times, and goes back by at most Lag.
 func (g *Generator) Time() int64 {
 	switch unit := pick[int64](g, second, second, minute, minute, hour, day); {
+	case g.instant && len(g.queue) > 0:
 	case g.oneIn(12):
 		return g.now - g.rand.Int64N(Lag+1)
 	case g.oneIn(3):
@@ -131,8 +137,8 @@ func (g *Generator) administer() []string {
 	switch path := g.path(); {
 	case g.oneIn(4):
 		return append([]string{"TH.TIER", "SET", pick(g, tierNames...)}, g.options(ofTier)...)
-	case g.mix == Wild && g.oneIn(25):
-		return g.setAgain(levels(path)[0])
+	case g.mix == Wild && g.oneIn(16):
+		return g.startAgain(levels(path)[0])
 	case g.oneIn(6) && (g.mix == Wild || placeOf(path) == ofLowerLevel):
 		return []string{"TH.ACCOUNT", "DEL", path}
 	default:
@@ -140,13 +146,23 @@ func (g *Generator) administer() []string {
 	}
 }
 
-// setAgain takes the steps that delete a customer, sends it something, and sets it again.
-func (g *Generator) setAgain(customer string) []string {
-	for _, below := range slices.Concat(lowerLevels, []string{""}) {
-		g.queue = append(g.queue, []string{"TH.ACCOUNT", "DEL", customer + below})
+// startAgain starts two periods, often in one millisecond, and reads a level that was used in the first.
+// The second comes from a new schedule, or from deleting the customer and setting it again.
+func (g *Generator) startAgain(customer string) []string {
+	schedule := func() []string { return []string{"TH.ACCOUNT", "SET", customer, "from", g.value("from")} }
+	unset := customer + "/unset"
+	g.instant, g.queue = g.oneIn(2), [][]string{schedule(), {"TH.END", unset, g.id(), "tokens", "1"}}
+	if g.oneIn(3) {
+		g.queue = append(g.queue, schedule())
+	} else {
+		g.queue = append(g.queue, []string{"TH.ACCOUNT", "SET", customer, "suspended", "yes"})
+		for _, below := range slices.Concat(lowerLevels, []string{""}) {
+			g.queue = append(g.queue, []string{"TH.ACCOUNT", "DEL", customer + below})
+		}
+		g.queue = append(g.queue, pick(g, g.read, g.request, g.payment)(), g.set(customer))
 	}
-	g.queue = append(g.queue, pick(g, g.read, g.request, g.payment)(), g.set(customer))
-	return []string{"TH.ACCOUNT", "SET", customer, "suspended", "yes"}
+	g.queue = append(g.queue, []string{"TH.ACCOUNT", "GET", unset})
+	return g.read()
 }
 
 func (g *Generator) set(path string) []string {

@@ -38,6 +38,9 @@ type sent struct {
 
 // histories runs a test once for each seed, or for that share of them.
 func histories(t *testing.T, mix accountcheck.Mix, oneIn uint64, test func(*history)) {
+	if testing.Short() {
+		oneIn *= 4
+	}
 	for i := range max(1, *seeds/oneIn) {
 		seed := *firstSeed + i
 		if !t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -189,15 +192,18 @@ func TestTheCommandThatPassesABoundChangesNothing(t *testing.T) {
 	}
 }
 
+// In every other history time never goes back, so that a record is freed in the millisecond in which it ends.
 func TestASweptStoreAnswersTheSame(t *testing.T) {
 	histories(t, accountcheck.Wild, 1, func(h *history) {
-		swept := accounttest.New()
+		swept, sweptTo := accounttest.New(), int64(0)
 		for range 600 {
-			s := h.step()
-			if got := ask(swept, s.now, s.words); !reflect.DeepEqual(got, s.reply) {
+			now := max(h.Time(), sweptTo)
+			sweptTo = max(sweptTo, now-int64(h.seed%2)*accountcheck.Lag)
+			swept.Sweep(sweptTo)
+			s := h.send(now, h.Next())
+			if got := ask(swept, now, s.words); !reflect.DeepEqual(got, s.reply) {
 				h.fail("\nstore: %v\nswept: %v", s.reply, got)
 			}
-			swept.Sweep(s.now - accountcheck.Lag)
 		}
 	})
 }
@@ -236,6 +242,10 @@ func audit(h *history, fixed bool) {
 			h.require(a.Saw(words[2], h.send(now, words).reply))
 		default:
 			a.Sent(words, h.send(now, words).reply)
+		}
+		if fixed && words[0] == "TH.END" { // before a payment can hide a debt
+			customer := accountcheck.Customer(words)
+			h.require(a.Saw(customer, h.send(now, []string{"TH.ACCOUNT", "GET", customer}).reply))
 		}
 		for _, customer := range h.Customers() {
 			if step%100 == 99 {
