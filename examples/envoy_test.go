@@ -3,6 +3,7 @@ package examples
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -165,6 +166,29 @@ func TestEnvoyLosesNoReportWhileItsEdgesRestartInTurn(t *testing.T) {
 	}
 	stop()
 	expectTokensCharged(t, edges[0], reached.Load())
+}
+
+func TestEnvoysCountsOutlastAnEditThatComesWithARestart(t *testing.T) {
+	needEnvoy(t)
+	for _, groups := range []int{1, 2} {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			const rules = "envoy/rules/shop.yaml"
+			loaded, edited := copyFile(t, rules), copyFile(t, rules, "unit: day", "unit: week")
+			edge := localtest.Start(t, local.Config{Replicas: 1, Groups: groups, Edges: 1, Rules: filepath.Dir(loaded)}).Edges[0]
+			expect := func(statuses ...int) {
+				e, _ := startEnvoy(t, edge)
+				for _, status := range statuses {
+					e.get("X-Api-Key: ann").expect(t, status, "")
+				}
+			}
+			restOfTheDay()
+			expect(200, 200, 200)
+			edge.Kill()
+			must(t, os.Rename(edited, loaded))
+			must(t, errors.Join(edge.Start(), edge.WaitReady(localtest.Context(t))))
+			expect(200, 200, 429)
+		})
+	}
 }
 
 const ampleBudget, tokensEach = 1 << 40, 70

@@ -259,6 +259,9 @@ const (
 	LeftUsageReceipt = 7 * 24 * time.Hour
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
 	CopyOfUsageRetry = 10 * time.Second
+	// RuleRecord is how often an edge reads the store's record of a rate limit that is in use, which an edge with other rules
+	// may have written. If its own write has failed, as in a full store, it tries again after RuleRecordAgain.
+	RuleRecord, RuleRecordAgain = time.Minute, time.Second
 	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.
 	// It is longer than the wait for a group that is down. After it the cause is an outage, whose reports the edge must keep.
 	EnvoyPort = time.Second

@@ -10,6 +10,7 @@ import (
 
 func TestARefusalByTheRunnerRepeatsNoEarlierCall(t *testing.T) {
 	f, backend := start(t, shopAndBank, Config{}), submittest.NewBusy("retried")
+	f.knowUnedited("user")
 	config := f.server.config
 	config.Backend = backend
 	f.server = New(config)

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -105,13 +107,106 @@ func TestCountsOutlastSeveralEdits(t *testing.T) {
 	e.expect("after all edits", 3)
 }
 
+// another starts an edge on the same store, at the same time of day.
+func (e edited) another(rulesText string) edited {
+	f := start(e.t, rulesText, Config{})
+	f.backend.Backend, f.server.config.Now = e.backend.Backend, e.server.config.Now
+	return startEdited(e.t, f)
+}
+
 func TestCountsOutlastAnEditThatComesWithARestart(t *testing.T) {
-	f := start(t, limitOnUser("unit: week, requests_per_unit: 4"), Config{})
-	f.backend.Do(command.Op{Kind: command.KindWindow, Key: []byte("shop:user=ann#w86400000"), N: 4, Limit: 4, PeriodMs: 86400000}.Append(nil))
-	knownbug.Expect(t, "An edge that starts with an edited Envoy rule carries no counts over.", "^4 more", func() error {
-		if admitted := startEdited(t, f).admits(4); admitted > 0 {
-			return fmt.Errorf("%d more are admitted", admitted)
+	t.Parallel()
+	for _, after := range []string{
+		limitOnUser("unit: week, requests_per_unit: 10"),
+		limitOnUser("algorithm: bucket, unit: day, requests_per_unit: 10"),
+		"{domain: shop, descriptors: [{key: user, value: ann, rate_limit: {unit: year, requests_per_unit: 10}}]}",
+	} {
+		for _, version := range []format.Number{format.Nine, format.Ten} {
+			old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+			old.backend.SetFormat(version)
+			old.admits(4)
+			old.another(after).expect(after, 6)
 		}
-		return nil
+	}
+}
+
+// The first edge with the edit serves only Bob, so the second must learn of it from the record alone.
+func TestEveryEdgeOfARolloutCarriesCounts(t *testing.T) {
+	t.Parallel()
+	weekly := limitOnUser("unit: week, requests_per_unit: 10")
+	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+	old.admits(4)
+	callAs(dial(t, old.another(weekly).listen(t), nil), "", "shop", "user=bob")
+	old.admits(3)
+	old.another(weekly).expect("at the second edge", 3)
+}
+
+func TestARestartDoesNotCarryACountAgain(t *testing.T) {
+	t.Parallel()
+	minutely := limitOnUser("unit: minute, requests_per_unit: 3")
+	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+	old.admits(10)
+	old.another(minutely).expect("at once", 0)
+	old.clock.Add(int64(time.Minute))
+	old.another(minutely).expect("a minute later", 3)
+}
+
+func TestAnEdgeThatStartsInAnOutageCarriesCountsAfterIt(t *testing.T) {
+	t.Parallel()
+	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+	old.admits(4)
+	e := old.another(limitOnUser("unit: week, requests_per_unit: 10"))
+	e.backend.change(func(b *faulty) { b.refusesAll = command.GroupDown })
+	e.expect("in the outage", 0)
+	e.backend.change(func(b *faulty) { b.refusesAll = nil })
+	e.expect("after it", 6)
+}
+
+func TestARecordThatFoundNoRoomIsWrittenLater(t *testing.T) {
+	t.Parallel()
+	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+	name := old.recordName()
+	old.backend.change(func(b *faulty) { b.new = []string{name + "0"} })
+	if admitted := old.admits(3); admitted != 3 {
+		t.Errorf("without room for the record, %d of 3 are admitted", admitted)
+	}
+	old.backend.change(func(b *faulty) { b.new = nil })
+	old.clock.Add(int64(timeouts.RuleRecordAgain))
+	old.admits(1)
+	eventually(t, "the record is written", func() bool {
+		stored, _ := readRecord(old.backend.Do(lookAtRecord(name)))
+		return stored != record{}
 	})
+	if keys, _ := old.backend.Keys(t.Context()); keys != 3 {
+		t.Errorf("there are %d keys, and not Ann's and two of the record", keys)
+	}
+	old.another(limitOnUser("unit: week, requests_per_unit: 10")).expect("after a restart", 6)
+}
+
+func TestARecordThatIsWrittenOverDoesNoHarm(t *testing.T) {
+	t.Parallel()
+	daily := limitOnUser("unit: day, requests_per_unit: 10")
+	for _, n := range []int64{1, 2, 5, 4001, 4002, 1 << 45, largestNumber - 1} {
+		e := startEdited(t, start(t, daily, Config{}))
+		e.backend.Do(record{n, 0, n, n, n, n, n, n}.write(e.recordName()))
+		e.expect(fmt.Sprint("with ", n), 10)
+	}
+}
+
+func TestACountIsCarriedOnceThoughTheRecordCannotBeWritten(t *testing.T) {
+	t.Parallel()
+	e := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+	e.admits(10)
+	e.backend.change(func(b *faulty) { b.new = []string{e.recordName() + "4"} })
+	e.load(limitOnUser("unit: minute, requests_per_unit: 3"))
+	e.expect("at once", 0)
+	e.clock.Add(int64(time.Minute))
+	if admitted := e.admits(1) + e.admits(1) + e.admits(1); admitted != 3 { // the first has the record read again
+		t.Errorf("a minute later, %d are admitted, and not 3", admitted)
+	}
+}
+
+func (e edited) recordName() string {
+	match, _ := e.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: "user", Value: "ann"}})
+	return match.Rule.History.Names[0]
 }

@@ -3,6 +3,7 @@ package envoy
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,6 +72,15 @@ func (f *fixture) writeRules(t testing.TB, text string) {
 	t.Helper()
 	if err := os.WriteFile(f.rulesFile, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// knowUnedited spares the shop's rules for those keys the reading of their records, for a test that counts trips to the backend.
+func (f *fixture) knowUnedited(keys ...string) {
+	for _, key := range keys {
+		match, _ := f.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: key}})
+		match.Rule.History.Learn(rules.Record{}, time.Time{})
+		match.Rule.History.Due.Store(math.MaxInt64)
 	}
 }
 

@@ -181,7 +181,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		response, err := answer(domain, checks)
 		h.finish(call, response, err)
 	}
-	c.carryCounts(h.server.config.Now, c.start)
+	c.recall(h.server.config.Now, func() { c.carryCounts(h.server.config.Now, c.start) })
 }
 
 // shed answers a call of which no check will be run, by what its rules make of that.
@@ -308,6 +308,7 @@ func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check,
 func bytesOf(checks []*check) (bytes int) {
 	for _, c := range checks {
 		bytes += (1 + len(c.Formers)) * (checkBytes + keyCopies*len(c.Key))
+		bytes += c.StemBytes()
 	}
 	return bytes
 }

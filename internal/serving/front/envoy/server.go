@@ -150,7 +150,7 @@ func (s *Server) newSkimmer() rpc.Skimmer { return &skimmer{rules: s.config.Rule
 func (s *Server) ready() bool { return s.config.Ready == nil || s.config.Ready() }
 
 func (s *Server) reload() {
-	switch changed, err := s.config.Rules.Poll(s.config.Now()); {
+	switch changed, err := s.config.Rules.Poll(); {
 	case err != nil:
 		s.metrics.rulesRefused.Set(1)
 		s.config.Log.Error("new rules refused; the old ones stay", "error", err)

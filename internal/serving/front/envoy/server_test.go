@@ -212,6 +212,7 @@ func TestARevokedSecretStopsWorkingOnAnOpenConnection(t *testing.T) {
 
 func TestACallsUserAndDeadlineReachTheBackend(t *testing.T) {
 	f := start(t, shopAndBank, Config{Users: authtest.Users(t)})
+	f.knowUnedited("user")
 	seen := make(chan submit.Terms, 1)
 	f.backend.observe = func(terms submit.Terms) { seen <- terms }
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
@@ -245,6 +246,7 @@ descriptors:
 func TestASecondRoundDoesNotLookLikeABacklog(t *testing.T) {
 	const pause = 20 * time.Millisecond
 	f := start(t, inTwoRounds, Config{})
+	f.knowUnedited("user", "model")
 	seen, gate := make(chan submit.Terms, 2), f.shutGate()
 	f.backend.observe = func(terms submit.Terms) { seen <- terms }
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

@@ -1,9 +1,6 @@
 package rules
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "sync/atomic"
 
 // Folder keeps the rules of a folder current.
 //
@@ -21,7 +18,7 @@ type Folder struct {
 // Open loads the rules in a folder and its subfolders.
 func Open(path string) (*Folder, error) {
 	f := &Folder{path: path, seen: read(path)}
-	if err := f.judge(time.Time{}); err != nil {
+	if err := f.judge(); err != nil {
 		return nil, err
 	}
 	return f, nil
@@ -35,16 +32,16 @@ func (f *Folder) Rules() *Set { return f.set.Load() }
 //
 // A change counts only when two polls in a row agree on it: half of a file
 // that is being written is often valid YAML, with half of the limits.
-func (f *Folder) Poll(now time.Time) (changed bool, err error) {
+func (f *Folder) Poll() (changed bool, err error) {
 	before := f.seen
 	f.seen = read(f.path)
 	if !f.seen.equal(before) || f.seen.equal(f.judged) {
 		return false, nil
 	}
-	return true, f.judge(now)
+	return true, f.judge()
 }
 
-func (f *Folder) judge(now time.Time) error {
+func (f *Folder) judge() error {
 	f.judged = f.seen
 	if f.seen.err != nil {
 		return f.seen.err
@@ -52,9 +49,6 @@ func (f *Folder) judge(now time.Time) error {
 	set, err := Parse(f.seen.files...)
 	if err != nil {
 		return err
-	}
-	if earlier := f.Rules(); earlier != nil {
-		set.succeed(earlier, now)
 	}
 	set.Warnings = append(set.Warnings, f.seen.skipped...)
 	f.set.Store(set)

@@ -25,6 +25,11 @@ const maxKeyBytes = 512
 //
 // path holds the node that each entry picked, or is nil for an override.
 func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
+	return keyOf(makeStem(domain, entries, path, rule), rule)
+}
+
+// makeStem is what a descriptor's keys have in common under any rate limit.
+func makeStem(domain string, entries []Entry, path []*node, rule *Rule) []byte {
 	key := appendEscaped(make([]byte, 0, 96), domain)
 	for i, entry := range entries {
 		if rule.takesPlanFrom(entry) && len(entries) > 1 {
@@ -37,6 +42,11 @@ func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
 			key = appendEscaped(append(key, '='), entry.Value)
 		}
 	}
+	return key
+}
+
+// keyOf appends to a stem.
+func keyOf(key []byte, rule *Rule) []byte {
 	switch rule.Algorithm {
 	case Window:
 		key = strconv.AppendInt(append(key, "#w"...), rule.Period.Milliseconds(), 10)

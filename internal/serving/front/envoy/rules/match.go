@@ -18,6 +18,7 @@ type Match struct {
 	Sources []command.Source
 	// Formers may still have counts from before the rule was edited.
 	Formers []Former
+	stem    []byte // kept for as long as it is not known whether there are any
 	// Label names the rule in metrics. Detail is the same with those of the
 	// request's values that the rule asks to show, so callers must bound how
 	// many different ones they keep. It is Label if those values are long, or not text.
@@ -40,8 +41,9 @@ func (d *Domain) Match(entries []Entry) (Match, bool) {
 	}
 	match := Match{Rule: at.rule, Key: makeKey(d.Name, entries, path, at.rule)}
 	match.Sources = at.rule.sourcesFor(match.Key, entries)
-	for _, edit := range at.rule.edits {
-		match.Formers = append(match.Formers, Former{edit, makeKey(d.Name, entries, path, edit.Before)})
+	if history := at.rule.History; history != nil && history.mayHaveFormers() {
+		match.stem = makeStem(d.Name, entries, path, at.rule)
+		match.FindFormers()
 	}
 	match.Label, match.Detail = labels(entries, path)
 	return match, true

@@ -42,6 +42,7 @@ func Parse(files ...File) (*Set, error) {
 		domain := set.domains[name]
 		set.Warnings = append(set.Warnings, domain.idleReplaces()...)
 		set.noteRules(&domain.root)
+		domain.root.addHistories(name, nil, nil)
 		domain.longest = max(domain.root.longestText(), len(HitsKey))
 	}
 	return set, nil

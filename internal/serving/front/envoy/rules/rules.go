@@ -44,7 +44,7 @@ const (
 	Admitted
 )
 
-// Rule is one limit. It never changes once loaded.
+// Rule is one limit. Only its History changes once it is loaded.
 type Rule struct {
 	Name      string
 	Replaces  []string // names of rules that lapse on a request that matches this one
@@ -66,7 +66,7 @@ type Rule struct {
 	Quota    bool             // refuses only if every such rule on the request is exhausted
 	Metadata *structpb.Struct // handed to Envoy while the rule has room; may be nil
 
-	edits []Edit // the oldest first
+	History *History // nil unless it is a file's rate limit
 }
 
 // Multiply makes the period of a rule that is being built so many times as long.
