@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -204,6 +205,18 @@ func TestACountIsCarriedOnceThoughTheRecordCannotBeWritten(t *testing.T) {
 	if admitted := e.admits(1) + e.admits(1) + e.admits(1); admitted != 3 { // the first has the record read again
 		t.Errorf("a minute later, %d are admitted, and not 3", admitted)
 	}
+}
+
+func TestCountsOutlastAnEditWithoutARecord(t *testing.T) {
+	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 4"), Config{}))
+	old.backend.change(func(b *faulty) { b.new = []string{old.recordName() + "0"} })
+	old.admits(4)
+	knownbug.Expect(t, "An Envoy rule whose record was never stored carries no counts over an edit.", "^4 more", func() error {
+		if admitted := old.another(limitOnUser("unit: week, requests_per_unit: 4")).admits(4); admitted > 0 {
+			return fmt.Errorf("%d more are admitted", admitted)
+		}
+		return nil
+	})
 }
 
 func (e edited) recordName() string {
