@@ -19,6 +19,8 @@
 | Groups | The keys have a hash tag of their own, since a store that has grown from one cluster tags nothing. |
 | A full store | The call goes on, and the write is tried again each second. The edge keeps the date at which it first saw the old shape. *Without that, each try dated the edit anew, and a day's count would have filled every minute.* |
 
+**A trap.** The first version counted the record's write among its tenant's granted requests, and a failed read among its failures. The tests of usage caught both. Such windows now count for nobody.
+
 **The cost.** A rule that has had a call keeps 2 or 3 keys, and up to 15 after edits. They do not expire, even if the rule is removed. Nothing was timed.
 
 **What it cannot do.** Without a record nothing is carried: for counts that only 0.3 has made, for an edge whose own user has only a part of the domain, and for a rule whose record has never found room. The last two are a known issue. To refuse such a rule's calls would end it, but would shut out visitors who have a key. A call whose read is shed goes on to its charge, as one does whose look at an old key is shed.

@@ -27,6 +27,8 @@ type Caller struct {
 	Timeout time.Duration
 	// Persistent is as in submit.Terms.
 	Persistent bool
+	// Uncounted keeps failures out of Line.Usage. It is for commands that no tenant has asked for.
+	Uncounted bool
 }
 
 // FromNow returns the caller of a later request, with what is left of its timeout.
@@ -66,6 +68,7 @@ type request struct {
 	replies  []command.Reply
 	due      int
 	done     func([]command.Reply, error)
+	counted  bool
 }
 
 // NewLine calls wake, which must not block, when there is work for Collect.
@@ -92,7 +95,7 @@ func (l *Line) Ask(caller Caller, commands []command.Command, done func([]comman
 		done(nil, err)
 		return
 	}
-	r := &request{commands, make([]command.Reply, len(commands)), len(commands), done}
+	r := &request{commands, make([]command.Reply, len(commands)), len(commands), done, !caller.Uncounted}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if caller != l.caller {
@@ -144,7 +147,7 @@ func (l *Line) Collect() {
 	for tag, reply, rest, ok := delivered.Next(); ok; tag, reply, rest, ok = rest.Next() {
 		r := l.requests.Get(tag >> placeBits)
 		place := tag & (1<<placeBits - 1)
-		if r.replies[place] = reply; usage.IsFailure(r.replies[place].Code()) {
+		if r.replies[place] = reply; usage.IsFailure(r.replies[place].Code()) && r.counted {
 			l.Usage.Sheet().For(r.commands[place]).CountFailure()
 		}
 		if r.due--; r.due == 0 {

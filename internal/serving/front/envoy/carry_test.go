@@ -187,7 +187,7 @@ func TestARecordThatFoundNoRoomIsWrittenLater(t *testing.T) {
 func TestARecordThatIsWrittenOverDoesNoHarm(t *testing.T) {
 	t.Parallel()
 	daily := limitOnUser("unit: day, requests_per_unit: 10")
-	for _, n := range []int64{1, 2, 5, 4001, 4002, 1 << 45, largestNumber - 1} {
+	for _, n := range []int64{1, 2, 5, 4001, 4002, 1 << 45, command.NumberLimit - 1} {
 		e := startEdited(t, start(t, daily, Config{}))
 		e.backend.Do(record{n, 0, n, n, n, n, n, n}.write(e.recordName()))
 		e.expect(fmt.Sprint("with ", n), 10)

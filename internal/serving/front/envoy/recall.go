@@ -94,6 +94,7 @@ func (c *charging) learn(history *rules.History, replies []command.Reply, now ti
 
 // askAsEdge goes by the edge's own rights alone, since the caller may have only a part of the domain.
 func (c *charging) askAsEdge(commands []command.Command, done func([]command.Reply)) {
-	caller := ask.Caller{User: auth.AlreadyVetted(c.caller.User.Name()), Arrived: c.caller.Arrived, Timeout: cmp.Or(c.caller.Timeout, c.caller.User.Deadline())}
+	user := c.caller.User
+	caller := ask.Caller{User: auth.AlreadyVetted(user.Name()), Arrived: c.caller.Arrived, Timeout: cmp.Or(c.caller.Timeout, user.Deadline()), Uncounted: true}
 	c.line.Ask(caller, commands, func(replies []command.Reply, _ error) { done(replies) })
 }

@@ -18,8 +18,6 @@ type record [numbersOfShape * (1 + rules.MaxEdits)]int64
 const (
 	numbersOfShape = 4
 	algorithms     = 4
-	// largestNumber is the windows' limit.
-	largestNumber = 1 << 50
 )
 
 func encodeRecord(from rules.Record) (r record) {
@@ -43,7 +41,7 @@ func (r record) decode() rules.Record {
 
 func numberOp(name string, place int, n int64, flags command.Flags) command.Op {
 	key := strconv.AppendInt([]byte(name), int64(place), 10)
-	return command.Op{Kind: command.KindWindow, Flags: flags, Key: key, N: n, Limit: largestNumber, PeriodMs: command.MaxPeriodMs}
+	return command.Op{Kind: command.KindWindow, Flags: flags, Key: key, N: n, Limit: command.NumberLimit, PeriodMs: command.MaxPeriodMs}
 }
 
 func lookAtRecord(name string) command.Command {
@@ -62,7 +60,7 @@ func readRecord(reply command.Reply) (r record, err error) {
 		if err != nil {
 			return record{}, err
 		}
-		r[place] = largestNumber - verdict.Left
+		r[place] = command.NumberLimit - verdict.Left
 	}
 	return r, err
 }
@@ -71,7 +69,7 @@ func readRecord(reply command.Reply) (r record, err error) {
 func (r record) write(name string) command.Command {
 	var ops []command.Op
 	for place, n := range r {
-		ops = append(ops, numberOp(name, place, largestNumber, command.FlagRefund))
+		ops = append(ops, numberOp(name, place, command.NumberLimit, command.FlagRefund))
 		if n > 0 {
 			ops = append(ops, numberOp(name, place, n, command.FlagForce))
 		}

@@ -267,7 +267,7 @@ func (ck *Checker) tallyAll(all *checks, granted bool) {
 	counted := make([]*usage.Account, 0, command.MaxChecks)
 	for i := range all.ops {
 		op := &all.ops[i]
-		if !txn.AsksForQuota(op) {
+		if !txn.AsksForQuota(op) || op.KeepsNumber() {
 			continue
 		}
 		account := ck.txn.Usage.Of(op.Key)
