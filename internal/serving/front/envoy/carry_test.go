@@ -221,5 +221,5 @@ func TestCountsOutlastAnEditWithoutARecord(t *testing.T) {
 
 func (e edited) recordName() string {
 	match, _ := e.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: "user", Value: "ann"}})
-	return match.Rule.History.Names[0]
+	return match.History.Names[0]
 }

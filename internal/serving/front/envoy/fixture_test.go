@@ -79,8 +79,8 @@ func (f *fixture) writeRules(t testing.TB, text string) {
 func (f *fixture) knowUnedited(keys ...string) {
 	for _, key := range keys {
 		match, _ := f.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: key}})
-		match.Rule.History.Learn(rules.Record{}, time.Time{})
-		match.Rule.History.Due.Store(math.MaxInt64)
+		match.History.Learn(rules.Record{}, time.Time{})
+		match.History.Due.Store(math.MaxInt64)
 	}
 }
 

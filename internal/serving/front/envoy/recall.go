@@ -17,10 +17,10 @@ import (
 func (c *charging) recall(clock func() time.Time, next func()) {
 	var unknown []*rules.History
 	for _, one := range c.checks {
-		if !one.limited() || one.barred || one.Rule.History == nil {
+		if !one.limited() || one.barred || one.History == nil {
 			continue
 		}
-		history := one.Rule.History
+		history := one.History
 		if !one.AwaitsHistory() {
 			if now := clock(); takeTurn(history, now) {
 				c.askAsEdge(looksAtRecords(history), func(replies []command.Reply) { c.learn(history, replies, now) })

@@ -112,9 +112,9 @@ func (s Shape) isValid() bool {
 // addHistories is part of loading. wider has the paths that would be taken to the node if one of the values on the way had no node.
 func (n *node) addHistories(domain string, path []Entry, wider [][]Entry) {
 	if r := n.rule; r != nil && !r.Unlimited && r.Algorithm != Budget {
-		r.History = &History{rule: r, Names: []string{recordName(domain, path)}}
+		n.history = &History{rule: r, Names: []string{recordName(domain, path)}}
 		for _, other := range slices.Backward(wider) {
-			r.History.Names = append(r.History.Names, recordName(domain, other))
+			n.history.Names = append(n.history.Names, recordName(domain, other))
 		}
 	}
 	for entry, child := range n.children {
@@ -153,7 +153,7 @@ func (m *Match) FindFormers() {
 	if m.stem == nil {
 		return
 	}
-	if formers := m.Rule.History.formers.Load(); formers != nil {
+	if formers := m.History.formers.Load(); formers != nil {
 		for _, former := range *formers {
 			former.Key = keyOf(slices.Clone(m.stem), former.Before)
 			m.Formers = append(m.Formers, former)

@@ -16,6 +16,8 @@ type Match struct {
 	Key []byte
 	// Sources take its place if the rule has any.
 	Sources []command.Source
+	// History is nil unless the rule is a rate limit of a file.
+	History *History
 	// Formers may still have counts from before the rule was edited.
 	Formers []Former
 	stem    []byte // kept for as long as it is not known whether there are any
@@ -39,9 +41,9 @@ func (d *Domain) Match(entries []Entry) (Match, bool) {
 	if at.rule == nil {
 		return Match{}, false
 	}
-	match := Match{Rule: at.rule, Key: makeKey(d.Name, entries, path, at.rule)}
+	match := Match{Rule: at.rule, History: at.history, Key: makeKey(d.Name, entries, path, at.rule)}
 	match.Sources = at.rule.sourcesFor(match.Key, entries)
-	if history := at.rule.History; history != nil && history.mayHaveFormers() {
+	if history := at.history; history != nil && history.mayHaveFormers() {
 		match.stem = makeStem(d.Name, entries, path, at.rule)
 		match.FindFormers()
 	}

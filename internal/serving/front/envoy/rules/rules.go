@@ -44,7 +44,7 @@ const (
 	Admitted
 )
 
-// Rule is one limit. Only its History changes once it is loaded.
+// Rule is one limit. It never changes once loaded.
 type Rule struct {
 	Name      string
 	Replaces  []string // names of rules that lapse on a request that matches this one
@@ -65,8 +65,6 @@ type Rule struct {
 	Shadow   bool             // counts, but never refuses
 	Quota    bool             // refuses only if every such rule on the request is exhausted
 	Metadata *structpb.Struct // handed to Envoy while the rule has room; may be nil
-
-	History *History // nil unless it is a file's rate limit
 }
 
 // Multiply makes the period of a rule that is being built so many times as long.
@@ -144,6 +142,8 @@ type node struct {
 	pooled   bool   // all values that fit the pattern share one key
 	detailed bool   // metrics show the value at every level of a path that ends here
 	labelled bool   // metrics show the value at this level
+
+	history *History // nil unless the rule is a rate limit
 
 	children map[Entry]*node
 	patterns []*node // the children whose value holds a star, in file order
