@@ -68,3 +68,36 @@ func TestEnvoyAdmitsNoAccountWhoseUsageCannotBeCharged(t *testing.T) {
 	expect("ann", "free", 40, "OK")
 	expect("ann", "free", 0, "OVER_LIMIT")
 }
+
+func TestAnEdgeThatMayOnlySpendCarriesCountsOverARestart(t *testing.T) {
+	t.Parallel()
+	config, dir := oneCluster(1), t.TempDir()
+	config.Rules = t.TempDir()
+	write := func(path, text string) string {
+		must(t, os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	limitPerYears := func(years int) {
+		write(filepath.Join(config.Rules, "shop.yaml"), fmt.Sprintf(`{domain: shop, descriptors: [{key: account, descriptors: [
+			{key: tier, rate_limit: {unit: year, unit_multiplier: %d, requests_per_unit: 10}}]}]}`, years))
+	}
+	secret := write(filepath.Join(dir, "secret"), "one secret for everybody")
+	users := write(filepath.Join(dir, "users.yaml"), `{users: [{name: edge, role: spend, prefixes: ['shop:'], secret_file: secret}],
+		tenants: [{name: shop, prefixes: ['shop:'], share: 16KiB}]}`)
+	config.ServeFlags, config.EdgeFlags = append(config.ServeFlags, "--users", users), []string{"--user", "edge", "--secret-file", secret}
+	limitPerYears(90)
+	edge := localtest.Start(t, config).Edges[0]
+	expect := func(hits uint64, want string) {
+		t.Helper()
+		if got := askEnvoysService(t, edge, "ann", "free", hits); got != want+" " {
+			t.Errorf("%d hits: got %s, want %s", hits, got, want)
+		}
+	}
+	expect(4, "OK")
+	must(t, edge.Stop())
+	limitPerYears(99)
+	must(t, edge.Start())
+	must(t, edge.WaitReady(localtest.Context(t)))
+	expect(6, "OK")
+	expect(1, "OVER_LIMIT")
+}
