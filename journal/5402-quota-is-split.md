@@ -21,6 +21,24 @@ In two steps, so that the compiler checked each. First the methods got new recei
 
 The recordings of formats 7, 8 and 9 replay as before.
 
+One thing broke in silence. The simulator flips bits in a replica's memory, which it finds by the names of fields, and it took a missing field for a replica without a machine. A planted bug showed that ten minutes later. A missing field now panics.
+
+## What it costs
+
+Nothing that can be measured. dab38e5e and 89d2e677, which has this split, [the replica's](5450-the-replica-in-twelve-packages.md) and most mends of 0.4, ran in turn on one machine with 32 cores, each with its own profile for the compiler.
+Five replicas and four edges; `metered` has 20 million keys, `norrland` half of its own and `calls` a quarter. Runs were 6 to 20 s long. The host withheld 4.6% and 1% of the first pair's time, and the machine got quicker from each run to the next, which favours the second column.
+
+| | dab38e5e | 89d2e677 |
+|---|---|---|
+| `metered` at 300,000 a second: miss share | 84; 45; 19% | 52; 18; 2.4% |
+| its p99, ms | 270; 66; 38 | 94; 36; 23 |
+| `norrland` at that rate: miss share | 1.9; 0.25; 0.41% | 0.66; 0.21; 0.04% |
+| peak through the edges, thousands a second: `metered` | 389; 459; 499 | 435; 531; 592 |
+| `norrland` | 709; 964; 1,053 | 822; 936; 1,105 |
+| `calls` | 66; 87; 93 | 70; 85; 101 |
+
+No answer was wrong. The drift is larger than any difference, so this shows no gain either. In the last run of `calls`, at full overload, p99 was 1.2 s where the other five had 0.5 to 0.6. That was not traced.
+
 ## What is not good yet
 
 | type | methods |
