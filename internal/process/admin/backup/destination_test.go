@@ -50,7 +50,17 @@ func TestABackupStreamsIntoANamedPipe(t *testing.T) {
 	whole := stream(t, 0)
 	addrs, _ := sending(t, nil, whole) // one that sends nothing spoils nothing
 	path, got := namedPipe(t)
-	_, err := backup.Save(t.Context(), status.Client{}, addrs, path, unwatched)
+	saved := make(chan error, 1)
+	go func() {
+		_, err := backup.Save(t.Context(), status.Client{}, addrs, path, unwatched)
+		saved <- err
+	}()
+	var err error
+	select {
+	case err = <-saved:
+	case <-time.After(30 * time.Second):
+		t.Fatal("it hangs, as if it had opened the pipe to read an earlier backup")
+	}
 	if info, _ := os.Stat(path); err != nil || info.Mode().Type() != os.ModeNamedPipe {
 		t.Fatalf("it gave %v, and left %v", err, info.Mode())
 	}
