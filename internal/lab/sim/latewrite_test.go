@@ -80,6 +80,50 @@ func relayed(s spoken) spoken {
 	return spoken{s.args, eval(check.RelayScript, []string{"k"}, s.args...)}
 }
 
+// tellingTime writes the key k, and answers the time that it was told, in microseconds.
+func tellingTime(value string) spoken {
+	return spoken{[]string{"SET", "k", value}, eval(takeTurnScript, []string{"k"}, value)}
+}
+
+// requireToldTime has a tellingTime, which nobody could see before a time, be told no earlier one. A second such script reads the cluster's clock.
+func (t *lagTrial) requireToldTime(write *request, unseenUntil time.Duration) {
+	if !t.runUntil(time.Second, write.ran) {
+		t.failf("the write got %v", write.reply)
+	}
+	s, sentAt := tellingTime("2"), t.now
+	later := t.dial(t.machines[0]).send(s.args, s.command)
+	if !t.runUntil(time.Second, later.ran) {
+		t.failf("the later write got %v", later.reply)
+	}
+	first, _, _ := write.reply.CutInt()
+	second, _, _ := later.reply.CutInt()
+	if apart := time.Duration(second-first) * time.Microsecond; first == 0 || apart > t.now-unseenUntil {
+		t.failf("it was told a time %v before that of a script which was sent %v after it could first be seen", apart, sentAt-unseenUntil)
+	}
+}
+
+func TestAScriptThatIsHeldUpIsToldTheTimeAgain(t *testing.T) {
+	withShapedLagTrial(t, plainShape(5), func(t *lagTrial) {
+		t.requireToldTime(t.holdUp(t.machines[4], tellingTime("1"), 60*ms))
+	})
+}
+
+func TestAScriptThatWasDraftedBeforeAPauseIsToldTheTimeAgain(t *testing.T) {
+	shape := plainShape(5)
+	shape.deadline = time.Second // as in production
+	withShapedLagTrial(t, shape, func(t *lagTrial) {
+		m, s := t.machines[4], tellingTime("1")
+		t.scripted = true
+		m.process.observer = &pauseAtDraft{observer: m.process.observer, process: m.process}
+		write := t.dial(m).send(s.args, s.command)
+		if t.runFor(200 * ms); !m.process.paused || write.reply != nil {
+			t.failf("it did not stop at its draft")
+		}
+		m.process.resume()
+		t.requireToldTime(write, t.now-timeouts.LateStamp)
+	})
+}
+
 func TestAScriptWhoseCommitIsHeldUpRunsAgain(t *testing.T) {
 	fromFormat8(t, func(t *testing.T, f format.Number) {
 		const life = 400 * ms
