@@ -18,8 +18,10 @@ Rounds 1 to 4 ran 0.3's store.
 | 11 | 0e28c01d | 5311 | secure | **P59**; every group held |
 | 12 | 0e28c01d | 5312 | groups | passed |
 | 13 | 0e28c01d | 5313 | `no-coordinator` alone | **P41**, in 1 freeze of 60 |
+| 14 | ed586bf9 | 101 | plain | passed, though other tests shared its cores for most of it |
+| 15 | ed586bf9 | 102 | secure | **P59**; every group held |
 
-So no whole plain or secure round has passed. The last search gave up on none of round 11's 8,217 groups.
+So one plain round has passed, and no secure one. The last search gave up on none of round 11's 8,217 groups.
 
 ## The broken groups
 
@@ -44,6 +46,9 @@ Additions waited in 2 freezes of 20 before that change, and in 3 of 75 after it.
 
 In round 11 a pipeline of 100,000 at a replica got fewer than 100 replies in ten seconds, after 77,000 had been answered. Nothing was refused. **It was not traced.**
 The episode takes 19 to 26 s in plain rounds, and 88 to 107 s in secure ones, also on 0.3. The store was full for most of those ten seconds, and coordination had changed hands every few seconds, so the cores were short.
+
+Round 15 did the same, again at a replica's own port, with 3,310 replies to go after 96 s. Its cores were its own by then, and coordination had last changed a minute before.
+That is both secure rounds since settles can be refused, against neither of the two before. So a change of 0.4 may be the cause, and the slow pace under shares is where to look first.
 
 ## The line that states may differ
 
