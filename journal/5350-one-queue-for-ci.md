@@ -24,7 +24,8 @@
 | `make test` with an empty cache: lint, then tests | | 11 and 21 |
 
 **Result.** Played with these times, the queue takes 1,192 s on 32 cores (`-forecast 32`). That counts a minute for each test without a record. Installing, `make test` and compiling come before it,
-in perhaps five minutes. So the estimate is 25 minutes at worst, which misses the aim of 20. No whole run had been made when this was written.
+in perhaps five minutes. So the estimate is 25 minutes at worst, which misses the aim of 20.
+A whole run of c9f0a976, on a fresh clone and a quiet machine with a warm build cache, took **23 minutes**, from 44: 116 s to install and lint, 160 s for `make test`, and 1,113 s for `make test-all`. Its jobs held 538 core-minutes, and used 387.
 
 **Wrong guesses.** The large clusters were thought to be the cost, from 21 minutes at three at a time. With four cores each, their tests add up to 17 minutes, faults included, and most take seconds.
 The cost is computing under the race detector: 20 core-minutes for simulator tests that also run without it, 19 for `quota`, 18 for `replica` and 12 for the log. Those are the next to cut.
