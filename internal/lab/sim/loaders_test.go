@@ -77,16 +77,16 @@ const behind = "LOADING this replica has fallen behind the others"
 func TestAReplicaThatFetchesAStateKeepsALoaderWaiting(t *testing.T) {
 	whileFetching(t, 0, "6s", func(s *story, _ time.Duration) {
 		var loader, gateway, departed caller
-		loader.send(s, submit.Terms{Deep: true}, incrBy("k", 1).command)
-		departed.send(s, submit.Terms{Deep: true}, incrBy("k", 1000).command)
+		loader.send(s, submit.Terms{Patient: true}, incrBy("k", 1).command)
+		departed.send(s, submit.Terms{Patient: true}, incrBy("k", 1000).command)
 		gateway.send(s, submit.Terms{}, incrBy("k", 1000).command)
 		s.do("wait 10ms")
 		gateway.expect(s, behind)
 		s.do("wait 5s", "until someone installed a snapshot")
-		loader.send(s, submit.Terms{Deep: true}, incrBy("k", 2).command)
+		loader.send(s, submit.Terms{Patient: true}, incrBy("k", 2).command)
 		s.machines[4].process.node.CloseSource(&departed.source)
 		s.do("until ready 4", "wait 100ms")
-		loader.send(s, submit.Terms{Deep: true}, incrBy("k", 4).command)
+		loader.send(s, submit.Terms{Patient: true}, incrBy("k", 4).command)
 		s.do("wait 100ms")
 		loader.expect(s, "101", "103", "107")
 	})
@@ -99,7 +99,7 @@ func TestALoaderWaitsOutABriefLossOfTheMajorityAfterAFetch(t *testing.T) {
 	for after := time.Duration(0); after < 40*ms; after += 4 * ms {
 		loseMajority := func(s *story, _ time.Duration) {
 			var loader caller
-			loader.send(s, submit.Terms{Deep: true}, incrBy("k", 1).command)
+			loader.send(s, submit.Terms{Patient: true}, incrBy("k", 1).command)
 			s.do("until someone installed a snapshot")
 			s.runFor(after)
 			s.do("partition 04 123", "wait 200ms")
@@ -119,7 +119,7 @@ func TestALoaderWaitsOutABriefLossOfTheMajorityAfterAFetch(t *testing.T) {
 func TestALoaderDoesNotWaitForAStateForEver(t *testing.T) {
 	whileFetching(t, 0, "66s", func(s *story, _ time.Duration) {
 		var loader caller
-		loader.send(s, submit.Terms{Deep: true}, incrBy("k", 1).command)
+		loader.send(s, submit.Terms{Patient: true}, incrBy("k", 1).command)
 		if s.runFor(timeouts.LoadersWait + 5*time.Second); len(loader.replies) == 0 {
 			s.failf("it still waits")
 		}
@@ -131,7 +131,7 @@ func TestALoaderDoesNotWaitForAStateForEver(t *testing.T) {
 func TestALoadersCommandsDoNotOutlastASnapshotOfTheMachine(t *testing.T) {
 	whileFetching(t, 0, "1s", func(s *story, _ time.Duration) {
 		var loader caller
-		loader.send(s, submit.Terms{Deep: true}, incrBy("k", 1).command)
+		loader.send(s, submit.Terms{Patient: true}, incrBy("k", 1).command)
 		s.do("wait 10ms")
 		s.machines[4].generation++
 		s.do("wait 10ms")
@@ -144,7 +144,7 @@ func TestALoadersReserveThatWaitsThroughAFreezeAndAFetchIsRefused(t *testing.T) 
 	whileFetching(t, 7*time.Second, "1s", func(s *story, thawedAt time.Duration) {
 		var loader caller
 		reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 1}.Append(nil)
-		loader.send(s, submit.Terms{Deep: true, Age: s.now - thawedAt + ms}, reserve)
+		loader.send(s, submit.Terms{Patient: true, Age: s.now - thawedAt + ms}, reserve)
 		s.do("until ready 4", "wait 100ms")
 		loader.expect(s, command.HeldUp.String())
 	})
@@ -158,7 +158,7 @@ func TestALoaderLearnsTheOutcomeOfWhatWasProposedBeforeAFetch(t *testing.T) {
 	s.play(t, func() {
 		var loader, reader caller
 		s.do("ask via 4 INCRBY k 100", "wait 50ms", "cut * > 4")
-		loader.send(s, submit.Terms{Deep: true}, incrBy("k", 1).command)
+		loader.send(s, submit.Terms{Patient: true}, incrBy("k", 1).command)
 		s.do("wait 5ms", "pause 4", "repeat 600 via 1 TH.ADD filler 1", "partition 01234", "resume 4")
 		s.do("until someone installed a snapshot", "until ready 4")
 		reader.send(s, submit.Terms{}, get("k").command)

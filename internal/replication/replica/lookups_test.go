@@ -158,7 +158,7 @@ func TestWhatIsSetAsideStaysInsideItsMemory(t *testing.T) {
 	source, want := c.connect(), map[string]string{}
 	for i := range 1000 {
 		key := fmt.Sprintf("rival:%0300d", i)
-		c.send(source, submit.Terms{Deep: true}, key, set(key, 1))
+		c.send(source, submit.Terms{Patient: true}, key, set(key, 1))
 		want[key] = "OOM"
 	}
 	c.run(10)

@@ -129,7 +129,7 @@ func (f *Inflow) Spread() time.Duration { return f.last - f.first }
 
 // Describe adds to terms what is known of the input.
 func (f *Inflow) Describe(terms *submit.Terms) {
-	terms.Spread, terms.Deep = f.Spread(), f.deep || f.unread && f.mayProveDeep()
+	terms.Spread, terms.Patient = f.Spread(), f.deep || f.unread && f.mayProveDeep()
 	terms.Yields = f.opening.yields
 	terms.Paced = f.pacing.isGateway()
 	terms.MayBeLoader = terms.Paced && f.wasLong && !f.pacing.wasKeptUpWith()
@@ -144,9 +144,9 @@ func (f *Inflow) Describe(terms *submit.Terms) {
 func (f *Inflow) Surplus(terms submit.Terms) float64 {
 	fresh := mayWaitOverloaded(terms.Timeout)
 	switch {
-	case terms.Age <= fresh || terms.Deep && terms.Timeout == 0:
+	case terms.Age <= fresh || terms.Patient && terms.Timeout == 0:
 		return 0
-	case f.unread && !terms.Deep:
+	case f.unread && !terms.Patient:
 		return 1 // the end of this read is not the end of the input
 	}
 	return 1 - fresh.Seconds()/terms.Age.Seconds()

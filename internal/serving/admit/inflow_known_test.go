@@ -18,7 +18,7 @@ func TestOneWriteThatWaitedForAnAcknowledgementIsDeep(t *testing.T) {
 	f.Add(sentAt+delayedAck, 8, 83_926, false)
 	knownbug.Expect(t, "A pause can get a pipeline of long values refused.", "100 KB in one write is not deep", func() error {
 		var terms submit.Terms
-		if f.Describe(&terms); !terms.Deep {
+		if f.Describe(&terms); !terms.Patient {
 			return errors.New("100 KB in one write is not deep")
 		}
 		return nil

@@ -40,7 +40,7 @@ func play(reads []read) (deep bool, refused []float64) {
 		f.Add(now, r.commands, bytes, r.more)
 		terms := submit.Terms{Age: 100 * ms}
 		f.Describe(&terms)
-		deep, refused = terms.Deep, append(refused, f.Surplus(terms))
+		deep, refused = terms.Patient, append(refused, f.Surplus(terms))
 		if owed.Commands, owed.Bytes = owed.Commands+r.commands, owed.Bytes+bytes; r.answered {
 			owed = Backlog{}
 		}
@@ -117,7 +117,7 @@ func isDeepInAStall(gap time.Duration) bool {
 	}
 	var terms submit.Terms
 	f.Describe(&terms)
-	return terms.Deep
+	return terms.Patient
 }
 
 func TestAGatewayWithLongCommandsIsNotDeepInAStall(t *testing.T) {
@@ -199,10 +199,10 @@ func TestABacklogIsJudgedByHowItBegan(t *testing.T) {
 			owed = Backlog{}
 		}
 		refused, terms := heldBack(&f, now+c.gap, c.over, owed, pieces)
-		if c.gateway && refused != pieces || !c.gateway && refused > 0 || terms.Deep == c.gateway {
+		if c.gateway && refused != pieces || !c.gateway && refused > 0 || terms.Patient == c.gateway {
 			t.Errorf("%s: %d pieces were refused, with %+v", name, refused, terms)
 		}
-		if refused, terms := heldBack(&f, now+c.gap+c.over+overloadLasts, 0, Backlog{}, pieces); refused > 0 || !terms.Deep {
+		if refused, terms := heldBack(&f, now+c.gap+c.over+overloadLasts, 0, Backlog{}, pieces); refused > 0 || !terms.Patient {
 			t.Errorf("%s: of a later pipeline, %d pieces were refused, with %+v", name, refused, terms)
 		}
 	}

@@ -46,6 +46,7 @@ type Queue struct {
 	// movedAt is when Next last returned a command, of headBytes and headCost.
 	movedAt, sweptAt, tendedAt time.Duration
 	headBytes, headCost        int
+	head                       Run
 
 	interval interval
 	credit   credit
@@ -107,7 +108,7 @@ func (q *Queue) Submit(now time.Duration, s *Source, commands submit.Pack, terms
 	}
 	s.paced, s.mayBeLoader = terms.Paced, terms.MayBeLoader && terms.Timeout == 0
 	lone := u.judgeLoneLoader(now, s)
-	s.deep = terms.Deep || lone
+	s.deep = terms.Patient || lone
 	deep := s.deep && terms.Timeout == 0
 	if s.unhurried = deep; !lone && (!deep || !s.backlogged()) {
 		u.demand.ask(s, count, cost+terms.Refused, terms)
@@ -251,7 +252,9 @@ func (q *Queue) Next(now time.Duration) (c Command, ok bool) {
 }
 
 // Take removes the command that Next has just returned.
-func (q *Queue) Take() {
+func (q *Queue) Take() { q.take(1) }
+
+func (q *Queue) take(count int) {
 	u := q.users.front
 	s := u.sources.front
 	u.spent, s.spent = u.spent+q.headCost, s.spent+q.headCost
@@ -261,7 +264,7 @@ func (q *Queue) Take() {
 	u.demand.sent += q.headCost
 	q.courtesy.sent(q.movedAt, s, q.headCost)
 	q.interval.deep = q.interval.deep || s.backlogged()
-	if q.remove(s, 1, q.headBytes); s.empty() {
+	if q.remove(s, count, q.headBytes); s.empty() {
 		u.sources.endTurn(q.config.Turn)
 	}
 }

@@ -129,7 +129,7 @@ func TestUsersThatHaveLeftAreForgotten(t *testing.T) {
 func TestACommandThatIsSentAgainDoesNotCostALoaderItsTimeout(t *testing.T) {
 	q := newQueue(1 << 20)
 	var loader Source
-	q.Submit(0, &loader, packOf(1000, "a"), submit.Terms{Age: 2 * second, Deep: true})
+	q.Submit(0, &loader, packOf(1000, "a"), submit.Terms{Age: 2 * second, Patient: true})
 	q.Next(0)
 	q.Take()
 	q.Resubmit(0, &loader, packOf(1, "a"))
@@ -140,7 +140,7 @@ func TestACommandThatIsSentAgainDoesNotCostALoaderItsTimeout(t *testing.T) {
 
 func TestAPassedPipelineHoldsUpNobodyAndKeepsItsCommands(t *testing.T) {
 	q := newQueue(1 << 20)
-	q.Submit(0, new(Source), packOf(2, "a"), submit.Terms{Deep: true})
+	q.Submit(0, new(Source), packOf(2, "a"), submit.Terms{Patient: true})
 	q.Submit(0, new(Source), packOf(2, "b"), submit.Terms{})
 	for _, deep := range []bool{true, false} {
 		if q.Next(0); q.Pass() != deep {

@@ -253,7 +253,7 @@ func TestAStormIsNoticedThoughItFillsSmallBuffers(t *testing.T) {
 	sources := make([]Source, 100)
 	for now := time.Duration(0); now < 200*ms && !q.Overloaded(); now += 10 * ms {
 		for i := range sources {
-			q.Submit(now, &sources[i], packOf(5, "a"), submit.Terms{Deep: true})
+			q.Submit(now, &sources[i], packOf(5, "a"), submit.Terms{Patient: true})
 			q.Submit(now, &sources[i], packOf(1, "a"), submit.Terms{})
 		}
 		serve(q, now, 200)

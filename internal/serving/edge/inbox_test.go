@@ -12,7 +12,7 @@ func TestWhatOneUserPilesUpForAStalledLoopGetsNobodyRefused(t *testing.T) {
 	defer in.loop.Close()
 	heavy := submit.Pack(nil).Append(0, make([]byte, 1<<20))
 	for range 32 {
-		in.submit(0, event{terms: submit.Terms{User: "heavy", Deep: true}}, heavy)
+		in.submit(0, event{terms: submit.Terms{User: "heavy", Patient: true}}, heavy)
 	}
 	if _, refusal := in.submit(0, event{terms: submit.Terms{User: "light"}}, submit.Pack(nil).Append(0, []byte{0})); refusal != nil {
 		t.Errorf("another user got %v", refusal)

@@ -139,7 +139,7 @@ func (r *Router) pass(now time.Duration, g *Group, s *Source, commands submit.Pa
 }
 
 func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
-	if terms.Timeout > 0 || !terms.Deep && !terms.MayBeLoader {
+	if terms.Timeout > 0 || !terms.Patient && !terms.MayBeLoader {
 		s.hurriedUntil = now + timeouts.GroupProbe
 	}
 	r.refusals = r.refusals[:0]

@@ -200,7 +200,7 @@ func TestAGroupWithSlowElectionsIsGivenTheirTime(t *testing.T) {
 func TestALoaderWaitsOutAStallButNotAnOutage(t *testing.T) {
 	w := newWorld(t, "").connect(0, 1, 2)
 	w.groups[1].ignores = everything
-	w.terms.Deep = true
+	w.terms.Patient = true
 	for range 4 {
 		w.incr(1)
 		w.run(timeouts.GroupDown)
@@ -220,10 +220,10 @@ func TestALoaderWaitsOutAStallButNotAnOutage(t *testing.T) {
 
 func TestAGatewayThatLookedDeepForAMomentIsNotHeldUp(t *testing.T) {
 	w := newWorld(t, "").connect(0, 1, 2)
-	w.groups[1].ignores, w.terms.Deep = everything, true
+	w.groups[1].ignores, w.terms.Patient = everything, true
 	sent := w.incr(1)
 	w.run(2 * timeouts.GroupDown)
-	w.terms.Deep = false
+	w.terms.Patient = false
 	w.expect(w.incr(0), "1")
 	w.run(timeouts.OutageLook)
 	w.expect(sent, "UNKNOWN")
@@ -235,7 +235,7 @@ func TestAGatewayWhoseBacklogGrowsDeepInAStallIsNotHeldUp(t *testing.T) {
 	w.groups[1].ignores = everything
 	w.incr(1)
 	w.run(20 * time.Millisecond)
-	w.terms.Deep = true
+	w.terms.Patient = true
 	sent := w.incr(1)
 	w.run(timeouts.GroupDown + timeouts.OutageLook)
 	w.expect(sent, "UNKNOWN")
@@ -246,7 +246,7 @@ func TestAPipelineThatBeginsInAStallIsOnlySlowed(t *testing.T) {
 	w := newWorld(t, "").connect(0, 1, 2)
 	w.groups[1].ignores = everything
 	first := w.incr(1)
-	w.terms.Deep = true
+	w.terms.Patient = true
 	w.incr(1)
 	w.run(2 * timeouts.GroupDown)
 	knownbug.Expect(t, "A pipeline that begins as a group stalls can be refused.", "^UNKNOWN", func() error {

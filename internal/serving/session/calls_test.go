@@ -18,7 +18,7 @@ func TestADeepPipelineOfCallsGoesAsFastAsItsRunnerAndNoFaster(t *testing.T) {
 		for tag := range uint64(calls) {
 			pack = pack.Append(tag, command.Call{Program: []byte("script")}.Append(nil, [][]byte{fmt.Append(nil, tag)}))
 		}
-		s.Submit(s.now, &s.source, pack, submit.Terms{Deep: true})
+		s.Submit(s.now, &s.source, pack, submit.Terms{Patient: true})
 		type job struct {
 			wired
 			doneAt time.Duration

@@ -385,7 +385,7 @@ func TestAReserveInADeepPipelineDoesNotOutwaitItsRetry(t *testing.T) {
 	isSent := func(deep bool) bool {
 		s := newScript(t, Config{Replicas: 1})
 		s.wait(8 * time.Second)
-		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()), submit.Terms{Age: 7 * time.Second, Deep: deep})
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()), submit.Terms{Age: 7 * time.Second, Patient: deep})
 		s.flush()
 		return slices.ContainsFunc(s.take(), func(w wired) bool { return w.command.MayReserve() })
 	}

@@ -44,7 +44,7 @@ func (c *Client) handBack(now time.Duration, cmd *pending) {
 	case cmd.sawLeap: // the next client would not know that its date may be old
 		c.finish(cmd, command.HeldUp)
 	default:
-		terms := submit.Terms{User: cmd.source.User(), Age: now - cmd.arrivedAt, Date: cmd.date, Deep: cmd.unhurried, Persistent: cmd.persistent}
+		terms := submit.Terms{User: cmd.source.User(), Age: now - cmd.arrivedAt, Date: cmd.date, Patient: cmd.unhurried, Persistent: cmd.persistent}
 		if !cmd.unhurried {
 			terms.Timeout = max(cmd.patientUntil, cmd.giveUpAt) - cmd.arrivedAt
 		}

@@ -73,7 +73,7 @@ func TestNoNewNumberLetsACallRunTwiceOrAfterItsRefusal(t *testing.T) {
 		f := fickleCluster{script: newSharedEdge(t, 3), dice: rand.New(rand.NewPCG(seed, 0)), ranAs: map[command.Numbering]bool{}, runs: map[string]int{}}
 		for tag := range uint64(calls) {
 			call := command.Call{Program: fmt.Append(nil, tag)}.Append(nil, [][]byte{fmt.Append(nil, tag)})
-			f.Submit(f.now, new(Source), submit.Pack(nil).Append(tag, call), submit.Terms{User: fmt.Sprint("user", tag%10), Deep: tag%4 > 0})
+			f.Submit(f.now, new(Source), submit.Pack(nil).Append(tag, call), submit.Terms{User: fmt.Sprint("user", tag%10), Patient: tag%4 > 0})
 		}
 		for ; len(f.answers) < calls && f.now < time.Minute; f.wait(5 * ms) {
 			f.step()

@@ -157,7 +157,7 @@ func TestNobodyWaitsForWhatAnotherUserHasInFlight(t *testing.T) {
 		for tag := range uint64(4 * startingCredit) {
 			flood = flood.Append(1000+tag, get("heavy"))
 		}
-		s.Submit(0, &heavy, flood, submit.Terms{User: "heavy", Deep: true})
+		s.Submit(0, &heavy, flood, submit.Terms{User: "heavy", Patient: true})
 		s.wait(5 * ms)
 		s.take()
 		s.submit(get("light"))

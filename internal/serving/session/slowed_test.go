@@ -15,7 +15,7 @@ func (s *script) submitCalls(calls int) {
 	for tag := range uint64(calls) {
 		pack = pack.Append(tag, command.Call{Program: []byte("script")}.Append(nil, [][]byte{fmt.Append(nil, tag)}))
 	}
-	s.Submit(s.now, &s.source, pack, submit.Terms{Deep: true})
+	s.Submit(s.now, &s.source, pack, submit.Terms{Patient: true})
 }
 
 func (s *script) wantAllRan(calls int) {
@@ -112,7 +112,7 @@ func TestAnOutageFailsOnlyThoseWhosePatienceItOutlasts(t *testing.T) {
 	s.wait(time.Minute)
 	s.LinkDown(s.now, 0)
 	s.wait(1500 * ms)
-	for tag, terms := range []submit.Terms{{}, {Timeout: 3 * time.Second}, {Deep: true}} {
+	for tag, terms := range []submit.Terms{{}, {Timeout: 3 * time.Second}, {Patient: true}} {
 		s.Submit(s.now, new(Source), submit.Pack(nil).Append(uint64(tag), add("k")), terms)
 	}
 	for tag, more := range []time.Duration{sweepEvery, 1600 * ms, time.Second} {

@@ -81,10 +81,10 @@ type Terms struct {
 	// Spread is how long they, and the input that was read with them, took to arrive.
 	// It is zero for a batch that was sent at once, and if it is not known.
 	Spread time.Duration
-	// Deep marks a deep pipeline: its caller holds its client back, and pays for the
+	// Patient marks a deep pipeline: its caller holds its client back, and pays for the
 	// memory of its commands. Unless it names a Timeout, those and the source's
 	// earlier ones are never refused for lack of time or room.
-	Deep bool
+	Patient bool
 	// Paced means that the connection is known to send as its own callers come, like a gateway.
 	Paced bool
 	// MayBeLoader means that it has nevertheless been far behind from its beginning, like a loader

@@ -80,7 +80,7 @@ func TestUsersTakeTurnsAtAKey(t *testing.T) {
 
 // A pipeline's first calls leave the queue before it has grown deep, with the default deadline.
 func TestADeepPipelinesCallsWaitInTheRunnerHoweverSlowItIs(t *testing.T) {
-	for terms, wantCommits := range map[submit.Terms]int{{Deep: true}: 1, {}: 0, {Deep: true, Timeout: time.Second}: 0} {
+	for terms, wantCommits := range map[submit.Terms]int{{Patient: true}: 1, {}: 0, {Patient: true, Timeout: time.Second}: 0} {
 		host := &promptHost{machine: quota.NewMachine(quota.Config{Chunks: 4})}
 		queue := admit.New(admit.Config{Deadline: time.Second, Bytes: 1 << 20, Turn: 1})
 		traced := map[string]int{}

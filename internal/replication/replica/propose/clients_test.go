@@ -27,7 +27,7 @@ func TestAReplicaThatCatchesUpKeepsALoaderWaiting(t *testing.T) {
 	config := Config{Host: host, Bounds: &bounds.Bounds{QueueBytes: 1 << 20}, Timeout: time.Second, Handover: new(Handover)}
 	c, add := newClients(config, nil), submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
 	var loader, gateway admit.Source
-	c.queue.Submit(host.now, &loader, add, submit.Terms{Deep: true})
+	c.queue.Submit(host.now, &loader, add, submit.Terms{Patient: true})
 	c.queue.Submit(host.now, &gateway, add, submit.Terms{})
 	refused := func(after time.Duration) map[*admit.Source]bool {
 		host.now += after

@@ -74,7 +74,7 @@ func (a *admission) terms(user *auth.User, arrivedAt time.Duration) submit.Terms
 		}
 	}
 	if terms.Timeout == 0 && (a.patient || user != nil && user.Patient()) {
-		terms.Deep = true
+		terms.Patient = true
 	}
 	terms.Age -= a.excused(arrivedAt, terms)
 	return terms

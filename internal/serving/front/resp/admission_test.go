@@ -89,7 +89,7 @@ func TestALoaderDeclaresItsPatienceItselfOrByItsUser(t *testing.T) {
 		{"loader", "TH.DEADLINE 60000 → OK", false},
 	} {
 		g.login(c.user).play(c.first + "\nINCR a → 7")
-		if terms, _ := backend.seen(); terms.Deep != c.patient {
+		if terms, _ := backend.seen(); terms.Patient != c.patient {
 			t.Errorf("%+v: the terms are %+v", c, terms)
 		}
 	}
@@ -129,7 +129,7 @@ func TestAPipelineIsDeepUntilItsBacklogIsGone(t *testing.T) {
 				asked = append(asked, byHand.take(t, texts...)...)
 			}
 		}
-		if terms, _ := backend.seen(); terms.Deep != wantDeep {
+		if terms, _ := backend.seen(); terms.Patient != wantDeep {
 			t.Fatalf("%d commands came with %+v", commands, terms)
 		}
 		return asked

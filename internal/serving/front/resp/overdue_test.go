@@ -48,7 +48,7 @@ func longestSilence(t *testing.T, ordersWrites bool, read, written string) (long
 	var source admit.Source
 	for silent, now := 0, time.Duration(0); p.depth() > 0; p.out, now = p.out[:0], now+trip {
 		ready, _ := p.takeReady()
-		queue.Submit(now, &source, ready, submit.Terms{Deep: true, Ranked: true})
+		queue.Submit(now, &source, ready, submit.Terms{Patient: true, Ranked: true})
 		queue.Tend(now, admit.Overloaded)
 		if queue.Len() == 0 {
 			t.Fatalf("%d commands are stuck", p.depth())
@@ -89,7 +89,7 @@ func TestAPipelineKeepsItsOrderInAQueueThatIsSorted(t *testing.T) {
 	var source admit.Source
 	for now := time.Duration(0); p.depth() > 0; now += 300 * time.Millisecond {
 		ready, _ := p.takeReady()
-		queue.Submit(now, &source, ready, submit.Terms{Deep: true, Ranked: true})
+		queue.Submit(now, &source, ready, submit.Terms{Patient: true, Ranked: true})
 		queue.Tend(now, admit.Overloaded)
 		for range min(64, queue.Len()) {
 			next, _ := queue.Next(now)

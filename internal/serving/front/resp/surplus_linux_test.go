@@ -91,7 +91,7 @@ func (i *impatient) Open(deliver func(submit.Pack)) submit.Source {
 func (*impatient) Overloaded(time.Duration) bool { return false }
 
 func (i *impatient) Submit(commands submit.Pack, terms submit.Terms) {
-	if i.entered == nil && !terms.Deep {
+	if i.entered == nil && !terms.Patient {
 		i.packs.Add(1)
 	}
 	i.gated.Submit(commands, terms)
