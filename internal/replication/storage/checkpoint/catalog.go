@@ -124,6 +124,9 @@ type usage struct {
 	spares layers
 	// trimmableBytes is the deltas' first blocks, where a merge has passed. They too are kept only for peers.
 	trimmableBytes int64
+	// next is the newest checkpoint that a merge could go to, or nil. The deltas after it take bytesAfterNext.
+	next           *Cut
+	bytesAfterNext int64
 }
 
 // tidy drops the segments that nobody needs, and sums up the rest. Spare deltas
@@ -153,6 +156,32 @@ func (v *View) tidy(o Options) {
 	if v.incoming = v.incoming.among(v.incoming.needed(v.chunks)); len(v.incoming) == 0 {
 		v.incoming = nil
 	}
+	if v.next = v.nextCheckpoint(); v.next != nil {
+		v.bytesAfterNext = v.bytesAfter(v.next.ID)
+	}
+}
+
+func (v *View) nextCheckpoint() *Cut {
+	for _, s := range slices.Backward(v.current) {
+		if s.cut.ID <= v.Merged.ID || s.cut.ID < v.mergeFloor {
+			break
+		}
+		if s.cut.Checkpoint {
+			return &s.cut
+		}
+	}
+	return nil
+}
+
+// bytesAfter is the room that the segments after a cut take.
+func (v *View) bytesAfter(cut uint64) (bytes int64) {
+	for _, s := range slices.Backward(v.current) {
+		if s.cut.ID <= cut {
+			break
+		}
+		bytes += s.extents.bytes() + s.savedFrom(s.first)
+	}
+	return bytes
 }
 
 func (list layers) among(needed map[*segment]int) layers {

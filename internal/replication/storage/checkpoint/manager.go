@@ -68,7 +68,7 @@ type Machine interface {
 }
 
 // Manager saves a machine's changes in a store. It belongs to the replica's loop,
-// on which it only does arithmetic.
+// which asks it several questions in each turn. So it only does arithmetic, on the sums that a View comes with.
 type Manager struct {
 	Config
 	store   *Store
@@ -405,59 +405,34 @@ func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 }
 
 // merging reports whether a merge is under way, or has a checkpoint to go to.
-func (k *Manager) merging() bool {
-	_, agreed := k.nextMerge()
-	return k.merge != nil || agreed
-}
+func (k *Manager) merging() bool { return k.merge != nil || k.nextMerge() != nil }
 
-// nextMerge returns the checkpoint that the next merge should go to. Where room is short, it
+// nextMerge returns the checkpoint that the next merge should go to, or nil. Where room is short, it
 // passes over one that came early, as one that an operator asks for may: that merge would free next to nothing.
-func (k *Manager) nextMerge() (cut Cut, found bool) {
+func (k *Manager) nextMerge() *Cut {
 	v := k.store.View()
-	cut, found = v.nextCheckpoint()
-	early := found && k.pressure() >= checkpointPressure && float64(v.bytesAfter(cut.ID)) > k.deltaRoom()/4
-	return cut, found && !early
-}
-
-func (v *View) bytesAfter(cut uint64) (bytes int64) {
-	for _, s := range slices.Backward(v.current) {
-		if s.cut.ID <= cut {
-			break
-		}
-		bytes += s.extents.bytes() + s.savedFrom(s.first)
+	if v.next == nil || k.pressure() >= checkpointPressure && float64(v.bytesAfterNext) > k.deltaRoom()/4 {
+		return nil
 	}
-	return bytes
-}
-
-// nextCheckpoint returns the newest checkpoint that a merge could go to.
-func (v *View) nextCheckpoint() (cut Cut, found bool) {
-	for _, s := range slices.Backward(v.current) {
-		if s.cut.ID <= v.Merged.ID || s.cut.ID < v.mergeFloor {
-			break
-		}
-		if s.cut.Checkpoint {
-			return s.cut, true
-		}
-	}
-	return cut, false
+	return v.next
 }
 
 func (k *Manager) beginMerge(blocked bool) {
 	v := k.store.View()
-	cut, agreed := k.nextMerge()
+	cut := k.nextMerge()
 	alone := blocked || k.pressure() >= alonePressure || v.deltas >= 2*k.store.maxDeltas() || v.end > k.store.Bytes
 	switch {
 	case k.scrub.hurryFor > 0 && !blocked: // it would only meet the damage again
 		return
 	case k.scrub.hurryFor > 0: // a merge that passed the damage may have been to that checkpoint already
-		cut = v.Head
-	case !agreed && alone && v.Head.ID != 0:
+		cut = &v.Head
+	case cut == nil && alone && v.Head.ID != 0:
 		k.Trace.Print("merged without the others")
-		cut = v.Head
-	case !agreed:
+		cut = &v.Head
+	case cut == nil:
 		return
 	}
-	k.merge, k.mergePace = newMerge(v, cut), pace{at: k.now, log: k.log.End, inflowBytes: k.inflowBytes(), deltas: v.deltas}
+	k.merge, k.mergePace = newMerge(v, *cut), pace{at: k.now, log: k.log.End, inflowBytes: k.inflowBytes(), deltas: v.deltas}
 }
 
 // mergeShare is how much of the merge is due. All is, when the next checkpoint is three quarters

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -91,5 +92,33 @@ func TestAnAwaitedCheckpointDoesNotStarve(t *testing.T) {
 		if n.View().Merged.ID != 1 || (slowSteps <= 2) != awaited {
 			t.Errorf("awaited %t: it merged up to %d, with %d steps at low priority", awaited, n.View().Merged.ID, slowSteps)
 		}
+	}
+}
+
+// A full store lists a hundred thousand sections, and the loop asks these questions in every turn.
+func TestATurnGoesBySumsAndReadsNoListOfSegments(t *testing.T) {
+	t.Parallel()
+	n := newLargeNode(t)
+	k := n.manager
+	for k.pressure() < checkpointPressure {
+		n.applyLargeDelta()
+		n.cut(false)
+	}
+	n.applyLargeDelta()
+	n.cut(true)
+	n.step()
+	if k.merge == nil {
+		t.Fatal("no merge is under way")
+	}
+	k.Go = func(bool, func() error, func()) { k.busy = false }
+	turn := func() []any {
+		k.Advance(n.now, LogState{End: 2, Durable: 2}, false)
+		return []any{k.Due(), k.Status(), k.Pressed(), k.DigestUnchecked(), k.nextMerge().ID, k.mergeShare()}
+	}
+	want, blind := turn(), *n.View()
+	blind.current = make(layers, len(blind.current)) // to look at any of them panics
+	n.view.Store(&blind)
+	if got := turn(); !slices.Equal(got, want) {
+		t.Errorf("it answers %v, and with the list %v", got, want)
 	}
 }
