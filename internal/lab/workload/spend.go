@@ -26,15 +26,6 @@ func (c Check) validateSource(before []Check) error {
 
 func (c Check) planName() string { return fmt.Sprint("bench-", c.Allowance, "-", c.PeriodMs) }
 
-// planCommand sets the plan of a check that has an allowance.
-func (c Check) planCommand() []byte {
-	args := []string{"TH.PLAN", "SET", c.planName(), "ALLOWANCE", strconv.FormatInt(c.Allowance, 10), "ZONE", "Europe/Stockholm"}
-	if c.PeriodMs > 0 {
-		args = append(args[:len(args)-2], "EVERY", strconv.FormatInt(c.PeriodMs, 10))
-	}
-	return AppendCommand(nil, args...)
-}
-
 // prepareSource completes the plan of such a check.
 func (p *checkPlan) prepareSource() {
 	if p.words -= bit(p.Op == "then"); p.Allowance > 0 { // which has no amount
@@ -63,7 +54,11 @@ func (r *run) setPlan(ctx context.Context, c Check) error {
 		return err
 	}
 	defer client.Close()
-	request, sent := c.planCommand(), r.now()
+	args := []string{"TH.PLAN", "SET", c.planName(), "ALLOWANCE", strconv.FormatInt(c.Allowance, 10), "ZONE", "Europe/Stockholm"}
+	if c.PeriodMs > 0 {
+		args = append(args[:len(args)-2], "EVERY", strconv.FormatInt(c.PeriodMs, 10))
+	}
+	request, sent := AppendCommand(nil, args...), r.now()
 	if err := client.Send(request, sweepTimeout); err != nil {
 		return err
 	}
