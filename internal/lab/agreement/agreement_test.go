@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/agreement/player"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
@@ -82,7 +83,7 @@ func follow(w *world, trace func(...any)) (err error) {
 			trace(l.timing.Stamp-epoch, l.timing.Delay, l.command.Kind() == command.KindConditional, claim.Bare(l.command), l.want)
 		}
 		trace("barrier", b.stamp-epoch, "format", b.format, b.ownership.Stage(), "away", away)
-		want := memoryOf(w.original, w.config.SavedChunks()).filtered(entry.FilterForState(w.original.Moment()))
+		want := player.MemoryOf(w.original, w.config.SavedChunks()).Filtered(entry.FilterForState(w.original.Moment()))
 		if !away {
 			err = r.followEra(w.reordered(era), b, want)
 		} else if away = w.IntN(2) == 0; !away {
@@ -92,7 +93,7 @@ func follow(w *world, trace func(...any)) (err error) {
 	return err
 }
 
-func (r *replica) followEra(order []logged, b barrier, want saved) error {
+func (r *replica) followEra(order []logged, b barrier, want player.Saved) error {
 	if err := r.follow(order); err != nil {
 		return err
 	}

@@ -110,6 +110,9 @@ func (w *world) plan() command.Command {
 	p := command.Plan{Allowance: w.orHuge(among[int64](w, 0, 3, 8, 20)), Overdraft: w.orHuge(among[int64](w, 0, 0, 2, 9))}
 	p.Unit, p.LengthMs = command.Fixed, among(w, w.unitMs, 5*w.unitMs, 5*w.unitMs, w.lifeMs())
 	p.Alerts = among(w, nil, []byte{50, 100})
+	if w.broad {
+		w.varyPlan(&p)
+	}
 	return command.SetPlan(among(w, w.plans...), &p).Append(nil)
 }
 
@@ -159,7 +162,11 @@ func (w *world) valid() command.Command {
 		if w.depth > 3 || w.IntN(20) == 0 {
 			return w.opOf(command.KindAdd)
 		}
-		if c := w.bare(); c.Validate() == nil {
+		build := w.bare
+		if w.broad && w.IntN(8) == 0 {
+			build = w.rare
+		}
+		if c := build(); c.Validate() == nil {
 			return c
 		}
 	}

@@ -72,7 +72,9 @@ func (w *world) number(c command.Command) command.Command {
 // withConditions relies on some of the command's records, as a proposer does in a nearly full share. They may be missing.
 func (w *world) withConditions(c command.Command) command.Command {
 	var conditions claim.Conditions
-	if w.IntN(2) == 0 {
+	if w.broad && w.IntN(4) > 0 {
+		w.relyExactly(&conditions, c)
+	} else if w.IntN(2) == 0 {
 		conditions.Rely(w.IntN(3), among(w, 1, 1+w.Int64N(200), 1+w.Int64N(1000)))
 	}
 	conditions.Before, conditions.ClosesNames = among(w, 0, w.now+5*w.unit()), w.IntN(2) == 0
@@ -165,15 +167,19 @@ func (w *world) era() (era []logged) {
 	if w.IntN(8) == 0 {
 		w.planless = among(w, 1, 2, 1000, 1000)
 	}
-	for range w.IntN(among(w, 3, 12, 40)) {
-		w.now += w.unit() * command.Time(among(w, 0, 0, 0, 0, 0, 1, 1, 2))
+	for i := range w.crowd * w.IntN(among(w, 3, 12, 40)) {
+		if i%w.crowd == 0 {
+			w.now += w.unit() * command.Time(among(w, 0, 0, 0, 0, 0, 1, 1, 2))
+		}
 		if w.IntN(3) == 0 {
 			w.batch = txn.Timing{Stamp: w.stamp()}
 			if w.IntN(12) == 0 {
 				w.batch.Delay = among(w, 40*command.Millisecond, 3*w.unit())
 			}
 		}
-		era = append(era, w.run(w.command()))
+		if c := w.command(); w.avoids == nil || !w.avoids(c) {
+			era = append(era, w.run(c))
+		}
 	}
 	return era
 }
@@ -186,7 +192,7 @@ func (w *world) endEra(mayChangeSettings bool) barrier {
 	switch s := &w.inForce; {
 	case !mayChangeSettings:
 	case w.IntN(80) == 0 && !s.ownership.Splitting():
-		s.format = format.Supported.Newest
+		s.format = w.newest
 	case w.splits && w.IntN(3) == 0:
 		s.ownership = w.afterAStep(s.ownership)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/agreement/player"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -22,20 +23,20 @@ type replica struct {
 	w       *world
 	inForce settings
 
-	disk saved
+	disk player.Saved
 	// cut is where the disk stands, and redo is all that has happened since.
 	cut         entry.Moment
 	cutSettings settings
 	redo        []func(*quota.Machine)
 	// scrubbed is the scrub's copy of its memory, which waits for a cut.
-	scrubbed saved
+	scrubbed player.Saved
 	// gap is how far its sum of writes was from the original's, if that is known.
 	gap      uint64
 	knowsGap bool
 }
 
 func newReplica(w *world) *replica {
-	r := &replica{w: w, inForce: w.inForce, cutSettings: w.inForce, disk: newSaved(w.config.SavedChunks())}
+	r := &replica{w: w, inForce: w.inForce, cutSettings: w.inForce, disk: player.NewSaved(w.config.SavedChunks())}
 	r.Machine = r.newMachine()
 	return r
 }
@@ -99,23 +100,23 @@ func (r *replica) idle() error {
 	case 8:
 		return r.restart()
 	case 9, 10:
-		r.scrubbed = memoryOf(r.Machine, len(r.disk))
+		r.scrubbed = player.MemoryOf(r.Machine, len(r.disk))
 	}
 	return nil
 }
 
 // save cuts, and ends a scrub if one has begun.
 func (r *replica) save() error {
-	delta, scrubbed := takeDelta(r.Machine, len(r.disk)), r.scrubbed
-	r.disk.overlay(delta)
+	delta, scrubbed := player.TakeDelta(r.Machine, len(r.disk)), r.scrubbed
+	r.disk.Overlay(delta)
 	r.cut, r.cutSettings, r.redo, r.scrubbed = r.Moment(), r.inForce, nil, nil
 	if scrubbed == nil {
 		return nil
 	}
-	scrubbed.overlay(delta)
+	scrubbed.Overlay(delta)
 	filter := entry.FilterForChunks(r.cut)
-	if !slices.EqualFunc(scrubbed.read(filter), r.disk.read(filter), entry.Agree) {
-		return compare("what the scrub has copied", scrubbed.filtered(filter), r.disk.filtered(filter))
+	if !slices.EqualFunc(scrubbed.Read(filter), r.disk.Read(filter), entry.Agree) {
+		return player.Compare("what the scrub has copied", scrubbed.Filtered(filter), r.disk.Filtered(filter))
 	}
 	return nil
 }
@@ -125,7 +126,7 @@ func (r *replica) restart() error {
 	r.Machine, r.knowsGap, r.scrubbed = r.newMachine(), false, nil
 	r.Resume(r.cut)
 	var err error
-	for chunk, entries := range r.disk.read(entry.FilterForChunks(r.cut)) {
+	for chunk, entries := range r.disk.Read(entry.FilterForChunks(r.cut)) {
 		err = cmp.Or(err, r.Load(chunk, entries))
 	}
 	if err = cmp.Or(err, r.Loaded()); err != nil {
@@ -139,7 +140,7 @@ func (r *replica) restart() error {
 }
 
 // pass ends an era, and compares all that can be compared.
-func (r *replica) pass(b barrier, want saved) error {
+func (r *replica) pass(b barrier, want player.Saved) error {
 	b.pass(r.Machine)
 	r.inForce, r.redo = b.settings, append(r.redo, b.pass)
 	gap := r.Summary().Writes.Sum - r.w.original.Summary().Writes.Sum
@@ -153,17 +154,17 @@ func (r *replica) pass(b barrier, want saved) error {
 	if err := r.save(); err != nil {
 		return err
 	}
-	checkpoint := r.disk.filtered(entry.FilterForState(r.cut))
+	checkpoint := r.disk.Filtered(entry.FilterForState(r.cut))
 	if r.w.IntN(3) == 0 {
 		r.disk = checkpoint
 	}
-	return compare("the checkpoint", checkpoint, want)
+	return player.Compare("the checkpoint", checkpoint, want)
 }
 
 // catchUp replaces the eras that it has missed with the original's changes.
-func (r *replica) catchUp(want saved) error {
+func (r *replica) catchUp(want player.Saved) error {
 	to := r.w.original.Moment()
-	changes := takeDelta(r.w.original, len(r.disk)).read(entry.FilterForChanges(to))
+	changes := player.TakeDelta(r.w.original, len(r.disk)).Read(entry.FilterForChanges(to))
 	if err := r.Update(to, func(chunk int) ([]byte, error) { return changes[chunk], nil }, func(*quota.Machine) error { return nil }); err != nil {
 		return fmt.Errorf("its update fails: %w", err)
 	}
@@ -172,8 +173,8 @@ func (r *replica) catchUp(want saved) error {
 }
 
 // compareMemory also reads the balances, since no entry says what a counter has on hold.
-func (r *replica) compareMemory(what string, want saved) error {
-	if err := compare(what, memoryOf(r.Machine, len(r.disk)).filtered(entry.FilterForState(r.Moment())), want); err != nil {
+func (r *replica) compareMemory(what string, want player.Saved) error {
+	if err := player.Compare(what, player.MemoryOf(r.Machine, len(r.disk)).Filtered(entry.FilterForState(r.Moment())), want); err != nil {
 		return err
 	}
 	if got, want := r.w.balancesOn(r.Machine), r.w.balancesOn(r.w.original); !slices.Equal(got, want) {

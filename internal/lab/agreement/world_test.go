@@ -39,6 +39,12 @@ type world struct {
 	planless int   // one source in so many names a plan
 	scripted int   // one command in so many is a script
 	splits   bool
+	newest   format.Number
+
+	// See broad_test.go.
+	broad  bool
+	crowd  int // so many times the usual number of commands, in the same time
+	avoids func(command.Command) bool
 
 	depth    int
 	clients  [2]client
@@ -59,10 +65,11 @@ func among[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices)
 
 func newWorld(seed uint64, t *tools) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 7)), now: epoch, batch: txn.Timing{Stamp: epoch}, shapes: map[string][]command.Op{}, tools: t}
+	w.newest, w.crowd = format.Supported.Newest, 1
 	w.unitMs = among[int64](w, 1, 1, 20, 300, 1500, 4000, 4000)
 	w.config = quota.Config{Chunks: 2, FeedBytes: among[int64](w, 512, 1024, 4096, 1<<16), SessionHorizon: time.Duration(60*w.unitMs) * time.Millisecond}
 	w.secrets = keyed.Secrets{}.Complete(keyed.Key{}.Derive(fmt.Sprint(seed)))
-	w.inForce.format = among(w, format.Nine, format.Supported.Newest)
+	w.inForce.format = among(w, format.Nine, w.newest)
 	w.extreme, w.splits = w.IntN(4) == 0, w.IntN(4) == 0
 	w.planless, w.closes, w.scripted = among(w, 1, 2), among(w, 3, 40), among(w, 3, 12, 100)
 	w.chooseWeights()

@@ -25,6 +25,9 @@ var Releases = []Release{{"0.3.0", format.Nine, "dab38e5e"}}
 // Retired are the releases before those. Their data must open, once all their replicas have been stopped.
 var Retired = []Release{{"v0.1.0", format.First, "81f52bb8"}, {"0.2.0", format.Eight, "7a5f177f"}}
 
+// Commit is any other source, by a name that git knows. It has the formats up to newest.
+func Commit(name string, newest format.Number) Release { return Release{name, newest, name} }
+
 // Source is a folder with the source of another release.
 type Source struct {
 	Release

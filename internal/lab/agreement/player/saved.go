@@ -1,6 +1,4 @@
-//go:build !race
-
-package agreement
+package player
 
 import (
 	"bytes"
@@ -14,62 +12,63 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
-// saved has, for each chunk, values by their names. An empty one is a removal.
-type saved []map[string][]byte
+// Saved has, for each chunk, values by their names. An empty one is a removal.
+type Saved []map[string][]byte
 
-func newSaved(chunks int) saved {
-	s := make(saved, chunks)
+// NewSaved returns an empty state.
+func NewSaved(chunks int) Saved {
+	s := make(Saved, chunks)
 	for chunk := range s {
 		s[chunk] = map[string][]byte{}
 	}
 	return s
 }
 
-func (s saved) add(chunk int, entries []byte) {
+func (s Saved) add(chunk int, entries []byte) {
 	for len(entries) > 0 {
-		name, value, rest := entry.Cut(entries)
+		name, value, rest := cutEntry(entries)
 		s[chunk][string(name)], entries = value, rest
 	}
 }
 
-func (s saved) overlay(newer saved) {
+// Overlay puts a delta on top.
+func (s Saved) Overlay(newer Saved) {
 	for chunk := range s {
 		maps.Copy(s[chunk], newer[chunk])
 	}
 }
 
-// read passes each chunk through a filter. Its names come in the order of their hashes, as on a disk.
-func (s saved) read(filter *entry.Filter) (chunks [][]byte) {
+// Read passes each chunk through a filter. Its names come in the order of their hashes, as on a disk.
+func (s Saved) Read(f *filter) (chunks [][]byte) {
 	byHash := func(a, b string) int {
 		return cmp.Or(cmp.Compare(xxh3.HashString(a), xxh3.HashString(b)), cmp.Compare(a, b))
 	}
 	chunks = make([][]byte, len(s))
 	for chunk, values := range s {
 		for _, name := range slices.SortedFunc(maps.Keys(values), byHash) {
-			chunks[chunk] = filter.Append(chunks[chunk], []byte(name), values[name])
+			chunks[chunk] = f.Append(chunks[chunk], []byte(name), values[name])
 		}
 	}
-	if filter.Malformed() > 0 {
+	if metMalformed(f) {
 		panic("a machine has written an entry that none can read")
 	}
 	return chunks
 }
 
-func (s saved) filtered(filter *entry.Filter) saved {
-	left := newSaved(len(s))
-	for chunk, entries := range s.read(filter) {
+// Filtered is what a filter leaves.
+func (s Saved) Filtered(f *filter) Saved {
+	left := NewSaved(len(s))
+	for chunk, entries := range s.Read(f) {
 		left.add(chunk, entries)
 	}
 	return left
 }
 
-// memoryOf is a machine's entries, before any filter.
-func memoryOf(m *quota.Machine, chunks int) saved {
-	s := newSaved(chunks)
+// MemoryOf is a machine's entries, before any filter.
+func MemoryOf(m *quota.Machine, chunks int) Saved {
+	s := NewSaved(chunks)
 	for chunk := range chunks {
 		var entries []byte
 		for copier, done := m.Copy(chunk), false; !done; {
@@ -80,17 +79,17 @@ func memoryOf(m *quota.Machine, chunks int) saved {
 	return s
 }
 
-// takeDelta folds a machine's changes, as a checkpoint's worker does.
-func takeDelta(m *quota.Machine, chunks int) saved {
+// TakeDelta folds a machine's changes, as a checkpoint's worker does.
+func TakeDelta(m *quota.Machine, chunks int) Saved {
 	taken := m.TakeChanges()
-	bands, acknowledged, delta := taken.Bands(chunks), entry.NewAcknowledged(m.Moment()), newSaved(chunks)
+	bands, acknowledged, delta := taken.Bands(chunks), newAcknowledged(m.Moment()), NewSaved(chunks)
 	for !bands.Dealt() {
 		bands.Deal(math.MaxInt32)
 	}
 	each := func(visit func(chunk int, name, value []byte)) {
 		for _, block := range bands.Blocks {
 			for len(block) > 0 {
-				chunk, name, value, rest := changes.Cut(block)
+				chunk, name, value, rest := cutChange(block)
 				visit(chunk, name, value)
 				block = rest
 			}
@@ -104,15 +103,15 @@ func takeDelta(m *quota.Machine, chunks int) saved {
 	})
 	bands.Release()
 	m.Recycle(taken)
-	return delta.filtered(entry.FilterForChanges(m.Moment()))
+	return delta.Filtered(filterForChanges(m.Moment()))
 }
 
 // beyond describes the entries that another state lacks.
-func (s saved) beyond(other saved) (lines []string) {
+func (s Saved) beyond(other Saved) (lines []string) {
 	for chunk, values := range s {
 		for name, value := range values {
 			if !bytes.Equal(value, other[chunk][name]) {
-				_ = entry.Read(command.AppendBytes(command.AppendBytes(nil, []byte(name)), value), func(e *entry.Entry) error {
+				_ = readEntries(command.AppendBytes(command.AppendBytes(nil, []byte(name)), value), func(e *savedEntry) error {
 					lines = append(lines, fmt.Sprintf("\n%v %q %q: %x", e.Kind, e.Key, e.Hold, value))
 					return nil
 				})
@@ -123,7 +122,8 @@ func (s saved) beyond(other saved) (lines []string) {
 	return lines
 }
 
-func compare(what string, got, want saved) error {
+// Compare names the entries in which two states differ, if there are any.
+func Compare(what string, got, want Saved) error {
 	if !slices.EqualFunc(got, want, func(a, b map[string][]byte) bool { return maps.EqualFunc(a, b, bytes.Equal) }) {
 		return fmt.Errorf("%s differs: it has %v\nand should have %v", what, got.beyond(want), want.beyond(got))
 	}
