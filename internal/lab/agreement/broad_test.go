@@ -100,6 +100,33 @@ func (w *world) rare() command.Command {
 	return w.opOf(command.KindAdd + command.Kind(w.IntN(int(command.KindDeclare-command.KindAdd))))
 }
 
+// inFormat8 is an opening that leaves holds and books of that format.
+func (w *world) inFormat8() []command.Command {
+	commands := w.opening()
+	for range w.IntN(20) {
+		commands = append(commands, among(w, w.joint(), w.joint(), w.spendOn(w.someKeys(3)...), w.opOf(command.KindReserve)))
+	}
+	return commands
+}
+
+// massOfHolds opens more holds and ids than one block, page or step of lapses has room for. Many end together.
+func (w *world) massOfHolds() []command.Command {
+	keys, lives := w.someKeys(2), []int64{w.lifeMs(), w.lifeMs()}
+	var commands []command.Command
+	for _, key := range keys {
+		commands = append(commands, command.Op{Kind: command.KindSet, Key: key, N: 1 << 20}.Append(nil))
+	}
+	for i, form := 0, w.IntN(3); i < 1500; i++ {
+		name, lifeMs := fmt.Append(nil, "x", i), among(w, lives...)+among(w, 0, w.Int64N(1000))
+		debit := command.Op{Kind: command.KindDebit, Key: among(w, keys...), N: 1}
+		reserve := command.Op{Kind: command.KindReserve, Key: debit.Key, Hold: fmt.Append(nil, "h", i), N: 1, TTLMs: lifeMs}
+		c := []command.Command{reserve.Append(nil), jointOf(command.KindHold, string(name), lifeMs, debit.Append(nil)), debit.Append(command.AppendOnce(nil, name, lifeMs))}[form]
+		c.SetArrival(w.batch.Stamp)
+		commands = append(commands, c)
+	}
+	return commands
+}
+
 // relyExactly relies on what the command's records have paid, or on a byte more.
 // So a price that has fallen runs a command in one engine and not in the other, and so does one that has risen.
 func (w *world) relyExactly(conditions *claim.Conditions, c command.Command) {

@@ -171,21 +171,39 @@ func (w *world) history(seed uint64) (h player.History, err error) {
 	if w.newest == format.Nine {
 		w.avoids = (&version03{w, map[string]map[string]bool{}}).avoids
 	}
-	var opening []logged
-	for _, c := range w.opening() {
-		opening = append(opening, w.run(c))
+	if w.IntN(6) > 0 {
+		h.Steps = w.jobs(w.runAll(w.opening()))
+	} else { // holds of that format keep their old rules
+		h.Format = format.Eight
+		w.original.Close()
+		w.original = w.newMachine(w.config, settings{format: h.Format})
+		h.Steps = append(w.jobs(w.runAll(w.inFormat8())), stepOf(w.endEra(false)))
 	}
-	h.Steps = w.jobs(opening)
 	for range eras / min(w.crowd, 4) {
+		if w.crowd > 1 && w.IntN(20) == 0 {
+			h.Steps = append(h.Steps, w.jobs(w.runAll(w.massOfHolds()))...)
+		}
 		h.Steps = append(h.Steps, w.jobs(w.era())...)
-		b := w.endEra(true)
-		h.Steps = append(h.Steps, player.Step{Action: player.Barrier, Stamp: b.stamp, Format: b.format, Ownership: b.ownership.Encode()})
+		h.Steps = append(h.Steps, stepOf(w.endEra(true)))
 		for range w.IntN(4) {
 			h.Steps = append(h.Steps, w.chore(player.Merge))
 		}
 	}
 	h.Steps = append(h.Steps, player.Step{Action: player.Cut}, player.Step{Action: player.Count}, player.Step{Action: player.Browse, Stamp: w.now})
 	return h, nil
+}
+
+func (w *world) runAll(commands []command.Command) (log []logged) {
+	for _, c := range commands {
+		if c.Validate() == nil && (w.avoids == nil || !w.avoids(c)) {
+			log = append(log, w.run(c))
+		}
+	}
+	return log
+}
+
+func stepOf(b barrier) player.Step {
+	return player.Step{Action: player.Barrier, Stamp: b.stamp, Format: b.format, Ownership: b.ownership.Encode()}
 }
 
 // jobs groups commands into batches and those into jobs, with chores between them.

@@ -13,12 +13,18 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // Secrets are those of a machine that plays the history.
 func (h *History) Secrets() keyed.Secrets {
 	return keyed.Secrets{}.Complete(keyed.Key{}.Derive(h.Secret))
 }
+
+var tenants = must(tenant.NewSet([]tenant.Tenant{
+	{Name: "a", Prefixes: []string{"a:"}, ShareBytes: 1 << 30},
+	{Name: "b", Prefixes: []string{"b:", "x"}, ShareBytes: 1 << 30},
+}))
 
 type player struct {
 	*quota.Machine
@@ -41,6 +47,7 @@ type player struct {
 func Play(h History) (record Record) {
 	p := &player{history: h, inForce: Step{Format: h.Format}, cutInForce: Step{Format: h.Format}}
 	p.config = quota.Config{Chunks: h.Chunks, FeedBytes: h.FeedBytes, SessionHorizon: h.SessionHorizon, OffHeap: h.OffHeap}
+	p.config.Usage = usage.NewMeter(func() *tenant.Set { return tenants })
 	p.disk = NewSaved(p.config.SavedChunks())
 	p.open()
 	defer func() {
@@ -60,10 +67,7 @@ func (p *player) open() {
 	p.Machine = quota.NewMachine(p.config)
 	p.SetSecrets(p.history.Secrets())
 	p.SetFormat(p.cutInForce.Format)
-	p.SetTenants(must(tenant.NewSet([]tenant.Tenant{
-		{Name: "a", Prefixes: []string{"a:"}, ShareBytes: 1 << 30},
-		{Name: "b", Prefixes: []string{"b:", "x"}, ShareBytes: 1 << 30},
-	})))
+	p.SetTenants(tenants)
 }
 
 func (p *player) take(s Step) {
@@ -137,6 +141,9 @@ func (p *player) count() {
 	p.note("the room on disk", p.Footprint().SnapshotBytes)
 	p.note("the room in memory", p.Footprint().MemoryBytes)
 	p.note("the room of tenants", used)
+	for t, verdicts := range p.config.Usage.Own {
+		p.note("the verdicts of tenant "+t.Name, verdicts)
+	}
 }
 
 func (p *player) browse(stamp command.Time) {
