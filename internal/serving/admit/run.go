@@ -57,3 +57,6 @@ func (q *Queue) Replies(s *Source, replies submit.Pack) {
 		q.Reply(s, tag, reply)
 	}
 }
+
+// Waits reports whether any of the source's commands are in the queue.
+func (s *Source) Waits() bool { return !s.empty() }

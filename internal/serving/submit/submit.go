@@ -42,6 +42,9 @@ type Chainer interface {
 	Chains() bool
 }
 
+// Orderer is a Backend that keeps the order of a source's commands, if their Terms say Ordered.
+type Orderer interface{ KeepsOrder() }
+
 // Source is one conversation with a backend.
 type Source interface {
 	// Submit copies the commands, which must be valid, and returns without
@@ -99,6 +102,9 @@ type Terms struct {
 	// that Chain. It may change only while nothing is unanswered, and each command must be one that MayBeChained.
 	// One that is answered ChainBroken has not run, nor will any later one on its keys. They need another Chain, or none.
 	Chain uint32
+	// Ordered asks an Orderer to have those of the source's commands that share a key or an id take effect in the order
+	// in which they were submitted. One that gets UNKNOWN may take effect later. A change of a plan is not ordered.
+	Ordered bool
 	// Ranked says that the source's commands may always be taken in the order of their tags, and that their replies are needed in it.
 	Ranked bool
 	// Routed means that they come from an edge or a Go client that follows a split.

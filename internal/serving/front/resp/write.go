@@ -124,7 +124,7 @@ func (c *conn) submit() {
 			c.admission.refused += c.refuse(commands, admit.Overloaded)
 			continue
 		}
-		terms.Chain, terms.Ranked = c.pipe.chain.ID(), true
+		terms.Chain, terms.Ranked, terms.Ordered = c.pipe.chain.ID(), true, true
 		terms.Refused, c.admission.refused = c.admission.refused, 0
 		if earliest := c.pipe.readyReserves; earliest != noReserve {
 			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
