@@ -93,9 +93,6 @@ func (m *Machine) runGroup(batches []Batch) {
 		if m.txn.Answers {
 			batch.Reply(j.index, m.txn.Out)
 		}
-		if len(m.store.Descents.Open) > 0 {
-			m.store.Descents.Step(&m.store.Deadlines.NodePool)
-		}
 	}
 	m.sessions.EndSequence()
 	m.jobs = m.jobs[:0]

@@ -43,7 +43,7 @@ func (m *Machine) walkKeys(cursor uint64, count int, visit func(key []byte)) (ne
 			return 0
 		}
 		var v record.Value
-		v.Decode(b)
+		m.store.DecodeValue(&v, b)
 		if v.Kind != record.KindNothing && v.Deadline() > now {
 			visit(name)
 			return 1

@@ -4,20 +4,21 @@
 //
 // A [Machine] applies batches of commands and barriers, and joins these packages. Each uses only those above it:
 //
-//	record    what each kind of record holds
-//	meter     the arithmetic of buckets and windows
-//	books     what a key has used under a plan
-//	entry     the saved state
-//	price     what a record counts for, and what a command can add
-//	capacity  the configuration, and how the bounds are divided
-//	changes   what commands have changed, for a checkpoint
-//	replies   client sessions
-//	store     the records in memory: loading, counting and sweeping them
-//	txn       the command in hand
-//	money     checks, holds and spends
-//	eval      all other commands, and the commits of scripts
-//	draft     a script's private copy of a few keys
-//	room      whether a command may be proposed
+//	deadlines  the amounts that a counter has on hold, by their ends
+//	record     what each kind of record holds
+//	meter      the arithmetic of buckets and windows
+//	books      what a key has used under a plan
+//	entry      the saved state
+//	price      what a record counts for, and what a command can add
+//	capacity   the configuration, and how the bounds are divided
+//	changes    what commands have changed, for a checkpoint
+//	replies    client sessions
+//	store      the records in memory: loading, counting and sweeping them
+//	txn        the command in hand
+//	money      checks, holds and spends
+//	eval       all other commands, and the commits of scripts
+//	draft      a script's private copy of a few keys
+//	room       whether a command may be proposed
 //
 // # Commuting
 //

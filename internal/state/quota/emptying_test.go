@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
@@ -43,9 +44,9 @@ func TestAFullStoreIsEmptiedOfAnyHistory(t *testing.T) {
 		}
 		nowMs = w.nowMs + 120_000 // by when the tombstones and the marks of WATCH have ended
 		l.m.Barrier(at(nowMs))
-		if l.m.SweepAll(); l.m.store.Records() != ballast || l.m.store.Deadlines.Nodes != 0 {
+		if l.m.SweepAll(); l.m.store.Records() != ballast || l.m.store.Deadlines.Usage() != (deadlines.Usage{}) {
 			left := slices.DeleteFunc(entries(stateOf(l.m)), func(e string) bool { return len(e) > 500 })
-			t.Fatalf("seed %d: %d nodes are left, and %v", seed, l.m.store.Deadlines.Nodes, left)
+			t.Fatalf("seed %d: %+v is left, and %v", seed, l.m.store.Deadlines.Usage(), left)
 		}
 	}
 	if len(removed) != 6 {

@@ -15,7 +15,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 func memoryOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
@@ -34,10 +33,11 @@ func keptParts(m *Machine) map[string][][]byte {
 			add("table", word)
 		}
 	}
-	for i := range m.store.Deadlines.Blocks {
-		b := &m.store.Deadlines.Blocks[i]
-		for n := range record.NodeID(b.Issued) {
-			add("deadlines", memoryOf(m.store.Deadlines.Unchecked(record.NodeID(i)*store.BlockNodes+n+1)))
+	for item := range m.store.Deadlines.Items {
+		for word := range slices.Chunk(item, 8) {
+			if record.Le.Uint64(word) != 0 {
+				add("deadlines", word)
+			}
 		}
 	}
 	for _, s := range slices.Concat(m.sessions.ByChunk...) {

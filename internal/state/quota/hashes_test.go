@@ -8,13 +8,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 func keyedMachine(config capacity.Config) *Machine {
@@ -70,7 +68,7 @@ func TestNoTwoCommandsAreFoundWithOneFingerprint(t *testing.T) {
 
 func TestEachPurposeHasAKeyOfItsOwn(t *testing.T) {
 	h, seen := keyedMachine(capacity.Config{Chunks: 1}).store.HashKeys, map[keyed.Key]bool{{}: true}
-	for i, key := range append(h.Positions[:], h.Outcomes, h.Deadlines, h.Fingerprints, h.Facts, h.State) {
+	for i, key := range append(h.Positions[:], h.Outcomes, h.Fingerprints, h.Facts, h.State) {
 		if seen[key] {
 			t.Errorf("key %d is zero, or serves twice", i)
 		}
@@ -86,37 +84,6 @@ func TestNoChoiceOfNumbersCrowdsAChunk(t *testing.T) {
 	}
 	if most := slices.Max(counts); most > 20 {
 		t.Errorf("%d outcomes of 4096 share a chunk", most)
-	}
-}
-
-func depth(t *store.DeadlineTrees, id record.NodeID) int {
-	if id == 0 {
-		return 0
-	}
-	return 1 + max(depth(t, t.Node(id).Left), depth(t, t.Node(id).Right))
-}
-
-// Whoever has the key can pick deadlines whose priorities rise, which makes a list of the tree.
-func TestDeadlinesChosenForAnotherKeyLeaveATreeShallow(t *testing.T) {
-	const holds = 300
-	var chosen []command.Time
-	for deadline := epoch; len(chosen) < holds; deadline += command.Millisecond {
-		if (keyed.Key{}).Sum(record.Le.AppendUint64(nil, uint64(deadline)))/(1<<64/holds) == uint64(len(chosen)) {
-			chosen = append(chosen, deadline)
-		}
-	}
-	depthIn := func(m *Machine) int {
-		var root record.NodeID
-		for _, deadline := range chosen {
-			root = m.store.Deadlines.Add(root, deadline, 1)
-		}
-		if sum := m.store.Deadlines.SumUpTo(root, chosen[99]); sum != int128.Of(100) {
-			t.Errorf("a hundred holds sum to %v", sum)
-		}
-		return depth(&m.store.Deadlines, root)
-	}
-	if known, secret := depthIn(NewMachine(capacity.Config{Chunks: 1})), depthIn(keyedMachine(capacity.Config{Chunks: 1})); known != holds || secret > 30 {
-		t.Errorf("the tree is %d deep under the known key, and %d under a secret one", known, secret)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
@@ -40,20 +39,15 @@ func TestALoadEntersManyHoldsInTheOrderOfTheirEnds(t *testing.T) {
 	if blocks := len(loaded.store.OpenHolds.Blocks); blocks != holds/(store.BlockEndings/2) {
 		t.Errorf("the endings were split into %d blocks", blocks)
 	}
+	if got, want := loaded.store.Deadlines.Usage(), live.store.Deadlines.Usage(); got.UsedBytes != want.UsedBytes {
+		t.Errorf("the trees take %+v, and %+v when their holds come in order", got, want)
+	}
 	for i := range counters {
 		var c record.Cell
 		loaded.store.Hash(&loaded.store.PartKey, record.SpaceKeys, benchKey(i))
 		loaded.txn.Fetch(&c, &loaded.store.PartKey)
-		var last *store.Node
-		leaps := 0
-		for n := range loaded.store.Deadlines.After(c.Holds.Root, 0) {
-			if uintptr(unsafe.Pointer(n))-uintptr(unsafe.Pointer(last)) != uintptr(store.NodeBytes) {
-				leaps++
-			}
-			last = n
-		}
-		if count := loaded.store.Deadlines.Count(c.Holds.Root); count != holds/counters || leaps > holds/counters/10 {
-			t.Errorf("a tree has %d holds, of which %d do not follow the one before in memory", count, leaps)
+		if c.Holds.Count != holds/counters {
+			t.Errorf("a tree has %d holds", c.Holds.Count)
 		}
 		get, halfLapsed := command.Op{Kind: command.KindGet, Key: benchKey(i)}.Append(nil), epoch+1e5*command.Second+holds/2*1000
 		if want, got := apply(live, get, halfLapsed), apply(loaded, get, halfLapsed); !slices.Equal(want, got) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 // floodHolds opens holds that each end at a time of their own, until the machine is full.
@@ -44,7 +43,7 @@ func TestHoldsReuseTheMemoryOfKeys(t *testing.T) {
 	apply(m, parse("set flood 5"), epoch)
 	floodHolds(m)
 	records := m.store.Usage(record.SpaceHolds)
-	if least := records.NameBytes + records.ValueBytes + records.Records*store.NodeBytes; m.store.Table.ResidentBytes() < least {
+	if least := records.NameBytes + records.ValueBytes + m.store.Deadlines.Usage().UsedBytes; m.store.Table.ResidentBytes() < least {
 		t.Errorf("the holds take %d bytes, and only %d are in the table's pages", least, m.store.Table.ResidentBytes())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
@@ -72,8 +73,9 @@ func tracesOnKeys(m *Machine) string {
 	text := fmt.Sprintln(m.store.Writes.Sum, m.store.FeedSize(), m.store.Feed.SavedBytes(), tallied(m.store.Config.Usage))
 	for _, key := range []string{"a:c", "a:d", "b:c", "b:d", "a:t", "a:w"} {
 		v := m.store.ValueOf([]byte(key))
-		if v.Holds.Root = 0; v.Deadline() > m.store.Clock {
-			text += fmt.Sprintln(key, v)
+		holds := v.Holds.Tree
+		if v.Holds.Tree = (deadlines.Tree{}); v.Deadline() > m.store.Clock {
+			text += fmt.Sprintln(key, v, holds.Latest)
 		}
 	}
 	for _, block := range m.TakeChanges().Blocks {

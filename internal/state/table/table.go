@@ -74,8 +74,8 @@ type Table struct {
 	page []slot
 	// fresh is where Put makes a record.
 	fresh []byte
-	// spareLoan saves an allocation on the heap.
-	spareLoan Loan
+	// spareLoans save allocations on the heap.
+	spareLoans []Loan
 }
 
 // Usage is what one space holds.

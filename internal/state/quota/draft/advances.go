@@ -14,7 +14,7 @@ type advancesSeen struct{ last, now command.Time }
 // others, one node stands for those that have lapsed by the first command's time, and one for the rest.
 func (d *Draft) summarizeAdvances(from *store.Store, reads eval.Reads) {
 	for i := range reads {
-		if name := reads[i].Key; reads[i].Kind == command.KindExpectKey && from.AdvancesOn(name) != 0 {
+		if name := reads[i].Key; reads[i].Kind == command.KindExpectKey && from.AdvancesOn(name).Count != 0 {
 			key := store.AdvanceKeyOf(name)
 			if _, seen := d.standIns.advances[key]; !seen {
 				d.standIns.advances[key] = advancesSeen{max(from.Clock, from.TimeOfKey(name)), d.LoadedAt}
@@ -30,9 +30,10 @@ func (d *Draft) summarizeAdvances(from *store.Store, reads eval.Reads) {
 // standInForAdvances adds, with that end, whatever the draft lacks of those that are open at a time.
 // That is negative if a record has been copied since a node came to stand for it.
 func (d *Draft) standInForAdvances(from *store.Store, key store.AdvanceKey, at, end command.Time) {
-	root := d.M.Store.Advances.Roots[key]
-	lacking := from.Deadlines.SumAfter(from.Advances.Roots[key], at).Sub(d.M.Store.Deadlines.SumAfter(root, at))
+	tree := d.M.Store.Advances.Trees[key]
+	lacking := from.Deadlines.SumAfter(from.Advances.Trees[key], at).Sub(d.M.Store.Deadlines.SumAfter(tree, at))
 	if lacking != (int128.Int{}) {
-		d.M.Store.Advances.Set(key, d.M.Store.Deadlines.Insert(root, end, lacking, 1))
+		d.M.Store.Deadlines.Insert(&tree, end, lacking, 1)
+		d.M.Store.Advances.Set(key, tree)
 	}
 }

@@ -139,7 +139,7 @@ func (d *Draft) loadKey(from *store.Store, name []byte, earliest command.Time) {
 		}
 		c.Data = d.keep(bytes.Clone(c.Data))
 	}
-	if c.Holds.Root != 0 {
+	if c.Holds.Any() {
 		d.summarizeHolds(from, name, &c.Value)
 	}
 	d.M.Store.Put(&record.Cell{Value: c.Value, Key: key})

@@ -2,6 +2,7 @@ package draft
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
@@ -18,17 +19,18 @@ type standIns struct {
 // summarizeHolds gives a value that was copied a tree of the draft's own. One node stands
 // for all the holds that have ended by the command's time, and one for those that have not.
 func (d *Draft) summarizeHolds(from *store.Store, key []byte, v *record.Value) {
-	past := from.Deadlines.SumUpTo(v.Holds.Root, from.Clock)
-	ending := from.Deadlines.SumUpTo(v.Holds.Root, d.LoadedAt).Sub(past)
-	open, root := from.Deadlines.CountAfter(v.Holds.Root, d.LoadedAt), record.NodeID(0)
-	if open > 0 {
-		root = d.M.Store.Deadlines.Insert(root, command.Never, from.Deadlines.Sum(v.Holds.Root).Sub(past).Sub(ending), open)
+	whole, trees := v.Holds.Tree, &d.M.Store.Deadlines
+	past := from.Deadlines.SumUpTo(whole, from.Clock)
+	ending := from.Deadlines.SumUpTo(whole, d.LoadedAt).Sub(past)
+	open := from.Deadlines.CountAfter(whole, d.LoadedAt)
+	if v.Holds.Tree = (deadlines.Tree{}); open > 0 {
+		trees.Insert(&v.Holds.Tree, command.Never, whole.Held().Sub(past).Sub(ending), open)
 	}
 	if ending.Positive() {
-		root = d.M.Store.Deadlines.Insert(root, d.LoadedAt, ending, from.Deadlines.CountAfter(v.Holds.Root, from.Clock)-open)
+		trees.Insert(&v.Holds.Tree, d.LoadedAt, ending, from.Deadlines.CountAfter(whole, from.Clock)-open)
 	}
 	v.Balance, d.standIns.endingAt[string(key)] = v.Balance.Add(past), d.LoadedAt
-	d.M.Store.Deadlines.Install(&v.Holds, root)
+	trees.Review(&v.Holds)
 }
 
 // singleOut takes one of a counter's holds out of the node that stands for it, and gives it its own.
@@ -38,11 +40,11 @@ func (d *Draft) singleOut(from *store.Store, c *record.Cell, h record.Hold) {
 	if h.Deadline > standIn {
 		standIn = command.Never
 	}
-	if !from.Deadlines.HasEnd(from.ValueOf(c.Key.Name).Holds.Root, h.Deadline) || !d.M.Store.Deadlines.HasEnd(c.Holds.Root, standIn) {
+	if !from.Deadlines.HasEnd(from.ValueOf(c.Key.Name).Holds.Tree, h.Deadline) || !d.M.Store.Deadlines.HasEnd(c.Holds.Tree, standIn) {
 		return
 	}
-	others := d.M.Store.Deadlines.Remove(c.Holds.Root, standIn, h.Amount)
-	d.M.Store.Deadlines.Install(&c.Holds, d.M.Store.Deadlines.Add(others, h.Deadline, h.Amount))
+	d.M.Store.Deadlines.Remove(&c.Holds.Tree, standIn, h.Amount)
+	d.M.Store.Deadlines.Enter(&c.Holds, h)
 	d.M.Store.Put(c)
 }
 

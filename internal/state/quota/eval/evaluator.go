@@ -78,7 +78,7 @@ func (e *Evaluator) readOp(op *command.Op, key *table.Key) (steady bool) {
 		return false
 	}
 	showsBalance := op.Kind == command.KindGet || op.Kind == command.KindDebit
-	if c.Holds.Root != 0 && showsBalance && !e.store.LookAtHolds(c) {
+	if c.Holds.Any() && showsBalance && !e.store.LookAtHolds(c) {
 		return false
 	}
 	if op.Kind == command.KindInspect && !e.lookForInspection(op, c) {

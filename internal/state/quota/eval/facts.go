@@ -76,7 +76,7 @@ func (cm *Committer) SpellFacts(dst []byte, op *command.Op) []byte {
 	}
 	low := int64(c.Balance.Lo)
 	dst = spellNumbers(dst, int64(c.Kind), low, c.Balance.Hi-low>>63, int64(c.ExpiryWord()), int64(c.Ends), c.Amount, int64(c.Worth), cm.holdsFact(&c))
-	if held := cm.store.Deadlines.Sum(c.Holds.Root).Sub(cm.store.Deadlines.SumUpTo(c.Holds.Root, c.Now)); held.Positive() && !cm.store.Rules.IgnoresOpenHolds {
+	if held := c.Holds.Held().Sub(cm.store.Deadlines.SumUpTo(c.Holds.Tree, c.Now)); held.Positive() && !cm.store.Rules.IgnoresOpenHolds {
 		// A SPEND tells a debt from what is only held, and a joint hold its own counter from a later one.
 		dst = spellNumbers(dst, held.Hi, int64(held.Lo), int64(c.Holds.Word()))
 	}

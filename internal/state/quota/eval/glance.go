@@ -42,7 +42,7 @@ func (cm *Committer) HoldEndsWithin(reads Reads, stamp command.Time, steps int) 
 		var c record.Cell
 		cm.store.Hash(&cm.store.PartKey, record.SpaceKeys, reads[i].Key)
 		cm.txn.Fetch(&c, &cm.store.PartKey)
-		if cm.store.Deadlines.SumUpTo(c.Holds.Root, stamp+command.Time(steps)*txn.DraftStep) != cm.store.Deadlines.SumUpTo(c.Holds.Root, stamp) {
+		if cm.store.Deadlines.SumUpTo(c.Holds.Tree, stamp+command.Time(steps)*txn.DraftStep) != cm.store.Deadlines.SumUpTo(c.Holds.Tree, stamp) {
 			return true
 		}
 	}

@@ -6,9 +6,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/meter"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -92,22 +92,22 @@ func (e *Evaluator) planUseOf(c *record.Cell) (u planUse) {
 // inspectHolds takes as many steps as the tree is deep, however many holds there are. It shows
 // no names. The tree has none, and whoever knows a hold's name can settle it.
 func (e *Evaluator) inspectHolds(reply mapReply, c *record.Cell) {
-	trees, root := &e.store.Deadlines, c.Holds.Root
-	soonest, more := make([]*store.Node, 0, inspectedHolds), false
+	trees, root := &e.store.Deadlines, c.Holds.Tree
+	soonest, more := make([]deadlines.Tree, 0, inspectedHolds), false
 	for n := range trees.After(root, c.Now) {
 		if more = len(soonest) == inspectedHolds; more {
 			break
 		}
 		soonest = append(soonest, n)
 	}
-	reply.number("held", trees.Sum(root).Sub(trees.SumUpTo(root, c.Now)))
+	reply.number("held", trees.SumAfter(root, c.Now))
 	reply.name("holds")
 	e.txn.Out = command.AppendArray(e.txn.Out, len(soonest))
 	for _, n := range soonest {
 		item := startMap(&e.txn.Out)
-		item.number("amount", n.Amount)
-		item.number("ttl_ms", int128.Of(record.CeilMs(n.Deadline-c.Now)))
-		item.number("count", int128.Of(int64(n.Holds)))
+		item.number("amount", n.Held())
+		item.number("ttl_ms", int128.Of(record.CeilMs(n.Latest-c.Now)))
+		item.number("count", int128.Of(int64(n.Count)))
 	}
 	reply.number("more_holds", int128.Of(record.OneIf(more)))
 }

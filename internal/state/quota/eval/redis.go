@@ -115,7 +115,7 @@ func (e *Evaluator) expireAt(c *record.Cell, ms int64) {
 	} else {
 		c.Change()
 		if c.ExpiresMs = ms; c.Deadline() < c.Holds.Latest {
-			e.store.LoseHolds(e.store.Deadlines.Count(c.Holds.Root)) // its holds will end with it
+			e.store.LoseHolds(c.Holds.Count) // its holds will end with it
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (ck *Checker) keepDebt(c *record.Cell) {
 // addHold also notes a hold that the grace would not outlast.
 func (ck *Checker) addHold(c *record.Cell, names txn.OpenedHold, end command.Time, amount int64) record.Hold {
 	if !ck.store.Rules.DebtsExpire {
-		c.HadLongHold = c.HadLongHold && c.Holds.Root != 0 || end > c.Now.PlusMs(DebtGraceMs)
+		c.HadLongHold = c.HadLongHold && c.Holds.Any() || end > c.Now.PlusMs(DebtGraceMs)
 	}
 	return ck.txn.AddHold(c, names, end, amount)
 }

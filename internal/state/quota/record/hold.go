@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 )
 
 // Each hold of TH.RESERVE is a record of its own, named by its key and its name, so a key
@@ -15,11 +16,12 @@ type HoldSet struct {
 	// Generation is on the records of the holds that belong to this set. It follows
 	// from the time at which the set's first hold was opened, so it is the same on every replica.
 	Generation uint64
-	Root       NodeID // the amounts by deadline; zero if there are no holds
+	// Tree has the amounts by deadline.
+	deadlines.Tree
 	// Borrowed means that a hold of format 8 has taken the counter below zero, against an allowance or an overdraft.
 	Borrowed bool
-	// Latest is the last deadline in the tree, and none comes before soonest. So most commands need not look at it.
-	Soonest, Latest command.Time
+	// No deadline in the tree comes before Soonest. So most commands need not look at it.
+	Soonest command.Time
 }
 
 // borrowedBit is free in a generation, which is a time.
@@ -95,6 +97,3 @@ func (h Hold) IsTombstone() bool { return h.Generation == closedGeneration }
 
 // IsClosed reports whether the record is a tombstone that still counts at that agreed clock.
 func (h Hold) IsClosed(clock command.Time) bool { return h.IsTombstone() && h.Deadline > clock }
-
-// NodeID is a node's block, and then one more than its place there. It is zero for no node.
-type NodeID uint32

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -73,7 +74,8 @@ func (v *Value) Deadline() command.Time {
 }
 
 // In the table a value is a tag, its time, and one 64-bit word; then whatever
-// else its kind or the tag calls for. A plain counter takes 17 bytes.
+// else its kind or the tag calls for. A plain counter takes 17 bytes. So does one with holds:
+// those are in a [deadlines.Box], whose place it has instead of its balance.
 const (
 	TagKindMask = 0x0f
 	TagWide     = 0x10 // the balance needs 128 bits
@@ -85,8 +87,8 @@ const (
 	TagMarked   = 0x80 // only in the table
 
 	PlainValueBytes = 1 + 8 + 8
-	MaxValueBytes   = PlainValueBytes + 8 + 8 // leaving out HoldSetBytes, which holds pay for
-	HoldSetBytes    = 8 + 4 + 8 + 8
+	MaxValueBytes   = PlainValueBytes + 8 + 8
+	HoldSetBytes    = 28 // what each hold pays toward its counter's box and tree
 )
 
 // A packed counter has a balance of up to 137 billion either way, and expires
@@ -116,7 +118,7 @@ func Uint56(b []byte) uint64 {
 func (v *Value) packs() bool {
 	const spareBits = 64 - packedBalanceBits
 	balance := int64(v.Balance.Lo)
-	return v.ExpiresMs != 0 && uint64(v.ExpiresMs) < 1<<packedExpiryBits && v.Holds.Generation == 0 && v.DebtMarks == (DebtMarks{}) &&
+	return v.ExpiresMs != 0 && uint64(v.ExpiresMs) < 1<<packedExpiryBits && v.DebtMarks == (DebtMarks{}) &&
 		v.Kind == KindCounter && v.Balance.Fits() && balance<<spareBits>>spareBits == balance
 }
 
@@ -166,10 +168,13 @@ func WorthOfPlainBucket(b []byte) Worth { return Worth(Le.Uint64(b[25:])) }
 
 // TableLayout is layout, or the packed form where that will do.
 func (v *Value) TableLayout() (tag byte, size int) {
-	if v.packs() {
-		return tagPacked, packedValueBytes
+	if tag, size = tagPacked, packedValueBytes; !v.packs() {
+		tag, size = v.layout()
 	}
-	return v.layout()
+	if v.Holds.Generation != 0 {
+		tag |= TagHolds
+	}
+	return tag, size
 }
 
 func (v *Value) layout() (tag byte, size int) {
@@ -195,14 +200,11 @@ func (v *Value) layout() (tag byte, size int) {
 	if v.ExpiryWord() != 0 {
 		tag, size = tag|TagExpires, size+8
 	}
-	if v.Holds.Generation != 0 {
-		tag, size = tag|TagHolds, size+HoldSetBytes
-	}
 	return tag, size
 }
 
-// Encode fills b, whose tag and size come from TableLayout.
-func (v *Value) Encode(b []byte, tag byte) {
+// Encode fills b, whose tag and size come from TableLayout. A counter with holds must have been put in the box.
+func (v *Value) Encode(b []byte, tag byte, box deadlines.Place) {
 	if b[0] = tag; v.Marked {
 		b[0] |= TagMarked
 	}
@@ -226,8 +228,12 @@ func (v *Value) Encode(b []byte, tag byte) {
 		}
 		return
 	}
-	if tag == tagPacked {
-		Le.PutUint64(b[9:], v.Balance.Lo<<(64-packedBalanceBits)|uint64(v.ExpiresMs)>>16)
+	word := v.Balance.Lo
+	if tag&TagHolds != 0 {
+		word = uint64(box)
+	}
+	if tag&TagKindMask == tagPacked {
+		Le.PutUint64(b[9:], word<<(64-packedBalanceBits)|uint64(v.ExpiresMs)>>16)
 		Le.PutUint16(b[17:], uint16(v.ExpiresMs))
 		return
 	}
@@ -236,7 +242,7 @@ func (v *Value) Encode(b []byte, tag byte) {
 		copy(b[PlainValueBytes:], v.Data)
 		return
 	}
-	Le.PutUint64(b[9:], v.Balance.Lo)
+	Le.PutUint64(b[9:], word)
 	b = b[PlainValueBytes:]
 	if tag&TagWide != 0 {
 		Le.PutUint64(b, uint64(v.Balance.Hi))
@@ -244,18 +250,25 @@ func (v *Value) Encode(b []byte, tag byte) {
 	}
 	if tag&TagExpires != 0 {
 		Le.PutUint64(b, v.ExpiryWord())
-		b = b[8:]
-	}
-	if tag&TagHolds != 0 {
-		Le.PutUint64(b, v.Holds.Word())
-		Le.PutUint32(b[8:], uint32(v.Holds.Root))
-		Le.PutUint64(b[12:], uint64(v.Holds.Soonest))
-		Le.PutUint64(b[20:], uint64(v.Holds.Latest))
 	}
 }
 
+// BoxOf is zero unless an encoded value, which may be nil, is a counter with holds.
+func BoxOf(b []byte) deadlines.Place {
+	if len(b) == 0 {
+		return 0
+	}
+	switch b[0] & (TagKindMask | TagHolds) {
+	case byte(KindCounter) | TagHolds:
+		return deadlines.Place(Le.Uint64(b[9:]))
+	case tagPacked | TagHolds:
+		return deadlines.Place(Le.Uint64(b[9:]) >> (64 - packedBalanceBits))
+	}
+	return 0
+}
+
 // Decode reads what encode wrote. Nil is a missing key.
-func (v *Value) Decode(b []byte) {
+func (v *Value) Decode(b []byte, boxes *deadlines.Pool) {
 	*v = Value{}
 	if b == nil {
 		return
@@ -281,14 +294,18 @@ func (v *Value) Decode(b []byte) {
 		}
 		return
 	}
-	if tag == tagPacked {
-		v.Kind, v.Balance = KindCounter, int128.Of(word>>(64-packedBalanceBits))
-		v.ExpiresMs = (word<<16 | int64(Le.Uint16(b))) & (1<<packedExpiryBits - 1)
-		return
-	}
 	if v.Kind.IsOpaque() {
 		v.ExpiresMs, v.Data = word, b
 		return
+	}
+	if v.Kind == tagPacked {
+		v.ExpiresMs = (word<<16 | int64(Le.Uint16(b))) & (1<<packedExpiryBits - 1)
+		v.Kind, word = KindCounter, word>>(64-packedBalanceBits)
+	}
+	if tag&TagHolds != 0 {
+		box := boxes.Box(deadlines.Place(word))
+		v.Holds.Generation, v.Holds.Borrowed = SplitHoldsWord(box.Generation)
+		v.Holds.Tree, v.Holds.Soonest, word = box.Tree, box.Soonest, int64(box.Balance)
 	}
 	v.Balance = int128.Of(word)
 	if tag&TagWide != 0 {
@@ -296,11 +313,6 @@ func (v *Value) Decode(b []byte) {
 	}
 	if tag&TagExpires != 0 {
 		v.ExpiresMs, v.DebtMarks = SplitExpiryWord(Le.Uint64(b))
-		b = b[8:]
-	}
-	if tag&TagHolds != 0 {
-		v.Holds = HoldSet{Root: NodeID(Le.Uint32(b[8:])), Soonest: command.Time(Le.Uint64(b[12:])), Latest: command.Time(Le.Uint64(b[20:]))}
-		v.Holds.Generation, v.Holds.Borrowed = SplitHoldsWord(Le.Uint64(b))
 	}
 }
 
@@ -314,7 +326,7 @@ func (v *Value) MayDisownAt(h Hold) command.Time {
 
 // FirstEnd is when the sweeper may first find something to reclaim from a value.
 func (v *Value) FirstEnd() command.Time {
-	if v.Holds.Root != 0 {
+	if v.Holds.Any() {
 		return min(v.Deadline(), v.Holds.Soonest)
 	}
 	return v.Deadline()

@@ -178,7 +178,7 @@ func (fd *Finder) needOf(op *command.Op, key *table.Key) Found {
 		return Found{need: store.NeedNew}
 	}
 	var v record.Value
-	v.Decode(b)
+	fd.store.DecodeValue(&v, b)
 	live := v.Deadline() > fd.store.Clock
 	if op.Kind == command.KindPut && !(v.Kind.IsOpaque() && price.OpaqueBytes(len(op.Hold)) <= price.OpaqueBytes(len(v.Data))) {
 		return fd.growthOf(op, &v, live)

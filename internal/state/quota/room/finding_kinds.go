@@ -20,7 +20,7 @@ import (
 func (fd *Finder) findSource(op *command.Op, key *table.Key, f Found, most store.Need) Found {
 	if op.N == 0 && !op.UsesBooks() { // it makes its key only to record the lapse of an advance
 		f = Found{need: f.need, PrepaidBytes: f.PaidBytes, Unnumbered: true}
-		if fd.store.AdvancesOn(op.Key) == 0 {
+		if fd.store.AdvancesOn(op.Key).Count == 0 {
 			f.need, f.PrepaidBytes = store.NeedNothing, int32(price.OpGrowth(op).MemoryBytes)
 		}
 	}

@@ -3,8 +3,7 @@ package store
 import (
 	"maps"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/int128"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -15,14 +14,14 @@ import (
 // The records of the holds are all that is stored. advances has a tree of their amounts for each key, and
 // follows every change of such a record: see replaceID. So it is the same in a machine that has just been loaded.
 type advances struct {
-	Roots    map[AdvanceKey]record.NodeID
+	Trees    map[AdvanceKey]deadlines.Tree
 	mostKeys int
 	// Counters says where the counter of a long key is, while a hold has both an advance on it and some of its balance.
 	Counters map[record.KeyDigest]table.Position
 }
 
 func newAdvances() advances {
-	return advances{Roots: map[AdvanceKey]record.NodeID{}, Counters: map[record.KeyDigest]table.Position{}}
+	return advances{Trees: map[AdvanceKey]deadlines.Tree{}, Counters: map[record.KeyDigest]table.Position{}}
 }
 
 // AdvanceKey is a short key behind its length, or else a zero and a KeyDigest, since a record may have only that.
@@ -48,19 +47,19 @@ func advanceKeyOfDraw(b record.BudgetDraw) AdvanceKey {
 	return advanceKeyOfDigest(b.Digest())
 }
 
-func (a *advances) Set(key AdvanceKey, root record.NodeID) {
+func (a *advances) Set(key AdvanceKey, tree deadlines.Tree) {
 	const fewKeys = 1024
-	if root != 0 {
-		a.Roots[key] = root
-		a.mostKeys = max(a.mostKeys, len(a.Roots))
+	if tree.Any() {
+		a.Trees[key] = tree
+		a.mostKeys = max(a.mostKeys, len(a.Trees))
 		return
 	}
-	delete(a.Roots, key)
+	delete(a.Trees, key)
 	if key[0] == 0 {
 		delete(a.Counters, record.KeyDigest(key[1:]))
 	}
-	if len(a.Roots) < fewKeys && a.mostKeys > 4*fewKeys { // a map never shrinks by itself
-		*a = advances{Roots: maps.Collect(maps.All(a.Roots)), Counters: maps.Collect(maps.All(a.Counters))}
+	if len(a.Trees) < fewKeys && a.mostKeys > 4*fewKeys { // a map never shrinks by itself
+		*a = advances{Trees: maps.Collect(maps.All(a.Trees)), Counters: maps.Collect(maps.All(a.Counters))}
 	}
 }
 
@@ -69,7 +68,9 @@ func (s *Store) enterAdvances(record record.Remembered) {
 	for b := range record.OpenBudgets {
 		if b.Advanced() > 0 {
 			key := advanceKeyOfDraw(b)
-			s.Advances.Set(key, s.Deadlines.Add(s.Advances.Roots[key], record.End(), b.Advanced()))
+			tree := s.Advances.Trees[key]
+			s.Deadlines.Add(&tree, record.End(), b.Advanced())
+			s.Advances.Set(key, tree)
 		}
 	}
 }
@@ -79,7 +80,9 @@ func (s *Store) removeAdvances(record record.Remembered) {
 	for b := range record.OpenBudgets {
 		if b.Advanced() > 0 {
 			key := advanceKeyOfDraw(b)
-			s.Advances.Set(key, s.Deadlines.Remove(s.Advances.Roots[key], record.End(), b.Advanced()))
+			tree := s.Advances.Trees[key]
+			s.Deadlines.Remove(&tree, record.End(), b.Advanced())
+			s.Advances.Set(key, tree)
 		}
 	}
 }
@@ -89,22 +92,19 @@ func (s *Store) gatherAdvances(record record.Remembered) {
 	for b := range record.OpenBudgets {
 		if b.Advanced() > 0 {
 			key := advanceKeyOfDraw(b)
-			s.Advances.Set(key, s.Deadlines.gather(s.Advances.Roots[key], record.End()))
+			tree := s.Advances.Trees[key]
+			s.Deadlines.Gather(&tree, record.End())
+			s.Advances.Set(key, tree)
 		}
 	}
 }
 
 // AdvancesOn returns a key's tree.
-func (s *Store) AdvancesOn(key []byte) record.NodeID {
-	if len(s.Advances.Roots) == 0 {
-		return 0
+func (s *Store) AdvancesOn(key []byte) deadlines.Tree {
+	if len(s.Advances.Trees) == 0 {
+		return deadlines.Tree{}
 	}
-	return s.Advances.Roots[AdvanceKeyOf(key)]
-}
-
-// SumAfter is what the holds that are open at a time have together.
-func (t *DeadlineTrees) SumAfter(root record.NodeID, at command.Time) int128.Int {
-	return t.Sum(root).Sub(t.SumUpTo(root, at))
+	return s.Advances.Trees[AdvanceKeyOf(key)]
 }
 
 // LoadAdvances is for a SPEND. If that sees a lapse, the key takes its time, so that no later command finds the hold open.

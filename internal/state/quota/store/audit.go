@@ -42,15 +42,15 @@ func (a *holdAudit) visit(space table.Space, name, b []byte) {
 
 func (a *holdAudit) addCounter(key, b []byte) {
 	var v record.Value
-	v.Decode(b)
+	a.store.DecodeValue(&v, b)
 	now := max(a.store.Clock, v.Last)
 	if v.Holds.Generation == 0 || v.Deadline() <= now {
 		return
 	}
 	weight := weightOf(key)
-	a.holds += weight * uint64(a.store.Deadlines.CountAfter(v.Holds.Root, now))
-	a.amounts += weight * a.store.Deadlines.SumAfter(v.Holds.Root, now).Lo
-	a.bareSets += int(record.OneIf(v.Holds.Root == 0))
+	a.holds += weight * uint64(a.store.Deadlines.CountAfter(v.Holds.Tree, now))
+	a.amounts += weight * a.store.Deadlines.SumAfter(v.Holds.Tree, now).Lo
+	a.bareSets += int(record.OneIf(!v.Holds.Any()))
 }
 
 func (a *holdAudit) subtractHold(key []byte, h record.Hold) {

@@ -13,7 +13,7 @@ import (
 // Load fills a cell from the table, at the earliest time that a command could have.
 func (s *Store) Load(c *record.Cell, key *table.Key) {
 	b := s.Table.Get(key)
-	c.Decode(b)
+	s.DecodeValue(&c.Value, b)
 	if c.KnownEnd = command.Never; b != nil {
 		c.KnownEnd = c.FirstEnd()
 	}
@@ -28,7 +28,7 @@ func (s *Store) Load(c *record.Cell, key *table.Key) {
 
 func (s *Store) ForgetIfEnded(c *record.Cell) {
 	if c.Deadline() <= s.Clock {
-		s.Deadlines.Free(c.Holds.Root)
+		s.Deadlines.Free(&c.Holds.Tree)
 		c.Value = record.Value{}
 	}
 }
@@ -70,6 +70,7 @@ func (s *Store) Put(c *record.Cell) {
 	}
 	if !c.Exists() {
 		if c.Deadline() <= s.Clock {
+			s.Deadlines.boxFor(&c.Value, s.Table.Get(c.Key))
 			s.Table.Delete(c.Key)
 			return
 		}
@@ -84,7 +85,7 @@ func (s *Store) Put(c *record.Cell) {
 func (s *Store) putValue(key *table.Key, v *record.Value) {
 	tag, size := v.TableLayout()
 	b := s.spaceToEncode(size)
-	v.Encode(b, tag)
+	v.Encode(b, tag, s.Deadlines.boxFor(v, s.Table.Get(key)))
 	s.Table.Put(key, b)
 }
 

@@ -123,11 +123,10 @@ func (s *collector) visitHolds() {
 
 func (s *collector) visitHold(h sweptHold, key *table.Key) {
 	var owner record.Value
-	owner.Decode(s.store.Table.Get(key))
+	s.store.DecodeValue(&owner, s.store.Table.Get(key))
 	owned := owner.Owns(h.Hold, s.store.Clock)
 	if owned && s.wastesNodes() {
-		owner.Holds.Root = s.store.Deadlines.gather(owner.Holds.Root, h.Deadline)
-		s.store.putValue(key, &owner) // of the same size, so no record moves
+		s.store.gather(key, &owner, h.Deadline)
 	}
 	switch {
 	case h.name == nil:
@@ -153,8 +152,8 @@ func (s *collector) IsGarbage(space table.Space, b []byte) bool {
 		return false
 	}
 	var v record.Value
-	v.Decode(b)
-	return v.Deadline() <= s.store.Clock || v.Holds.Soonest <= s.store.Clock && s.store.Deadlines.earliest(v.Holds.Root) <= s.store.Clock
+	s.store.DecodeValue(&v, b)
+	return v.Deadline() <= s.store.Clock || v.Holds.Soonest <= s.store.Clock && s.store.Deadlines.Earliest(v.Holds.Tree) <= s.store.Clock
 }
 
 // unlistedEnd is when a record that is no open hold becomes garbage, unless expiries will see to it.
@@ -169,7 +168,7 @@ func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time)
 		}
 	default:
 		var v record.Value
-		v.Decode(b)
+		s.store.DecodeValue(&v, b)
 		return v.FirstEnd()
 	}
 	if s.store.Expiries.hasAllAt(ends) {
@@ -187,10 +186,10 @@ func (s *collector) reclaim(space table.Space, name []byte) {
 	}
 	var c record.Cell
 	if s.store.Load(&c, key); s.store.Place.Kept.Lacks(space, name) {
-		s.store.Deadlines.Free(c.Holds.Root)
+		s.store.Deadlines.Free(&c.Holds.Tree)
 		c.Value = record.Value{}
 	}
-	if s.store.ForgetIfEnded(&c); c.Holds.Root != 0 {
+	if s.store.ForgetIfEnded(&c); c.Holds.Any() {
 		s.store.LapseHolds(&c, s.store.Clock)
 	}
 	c.KnownEnd = command.Never // its stretch has started afresh without it
@@ -200,6 +199,6 @@ func (s *collector) reclaim(space table.Space, name []byte) {
 // sweepNodes frees at most so many nodes of holds that have lapsed or were dropped.
 func (s *collector) sweepNodes(most int) {
 	before := s.store.UnpaidNodeBytes()
-	s.store.Deadlines.reclaimNodes(most)
+	s.store.Deadlines.Reclaim(most)
 	s.Pace.reclaimed(price.Footprint{MemoryBytes: before - s.store.UnpaidNodeBytes()})
 }

@@ -73,7 +73,7 @@ func (c *Copier) walk(dst []byte, owners bool) []byte {
 			dst = entry.AppendOnceEntry(dst, name, record.DecodeRemembered(b))
 		default:
 			var v record.Value
-			v.Decode(b)
+			m.DecodeValue(&v, b)
 			dst = m.appendKeyEntry(dst, name, &v)
 		}
 	})

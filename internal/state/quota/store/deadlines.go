@@ -1,251 +1,90 @@
 package store
 
 import (
-	"fmt"
-	"iter"
-
-	"github.com/tallyhouse/tallyhouse/internal/base/int128"
-	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// DeadlineTrees holds, for each counter with holds, a treap of the amounts by
-// deadline. Every node knows its subtree's sum and count, so that a million holds can
-// lapse together in as few steps as one. Nodes hold no pointers, and the trees
-// are derived from the holds' records: they are never saved or compared.
-type DeadlineTrees struct {
-	key keyed.Key
-	NodePool
-}
+// DeadlineTrees has the holds of all counters, and the advances on all keys.
+type DeadlineTrees struct{ deadlines.Pool }
 
-type Node struct {
-	Deadline    command.Time
-	Amount      int128.Int // of the holds with this deadline
-	sum         int128.Int // of the subtree
-	Left, Right record.NodeID
-	count       uint32 // of the subtree's holds
-	Holds       uint32 // in a node that is dropped or free, the next such instead
-	priority    uint32
-	check       uint32 // see seal
-}
-
-// priorityOf is a keyed hash, so that no choice of deadlines can unbalance a tree.
-func (t *DeadlineTrees) priorityOf(deadline command.Time) uint32 {
-	var spelled [8]byte
-	record.Le.PutUint64(spelled[:], uint64(deadline))
-	return uint32(t.key.Sum(spelled[:]) >> 32)
-}
-
-// toward is the child on the way to another deadline.
-func (n *Node) toward(deadline command.Time) record.NodeID {
-	if deadline < n.Deadline {
-		return n.Left
+// Enter adds a hold to a set.
+func (t *DeadlineTrees) Enter(s *record.HoldSet, h record.Hold) {
+	if !s.Any() || h.Deadline < s.Soonest {
+		s.Soonest = h.Deadline
 	}
-	return n.Right
+	t.Add(&s.Tree, h.Deadline, h.Amount)
 }
 
-// replace puts a subtree where the way to a deadline leaves parent, which is nil above the root. It returns the new root.
-func replace(root record.NodeID, parent *Node, deadline command.Time, subtree record.NodeID) record.NodeID {
+// Leave takes an open hold out of its set, which ends with its last.
+func (t *DeadlineTrees) Leave(s *record.HoldSet, h record.Hold) {
+	if t.Remove(&s.Tree, h.Deadline, h.Amount); !s.Any() {
+		*s = record.HoldSet{}
+	}
+}
+
+// Review must follow any other change to a set's tree.
+func (t *DeadlineTrees) Review(s *record.HoldSet) {
+	if s.Soonest = t.Earliest(s.Tree); !s.Any() {
+		*s = record.HoldSet{}
+	}
+}
+
+// DecodeValue reads a key's record.
+func (s *Store) DecodeValue(v *record.Value, b []byte) { v.Decode(b, &s.Deadlines.Pool) }
+
+// boxFor returns the box of a value that is about to replace a record, which may be nil. It is zero unless the value has holds.
+func (t *DeadlineTrees) boxFor(v *record.Value, old []byte) deadlines.Place {
+	box := record.BoxOf(old)
 	switch {
-	case parent == nil:
-		return subtree
-	case deadline < parent.Deadline:
-		parent.setLeft(subtree)
-	default:
-		parent.setRight(subtree)
-	}
-	return root
-}
-
-func (t *DeadlineTrees) Sum(id record.NodeID) int128.Int {
-	if id == 0 {
-		return int128.Int{}
-	}
-	return t.Node(id).sum
-}
-
-func (t *DeadlineTrees) Count(id record.NodeID) uint32 {
-	if id == 0 {
+	case v.Holds.Generation == 0 && box != 0:
+		t.FreeBox(box)
 		return 0
-	}
-	return t.Node(id).count
-}
-
-// Add puts one hold in a tree, which may be empty, and returns the new root.
-func (t *DeadlineTrees) Add(root record.NodeID, deadline command.Time, amount int64) record.NodeID {
-	return t.Insert(root, deadline, int128.Of(amount), 1)
-}
-
-// Insert is add for several holds that end together.
-func (t *DeadlineTrees) Insert(root record.NodeID, deadline command.Time, amount int128.Int, holds uint32) record.NodeID {
-	var parent *Node
-	id, priority := root, t.priorityOf(deadline)
-	for id != 0 {
-		n := t.Node(id)
-		if n.priority < priority {
-			break
-		}
-		if n.setTotal(n.sum.Add(amount), n.count+holds); deadline == n.Deadline {
-			n.Amount, n.Holds = n.Amount.Add(amount), n.Holds+holds
-			t.seal(id)
-			return root
-		}
-		parent, id = n, n.toward(deadline)
-	}
-	added := Node{Deadline: deadline, Amount: amount, Holds: holds, priority: priority}
-	early, late := t.split(id, deadline)
-	added.Left, added.Right = early.root, late.root
-	added.sum, added.count = amount.Add(early.sum).Add(late.sum), holds+early.count+late.count
-	return replace(root, parent, deadline, t.newNode(added))
-}
-
-// subtree is a root with its totals.
-type subtree struct {
-	sum   int128.Int
-	count uint32
-	root  record.NodeID
-}
-
-// split parts a tree into the holds that end by the given time, and the others.
-func (t *DeadlineTrees) split(id record.NodeID, at command.Time) (early, late subtree) {
-	if id == 0 {
-		return early, late
-	}
-	n := t.Node(id)
-	if early, late = t.split(n.toward(at), at); at < n.Deadline {
-		n.setLeft(late.root)
-		n.setTotal(n.sum.Sub(early.sum), n.count-early.count)
-		return early, subtree{n.sum, n.count, id}
-	}
-	n.setRight(early.root)
-	n.setTotal(n.sum.Sub(late.sum), n.count-late.count)
-	return subtree{n.sum, n.count, id}, late
-}
-
-// HasEnd reports whether any hold ends at that time.
-func (t *DeadlineTrees) HasEnd(id record.NodeID, deadline command.Time) bool {
-	for id != 0 {
-		n := t.Node(id)
-		if n.Deadline == deadline {
-			return true
-		}
-		id = n.toward(deadline)
-	}
-	return false
-}
-
-// Remove takes one hold out, and returns the new root.
-func (t *DeadlineTrees) Remove(root record.NodeID, deadline command.Time, amount int64) record.NodeID {
-	var parent *Node
-	for id := root; id != 0; {
-		n := t.Node(id)
-		switch n.setTotal(n.sum.Sub(int128.Of(amount)), n.count-1); {
-		case deadline != n.Deadline:
-			parent, id = n, n.toward(deadline)
-		case n.Holds > 1:
-			n.Amount, n.Holds = n.Amount.Sub(int128.Of(amount)), n.Holds-1
-			t.seal(id)
-			return root
-		default:
-			rest := t.join(n.Left, n.Right)
-			t.putBack(id)
-			return replace(root, parent, deadline, rest)
-		}
-	}
-	panic(fmt.Sprintf("quota: an open hold of %d until %d is not in its tree", amount, deadline))
-}
-
-func (t *DeadlineTrees) join(early, late record.NodeID) record.NodeID {
-	if early == 0 || late == 0 {
-		return max(early, late)
-	}
-	e, l := t.Node(early), t.Node(late)
-	if e.priority > l.priority {
-		e.setTotal(e.sum.Add(l.sum), e.count+l.count)
-		e.setRight(t.join(e.Right, late))
-		return early
-	}
-	l.setTotal(l.sum.Add(e.sum), l.count+e.count)
-	l.setLeft(t.join(early, l.Left))
-	return late
-}
-
-// cut takes out every hold that ends by the given time, and returns their sum.
-func (t *DeadlineTrees) cut(id record.NodeID, at command.Time) (root record.NodeID, lapsed int128.Int) {
-	early, late := t.split(id, at)
-	t.Free(early.root)
-	return late.root, early.sum
-}
-
-// gather moves the node with a deadline down in the pool, if there is one, and returns the new root.
-func (t *DeadlineTrees) gather(id record.NodeID, deadline command.Time) record.NodeID {
-	if id == 0 {
+	case v.Holds.Generation == 0:
 		return 0
+	case box == 0:
+		box = t.NewBox()
 	}
-	switch n := t.Node(id); {
-	case deadline < n.Deadline:
-		n.Left = t.gather(n.Left, deadline)
-	case deadline > n.Deadline:
-		n.Right = t.gather(n.Right, deadline)
-	default:
-		return t.moveDown(id)
-	}
-	t.seal(id)
-	return id
+	t.FillBox(box, &v.Holds.Tree, v.Balance.Lo, v.Holds.Word(), v.Holds.Soonest)
+	return box
 }
 
-// SumUpTo is what cut would return.
-func (t *DeadlineTrees) SumUpTo(id record.NodeID, at command.Time) (lapsed int128.Int) {
-	for id != 0 {
-		if n := t.Node(id); n.Deadline > at {
-			id = n.Left
-		} else {
-			lapsed, id = lapsed.Add(n.Amount).Add(t.Sum(n.Left)), n.Right
-		}
-	}
-	return lapsed
+// DeadlineBytes is what each deadline of a tree counts for. With what every hold pays for its counter's set, that covers nodes and boxes.
+const DeadlineBytes = 64
+
+const (
+	setBytesOfHold = record.HoldSetBytes + entry.FilterBytesPerHoldSet
+
+	// The prices of holds cover all that, and their endings, or this does not compile.
+	_ = uint(DeadlineBytes + setBytesOfHold - deadlines.MostBytesEach)
+	_ = uint(price.DeadlineMemoryBytes - (DeadlineBytes + EndingBytes))
+	_ = uint(price.BudgetDrawMemoryBytes - (setBytesOfHold + DeadlineBytes + EndingBytes))
+)
+
+// UnpaidNodeBytes is what the trees count for beyond what the records of holds have paid. It grows evenly, though nodes come in leaps.
+func (s *Store) UnpaidNodeBytes() int64 {
+	u, draws := s.Deadlines.Usage(), s.Census.BudgetDraws
+	taken := u.UsedBytes + u.WastedBytes + u.Boxes*entry.FilterBytesPerHoldSet
+	paid := (s.Table.Usage(record.SpaceHolds).Records + draws) * setBytesOfHold
+	return max(max(u.Leaves*DeadlineBytes, taken-paid)-draws*DeadlineBytes, 0)
 }
 
-// CountAfter counts the holds that cut would leave.
-func (t *DeadlineTrees) CountAfter(id record.NodeID, at command.Time) (holds uint32) {
-	for id != 0 {
-		if n := t.Node(id); n.Deadline > at {
-			holds, id = holds+n.count-t.Count(n.Left), n.Left
-		} else {
-			id = n.Right
-		}
-	}
-	return holds
+// wastesNodes reports that moving nodes and boxes together would free enough to be worth a lap.
+func (s *collector) wastesNodes() bool {
+	u := s.store.Deadlines.Usage()
+	return u.WastedBytes > max(u.UsedBytes/capacity.ShortestLap, s.store.Limits.Records.MemoryBytes/LittleOfALap)
 }
 
-// After yields, in order, the nodes that cut would leave.
-func (t *DeadlineTrees) After(root record.NodeID, at command.Time) iter.Seq[*Node] {
-	return func(yield func(*Node) bool) { t.visitAfter(root, at, yield) }
-}
-
-func (t *DeadlineTrees) visitAfter(id record.NodeID, at command.Time, yield func(*Node) bool) (goOn bool) {
-	for ; id != 0; id = t.Node(id).Right {
-		if n := t.Node(id); n.Deadline > at && !(t.visitAfter(n.Left, at, yield) && yield(n)) {
-			return false
-		}
-	}
-	return true
-}
-
-// latest is the last deadline in a tree, or zero.
-func (t *DeadlineTrees) latest(id record.NodeID) (last command.Time) {
-	for ; id != 0; id = t.Node(id).Right {
-		last = t.Node(id).Deadline
-	}
-	return last
-}
-
-// earliest is the first deadline in a tree.
-func (t *DeadlineTrees) earliest(id record.NodeID) command.Time {
-	first := command.Never
-	for ; id != 0; id = t.Node(id).Left {
-		first = t.Node(id).Deadline
-	}
-	return first
+// gather moves a counter's box down in the pool, and the nodes on the way to one of its holds.
+func (s *Store) gather(key *table.Key, v *record.Value, deadline command.Time) {
+	s.Deadlines.Gather(&v.Holds.Tree, deadline)
+	b := s.Table.Get(key)
+	tag, _ := v.TableLayout()
+	v.Encode(b, tag, s.Deadlines.MoveDown(s.Deadlines.boxFor(v, b)))
+	s.Table.Reseal(key)
 }

@@ -19,7 +19,7 @@ func (s *Store) appendKeyEntry(dst, key []byte, v *record.Value) []byte {
 
 // BalanceWithHolds is what a counter would have if all its holds lapsed.
 func (s *Store) BalanceWithHolds(v *record.Value) int128.Int {
-	return v.Balance.Add(s.Deadlines.Sum(v.Holds.Root))
+	return v.Balance.Add(v.Holds.Held())
 }
 
 // ChunkOf is the chunk that an entry is saved in.

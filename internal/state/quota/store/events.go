@@ -11,7 +11,7 @@ import (
 )
 
 func (s *Store) HasFunds(c *record.Cell) bool {
-	return c.Balance.Positive() || c.Holds.Root != 0 && s.BalanceWithHolds(&c.Value).Positive()
+	return c.Balance.Positive() || c.Holds.Any() && s.BalanceWithHolds(&c.Value).Positive()
 }
 
 // NoteExhaustion is for a write that has found a budget with something, and left it with nothing.

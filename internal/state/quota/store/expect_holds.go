@@ -5,26 +5,14 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// descents go down many trees of deadlines together, a level at a time, so that their misses of the cache overlap.
-type descents struct {
-	Open  []descent
-	burst prefetch.Burst
-}
-
-type descent struct {
-	at     record.NodeID
-	toward command.Time
-}
-
-// ExpectHolds brings in the nodes that the commands of the plan are likely to pass, once their records have been fetched.
+// ExpectHolds brings in the boxes of the plan's counters, and the nodes that its commands are likely to pass, once their records have been fetched.
 func (s *Store) ExpectHolds() {
-	if s.Descents.Open = s.Descents.Open[:0]; s.Deadlines.Nodes == 0 {
+	if s.Deadlines.Usage().Boxes == 0 {
 		return
 	}
 	jointEnd := command.Never
@@ -35,52 +23,31 @@ func (s *Store) ExpectHolds() {
 				jointEnd = record.DecodeRemembered(s.Table.Get(s.KeyOf(&s.Lookahead.Parts[i-1].Op))).End()
 			}
 		case op.Kind == command.KindDebit && op.Flags.Any(command.FlagHeld|command.FlagActual):
-			s.descend(op, jointEnd)
+			s.expectTree(op, jointEnd)
 		case op.Kind == command.KindReserve:
-			s.descend(op, command.Never)
+			s.expectTree(op, command.Never)
 			s.expectToNoteEnd(s.HoldKeyOf(op))
 		case op.Kind == command.KindSettle:
 			if b := s.Table.Get(s.HoldKeyOf(op)); b != nil {
-				s.descend(op, record.DecodeHold(b).Deadline)
+				s.expectTree(op, record.DecodeHold(b).Deadline)
 			}
 		}
 	}
-	s.Table.FetchExpected()
-	s.Descents.burst.Fetch()
+	s.burst.Fetch()
+	s.Deadlines.FetchExpected()
 }
 
-func (s *Store) descend(op *command.Op, toward command.Time) {
-	var v record.Value
+func (s *Store) expectTree(op *command.Op, toward command.Time) {
 	key := s.KeyOf(op)
-	if v.Decode(s.Table.Get(key)); v.Holds.Root != 0 {
-		s.Descents.Open = append(s.Descents.Open, descent{v.Holds.Root, toward})
-		s.Descents.burst.Add(uintptr(unsafe.Pointer(s.Deadlines.Unchecked(v.Holds.Root))))
-	}
-	if v.Holds.Soonest == v.Holds.Latest { // its first hold may come, or its last one go
-		s.Table.ExpectResize(key)
+	if box := record.BoxOf(s.Table.Get(key)); box != 0 {
+		s.Deadlines.Expect(box, toward)
+	} else {
 		s.expectToNoteEnd(key)
 	}
 }
 
 func (s *Store) expectToNoteEnd(key *table.Key) {
-	s.Descents.burst.Add(uintptr(unsafe.Pointer(s.quietUntil(key.Position()))))
-}
-
-// Step goes down one level, and asks for the next. Commands run between the steps, while that arrives.
-// So the trees may have changed, and it checks no node.
-func (d *descents) Step(pool *NodePool) {
-	left := d.Open[:0]
-	for _, each := range d.Open {
-		if !pool.has(each.at) {
-			continue
-		}
-		if each.at = pool.Unchecked(each.at).toward(each.toward); pool.has(each.at) {
-			left = append(left, each)
-			d.burst.Add(uintptr(unsafe.Pointer(pool.Unchecked(each.at))))
-		}
-	}
-	d.Open = left
-	d.burst.Fetch()
+	s.burst.Add(uintptr(unsafe.Pointer(s.quietUntil(key.Position()))))
 }
 
 // fetchedThrough yields the endings up to a time, once their records and those of their counters have been brought in.

@@ -27,8 +27,9 @@ func (s *Store) GenerationAt(now command.Time) uint64 {
 }
 
 // AdoptOrphan puts a hold that the counter owns in its tree, as a load would, unless that has a node for its end.
+// From format 9 on only a draft can lack one.
 func (s *Store) AdoptOrphan(c *record.Cell, h record.Hold) (wasOrphan bool) {
-	if s.Deadlines.HasEnd(c.Holds.Root, h.Deadline) {
+	if !s.SetsWithoutStep() && !s.isDraft || s.Deadlines.HasEnd(c.Holds.Tree, h.Deadline) {
 		return false
 	}
 	s.Deadlines.Enter(&c.Holds, h)

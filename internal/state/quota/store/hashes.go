@@ -15,7 +15,7 @@ import (
 // nothing of another. docs/internals/hashes.md says what each protects.
 type HashKeys struct {
 	Positions           [table.Spaces]keyed.Key
-	Outcomes, Deadlines keyed.Key
+	Outcomes            keyed.Key
 	Fingerprints, Facts keyed.Key
 	State               keyed.Key
 	formerSeed          uint64
@@ -23,7 +23,7 @@ type HashKeys struct {
 
 func HashKeysOf(s keyed.Secrets) HashKeys {
 	h := HashKeys{
-		Outcomes: s.Entries.Derive("outcomes"), Deadlines: s.Entries.Derive("deadlines"),
+		Outcomes:     s.Entries.Derive("outcomes"),
 		Fingerprints: s.Commands.Derive("fingerprints"), Facts: s.Commands.Derive("facts"),
 		State: s.Entries.Derive("state"), formerSeed: s.FormerSeed,
 	}
@@ -35,7 +35,7 @@ func HashKeysOf(s keyed.Secrets) HashKeys {
 
 func (s *Store) SetHashKeys(h *HashKeys) {
 	s.Table.SetHashKeys(h.Positions)
-	s.HashKeys, s.Deadlines.key = *h, h.Deadlines
+	s.HashKeys = *h
 }
 
 // Fingerprint tells commands apart. No client is shown one, and none can aim for a collision.

@@ -38,7 +38,7 @@ func (s *Store) Owner(holdName []byte) record.Value {
 func (s *Store) ValueOf(name []byte) (v record.Value) {
 	var key table.Key
 	s.Table.Hash(&key, record.SpaceKeys, name)
-	v.Decode(s.Table.Get(&key))
+	s.DecodeValue(&v, s.Table.Get(&key))
 	return v
 }
 
@@ -53,7 +53,7 @@ func (s *Store) FindHold(key *table.Key, c *record.Cell) (h record.Hold, open bo
 
 // CountOpenHolds counts those that have not ended by the command's time.
 func (s *Store) CountOpenHolds(c *record.Cell) uint32 {
-	return s.Deadlines.CountAfter(c.Holds.Root, c.Now)
+	return s.Deadlines.CountAfter(c.Holds.Tree, c.Now)
 }
 
 func (s *Store) CloseHold(key *table.Key, now command.Time) {
@@ -69,13 +69,12 @@ func (s *Store) LapseHolds(c *record.Cell, at command.Time) {
 	if at < c.Holds.Soonest {
 		return
 	}
-	before := s.Deadlines.Count(c.Holds.Root)
-	root, lapsed := s.Deadlines.cut(c.Holds.Root, at)
+	before := c.Holds.Count
+	c.Balance = c.Balance.Add(s.Deadlines.Cut(&c.Holds.Tree, at))
 	if at > s.Clock {
-		s.LoseHolds(before - s.Deadlines.Count(root))
+		s.LoseHolds(before - c.Holds.Count)
 	}
-	c.Balance = c.Balance.Add(lapsed)
-	s.Deadlines.Install(&c.Holds, root)
+	s.Deadlines.Review(&c.Holds)
 }
 
 // LookAtHolds is LapseHolds for a read, which changes nothing outside the
@@ -85,37 +84,12 @@ func (s *Store) LookAtHolds(c *record.Cell) (steady bool) {
 	if c.Now < c.Holds.Soonest {
 		return true
 	}
-	lapsed := s.Deadlines.SumUpTo(c.Holds.Root, s.Clock)
+	lapsed := s.Deadlines.SumUpTo(c.Holds.Tree, s.Clock)
 	c.Balance = c.Balance.Add(lapsed)
-	return s.Deadlines.SumUpTo(c.Holds.Root, c.Now) == lapsed
+	return s.Deadlines.SumUpTo(c.Holds.Tree, c.Now) == lapsed
 }
 
 // MeetsEndOfHold reports whether any hold, even one of nothing, ends between the agreed clock and the command's time.
 func (s *Store) MeetsEndOfHold(c *record.Cell) bool {
-	for first := range s.Deadlines.After(c.Holds.Root, s.Clock) {
-		return first.Deadline <= c.Now
-	}
-	return false
-}
-
-// Install gives a set another tree, which may be empty.
-func (t *DeadlineTrees) Install(s *record.HoldSet, root record.NodeID) {
-	if s.Root, s.Soonest, s.Latest = root, t.earliest(root), t.latest(root); root == 0 {
-		*s = record.HoldSet{}
-	}
-}
-
-// Enter adds a hold to a set.
-func (t *DeadlineTrees) Enter(s *record.HoldSet, h record.Hold) {
-	if s.Root == 0 || h.Deadline < s.Soonest {
-		s.Soonest = h.Deadline
-	}
-	s.Root, s.Latest = t.Add(s.Root, h.Deadline, h.Amount), max(s.Latest, h.Deadline)
-}
-
-// Leave takes an open hold out of its set.
-func (t *DeadlineTrees) Leave(s *record.HoldSet, h record.Hold) {
-	if s.Root = t.Remove(s.Root, h.Deadline, h.Amount); h.Deadline == s.Latest {
-		t.Install(s, s.Root)
-	}
+	return c.Holds.Soonest <= c.Now && s.Deadlines.FirstAfter(c.Holds.Tree, s.Clock) <= c.Now
 }

@@ -60,11 +60,6 @@ func (s *Store) countDraws(name *table.Key, more int64) {
 	s.Census.countForTenant(record.SpaceOnce, name.Position(), name.Name, price.BudgetDrawFootprint.Times(more))
 }
 
-// UnpaidNodeBytes is what the trees take beyond the nodes that joint holds have paid for.
-func (s *Store) UnpaidNodeBytes() int64 {
-	return max(s.Deadlines.bytes()-s.Census.BudgetDraws*NodeBytes, 0)
-}
-
 func (s *Store) PutRemembered(key *table.Key, first record.Remembered) {
 	s.replaceID(key, first)
 	b := s.spaceToEncode(record.RememberedBytes + len(first.Reply))

@@ -165,12 +165,12 @@ func (s *Store) NoteLapsesOf(key []byte, v record.Value, now command.Time) {
 		}
 		return &v
 	}
-	for n := range s.Deadlines.After(v.Holds.Root, s.Clock) {
-		if n.Deadline > now || n.Deadline >= v.Deadline() {
+	for n := range s.Deadlines.After(v.Holds.Tree, s.Clock) {
+		if n.Latest > now || n.Latest >= v.Deadline() {
 			return
 		}
-		for at := range s.OpenHolds.From(Ending{n.Deadline, own}) {
-			if at.time != n.Deadline || at.place>>positionBits != own>>positionBits {
+		for at := range s.OpenHolds.From(Ending{n.Latest, own}) {
+			if at.time != n.Latest || at.place>>positionBits != own>>positionBits {
 				break
 			}
 			if s.noteLapsesAt(at, &count, ownerOf); count.left <= 0 {

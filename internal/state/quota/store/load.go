@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -154,7 +155,7 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 			v := e.KeyValue()
 			tag, size := v.TableLayout()
 			b := batch.Add(&key, size)
-			v.Encode(b, tag)
+			v.Encode(b, tag, ld.boxFor(&v))
 			ledger.CountStored(record.SpaceKeys, e.Key, b)
 			removed, sets = removed+int(record.OneIf(e.Kind == record.KindNothing)), sets+int(record.OneIf(e.Generation != 0))
 			turnovers, slidings = turnovers+record.OneIf(e.Turnover != 0), slidings+record.OneIf(e.Kind == record.KindSliding)
@@ -191,6 +192,15 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 		ld.sessions.LoadSession(&e)
 	}
 	return nil
+}
+
+func (ld *Loader) boxFor(v *record.Value) deadlines.Place {
+	if v.Holds.Generation == 0 {
+		return 0
+	}
+	ld.Lock()
+	defer ld.Unlock()
+	return ld.store.Deadlines.boxFor(v, nil)
 }
 
 // loadDependent leaves out a hold or an outcome that its owner is done with.
@@ -245,7 +255,7 @@ func (ld *Loader) reenter(c *record.Cell, h record.Hold) {
 	if h.Deadline <= c.Last {
 		return // it has lapsed by its key's own time, though not yet by the agreed clock
 	}
-	if c.Holds.Root == 0 {
+	if !c.Holds.Any() {
 		ld.bareSets--
 	}
 	ld.enterLoaded(c, h)

@@ -46,7 +46,7 @@ func (g *gatheredHolds) add(key []byte, h record.Hold) {
 
 // enterLoaded puts a hold in its counter's tree, now or in enterGathered.
 func (ld *Loader) enterLoaded(c *record.Cell, h record.Hold) {
-	if ld.store.Deadlines.Count(c.Holds.Root) < smallTree {
+	if c.Holds.Count < smallTree {
 		ld.store.Deadlines.Enter(&c.Holds, h)
 	} else {
 		ld.holds.add(c.Key.Name, h)

@@ -40,7 +40,7 @@ func (s *Store) namedKeyOfDraw(b record.BudgetDraw) (key []byte) {
 	})
 	s.Table.VisitAt(at, record.SpaceKeys, func(name, stored []byte) {
 		var v record.Value
-		if v.Decode(stored); v.Deadline() > s.Clock && b.IsOf(name) {
+		if s.DecodeValue(&v, stored); v.Deadline() > s.Clock && b.IsOf(name) {
 			key = name
 		}
 	})
@@ -55,7 +55,7 @@ func (s *Store) counterHolding(b record.BudgetDraw) (key []byte) {
 	}
 	s.Table.VisitAt(at, record.SpaceKeys, func(name, stored []byte) {
 		var v record.Value
-		if v.Decode(stored); v.Holds.Generation == b.Draw().Generation && v.Deadline() > s.Clock && b.IsOf(name) {
+		if s.DecodeValue(&v, stored); v.Holds.Generation == b.Draw().Generation && v.Deadline() > s.Clock && b.IsOf(name) {
 			key = name
 		}
 	})

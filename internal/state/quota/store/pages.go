@@ -22,7 +22,7 @@ func (s *Store) PageKey(key []byte, slot collection.Slot) (k table.Key) {
 // storedHead is nil unless the key has a head, which may have ended. It points into the table.
 func (s *Store) storedHead(key *table.Key) (head collection.Head, live bool) {
 	var v record.Value
-	if v.Decode(s.Table.Get(key)); v.Kind != record.KindPaged {
+	if s.DecodeValue(&v, s.Table.Get(key)); v.Kind != record.KindPaged {
 		return nil, false
 	}
 	s.Table.CheckWhole(key)

@@ -4,10 +4,12 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -27,6 +29,7 @@ type Store struct {
 	Claims   claimBoard
 	Feed     *events.Feed // nil without Config.FeedBytes
 	Place    place
+	isDraft  bool
 
 	// Changes lists what commands have changed, for a checkpoint.
 	Changes changes.Log
@@ -49,8 +52,8 @@ type Store struct {
 	PartKey, partHold table.Key
 	PlanKey           planKey
 	holdName          []byte
-	Descents          descents
 	Encoded           []byte
+	burst             prefetch.Burst
 }
 
 // New returns an empty one, in the newest format.
@@ -58,7 +61,7 @@ func New(config capacity.Config) *Store {
 	records := table.New(config.Table())
 	ks := &Store{
 		Config: config, Fixed: config.FixedFootprint(), Limits: config.Limits(), Table: records, Format: format.Supported.Newest,
-		Deadlines: DeadlineTrees{NodePool: NodePool{table: records}}, Census: census{config: config, table: records},
+		Deadlines: DeadlineTrees{deadlines.NewPool(records)}, Census: census{config: config, table: records},
 		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, SweepMap: newSweepMap(config, records), PlanSum: new(atomic.Uint64),
 		Advances: newAdvances(), Changes: changes.NewLog(config.OffHeap),
 	}
@@ -90,8 +93,9 @@ func (s *Store) SetFormat(f format.Number) {
 func (s *Store) Follow(from *Store) {
 	s.Table.Clear()
 	s.Changes.Recycle(s.Changes.Take(nil, 0))
-	s.Deadlines = DeadlineTrees{NodePool: NodePool{table: s.Table}}
-	clear(s.Advances.Roots)
+	s.Deadlines.Clear()
+	s.isDraft = true
+	clear(s.Advances.Trees)
 	clear(s.Advances.Counters)
 	s.SetHashKeys(&from.HashKeys)
 	s.SetFormat(from.Format)

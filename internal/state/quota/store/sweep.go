@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
@@ -38,7 +40,7 @@ func (s *Sweeper) KeepPace() {
 		s.store.PagesPut = 0
 	}
 	if grown := s.Records.Pace.charge(s.store.RecordsFootprint(), s.roomInUse()); grown.MemoryBytes > 0 {
-		s.Records.sweepNodes(1 + int(grown.MemoryBytes/NodeBytes))
+		s.Records.sweepNodes(1 + int(grown.MemoryBytes/DeadlineBytes))
 		s.Records.sweepDropped(1 + int(grown.MemoryBytes/collection.PageBytes))
 		s.sweepIfOutrun()
 	}
@@ -119,7 +121,7 @@ func (s *Sweeper) Sweep() (more bool) {
 	}
 	yields := s.busy && !pressed && !s.IsNearlyFull() && !s.store.Place.hurries()
 	s.busy, s.Records.leftToCommands = false, max(s.Records.leftToCommands-1, 0)
-	return !yields && (rich || expiring || s.store.Deadlines.dropped != 0 || len(s.store.dropped) > 0)
+	return !yields && (rich || expiring || s.store.Deadlines.HasDropped() || len(s.store.dropped) > 0)
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
@@ -127,7 +129,7 @@ func (s *Sweeper) SweepAll() {
 	s.store.SweepMap.Doubt()
 	s.Records.Pace.OwedLaps, s.sessionsPace.OwedLaps = 1, 1
 	s.SweepWhatIsOwed()
-	s.Records.sweepNodes(int(s.store.Deadlines.Nodes))
+	s.Records.sweepNodes(math.MaxInt)
 	s.Records.sweepDropped(len(s.store.dropped) * collection.Slots)
 }
 

@@ -63,11 +63,6 @@ func (s *collector) trustsSweepMap() bool {
 // LittleOfALap is a part of the store, as one in so many, that is small beside the garbage which a lap may leave.
 const LittleOfALap = 16 * capacity.ShortestLap
 
-// wastesNodes reports that moving the nodes of holds together would free enough to be worth a lap.
-func (s *collector) wastesNodes() bool {
-	return s.store.Deadlines.scattered() && s.store.Deadlines.bytes()-s.store.Deadlines.Nodes*NodeBytes > s.store.Limits.Records.MemoryBytes/LittleOfALap
-}
-
 // skipQuiet passes over the quiet stretches at whose start the sweeper stands, for up to that part of a lap,
 // rounded up to a stretch. It returns the part that it has skipped.
 func (s *collector) skipQuiet(mostLaps float64) (laps float64) {

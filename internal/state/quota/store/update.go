@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
@@ -160,14 +159,10 @@ func (u *update) release(key []byte, h record.Hold) {
 	if h.IsTombstone() || !c.Owns(h, c.Now) || h.Deadline <= u.to.Clock {
 		return
 	}
-	root, lapsed := u.store.Deadlines.cut(u.store.Deadlines.Remove(c.Holds.Root, h.Deadline, h.Amount), u.to.Clock)
-	u.reroot(&c.Holds, root)
-	c.Balance = c.Balance.Add(int128.Of(h.Amount)).Add(lapsed)
+	u.store.Deadlines.Remove(&c.Holds.Tree, h.Deadline, h.Amount)
+	c.Balance = c.Balance.Plus(h.Amount).Add(u.store.Deadlines.Cut(&c.Holds.Tree, u.to.Clock))
+	c.Holds.Soonest = u.store.Deadlines.Earliest(c.Holds.Tree)
 	u.store.Put(&c)
-}
-
-func (u *update) reroot(s *record.HoldSet, root record.NodeID) {
-	s.Root, s.Soonest, s.Latest = root, u.store.Deadlines.earliest(root), u.store.Deadlines.latest(root)
 }
 
 // moveClock does for the records that stay what the barriers in between would have.
@@ -212,15 +207,14 @@ func (u *update) putKey(next change) {
 	if c.Value = (record.Value{}); next.Entry != nil {
 		c.Value = next.KeyValue()
 	}
-	var root record.NodeID
 	if c.Holds.Generation == old.Generation {
-		root, _ = u.store.Deadlines.cut(old.Root, max(u.store.Clock, c.Last))
+		u.store.Deadlines.Cut(&old.Tree, max(u.store.Clock, c.Last))
 	} else {
-		u.store.Deadlines.Free(old.Root)
+		u.store.Deadlines.Free(&old.Tree)
 	}
 	if c.Holds.Generation != 0 {
-		u.reroot(&c.Holds, root)
-		c.Balance = c.Balance.Sub(u.store.Deadlines.Sum(root))
+		c.Holds.Tree, c.Holds.Soonest = old.Tree, u.store.Deadlines.Earliest(old.Tree)
+		c.Balance = c.Balance.Sub(old.Held())
 	}
 	u.store.Put(&c)
 }

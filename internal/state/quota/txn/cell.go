@@ -39,7 +39,7 @@ func (t *Txn) OpenForWrite(c *record.Cell, key *table.Key) {
 	if !c.Exists() && c.Last == 0 {
 		return // a write that leaves a missing key missing must not take room
 	}
-	if c.Holds.Root != 0 && c.Holds.Soonest <= c.Now && t.store.HasFeed() {
+	if c.Holds.Any() && c.Holds.Soonest <= c.Now && t.store.HasFeed() {
 		t.store.NoteLapsesOf(key.Name, c.Value, c.Now)
 	}
 	c.HadFunds = c.Deadline() > c.Now && t.store.HasFunds(c)
@@ -50,7 +50,7 @@ func (t *Txn) OpenForWrite(c *record.Cell, key *table.Key) {
 	}
 	if c.Deadline() <= c.Now {
 		t.Clear(c)
-	} else if c.Holds.Root != 0 {
+	} else if c.Holds.Any() {
 		t.store.LapseHolds(c, c.Now)
 	}
 }
@@ -69,7 +69,7 @@ func (t *Txn) Peek(c *record.Cell, key *table.Key) {
 	if t.Fetch(c, key); c.Deadline() <= c.Now {
 		c.Value = record.Value{Last: c.Last}
 	}
-	c.Balance = c.Balance.Add(t.store.Deadlines.SumUpTo(c.Holds.Root, c.Now))
+	c.Balance = c.Balance.Add(t.store.Deadlines.SumUpTo(c.Holds.Tree, c.Now))
 }
 
 // Contents is an opaque value's bytes, which a draft keeps outside its table.

@@ -56,15 +56,14 @@ func (t *Txn) RebuildSpoiledSets() {
 			continue
 		}
 		c.Balance = t.store.BalanceWithHolds(&c.Value)
-		t.store.Deadlines.Free(c.Holds.Root)
-		c.Holds.Root, c.Holds.Latest = 0, 0
+		t.store.Deadlines.Free(&c.Holds.Tree)
 		for _, h := range recorded[key] {
 			if c.Owns(h, c.Now) {
 				t.store.Deadlines.Enter(&c.Holds, h)
 				c.Balance = c.Balance.Sub(int128.Of(h.Amount))
 			}
 		}
-		t.store.Deadlines.Install(&c.Holds, c.Holds.Root)
+		t.store.Deadlines.Review(&c.Holds)
 		t.store.Save(&c)
 	}
 	t.Spoiled = nil

@@ -26,7 +26,7 @@ type OpenedHold struct {
 
 // AddHold puts a hold in its counter's set.
 func (t *Txn) AddHold(c *record.Cell, names OpenedHold, deadline command.Time, amount int64) record.Hold {
-	if c.Holds.Root == 0 {
+	if !c.Holds.Any() {
 		c.Holds.Generation = t.store.GenerationAt(c.Now)
 		t.noteNewSet(c)
 	}
@@ -40,12 +40,12 @@ func (t *Txn) AddHold(c *record.Cell, names OpenedHold, deadline command.Time, a
 // no later set gets their generation: see RemovalStep. But this very command could open one
 // that does, so the holds that it has opened itself, and not settled, are removed at once.
 func (t *Txn) dropHolds(c *record.Cell) {
-	if c.Holds.Root == 0 {
+	if !c.Holds.Any() {
 		return
 	}
 	t.noteDrop(c)
-	t.store.LoseHolds(t.store.Deadlines.Count(c.Holds.Root))
-	t.store.Deadlines.Free(c.Holds.Root)
+	t.store.LoseHolds(c.Holds.Count)
+	t.store.Deadlines.Free(&c.Holds.Tree)
 	c.Holds = record.HoldSet{}
 	others := t.opened[:0]
 	for _, h := range t.opened {

@@ -32,6 +32,6 @@ func (t *Txn) versionOfValue(c *record.Cell) command.Version {
 	case c.IsMarkedBucket():
 		return command.Version{Time: command.Time(c.Amount)}
 	}
-	balance := c.Balance.Add(t.store.Deadlines.SumUpTo(c.Holds.Root, c.Now))
+	balance := c.Balance.Add(t.store.Deadlines.SumUpTo(c.Holds.Tree, c.Now))
 	return command.Version{Time: c.Last, Balance: [2]int64{int64(balance.Lo), balance.Hi}}
 }
