@@ -100,6 +100,16 @@ func AppendNil(dst []byte) Reply { return append(dst, byte(TypeNil)) }
 // AppendInt appends an integer.
 func AppendInt(dst []byte, n int64) Reply { return binary.AppendVarint(append(dst, byte(TypeInt)), n) }
 
+// AppendVerdict starts an array of under 128 integers with the first two: whether a check was granted, and what is left.
+// It may use any spare capacity of dst.
+func AppendVerdict(dst []byte, elements byte, granted bool, left int64) Reply {
+	var one byte
+	if granted {
+		one = 2
+	}
+	return AppendVarintAtOnce(append(dst, byte(TypeArray), elements, byte(TypeInt), one, byte(TypeInt)), left)
+}
+
 // AppendBulk appends a byte string.
 func AppendBulk(dst, b []byte) Reply { return AppendBytes(append(dst, byte(TypeBulk)), b) }
 

@@ -40,6 +40,7 @@ func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i
 func (m *Machine) ApplyBatches(batches []Batch) {
 	m.txn.Usage, m.jobs = m.store.Config.Usage.Sheet(), m.jobs[:0]
 	m.store.Lookahead.Reset()
+	m.checker.ForgetPlans()
 	fetched := 0
 	for b := range batches {
 		batch := &batches[b]
@@ -156,8 +157,6 @@ func (m *Machine) meetsDeadline(key *table.Key) bool {
 // change runs an add or a write.
 func (m *Machine) change(j *job) {
 	switch {
-	case j.Mode == command.ModeAdd && m.evaluator.ChangePlainCounter(&j.Parts[0].Op, j.Mode):
-	case j.Mode != command.ModeAdd && m.evaluator.WritePlainly(j.Parts):
 	case j.Mode == command.ModeAdd:
 		m.evaluator.BlindAdd(&j.Parts[0].Op)
 	case m.txn.HasHeldUpPart(j.Parts):
@@ -170,7 +169,7 @@ func (m *Machine) change(j *job) {
 func (m *Machine) runWrite(j *job) {
 	stamp := m.txn.Stamp
 	m.txn.SparesTombstones = !j.closesNames && m.store.Rules.LeavesNamesOpen(j.Parts)
-	m.txn.Writing = j.Parts
+	m.txn.Writing, m.txn.IsAlone = j.Parts, j.Kind() != command.KindMulti && j.Kind() != command.KindCommit
 	switch m.txn.Stamp = m.txn.TimeOfJob(j.Parts); {
 	case m.evaluator.NeedsRunner(j.Parts):
 		m.txn.Out = command.AppendNeedsRunner(m.txn.Out)

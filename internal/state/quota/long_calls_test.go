@@ -2,7 +2,6 @@ package quota
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -71,7 +70,7 @@ func TestAHoldIsRefusedUnlessAllItsRaisesFit(t *testing.T) {
 				m, list := NewMachine(worldConfig), strings.Join(all, ", ")
 				hold := parse("hold h 9000 " + list)
 				var order money.DrawOrder
-				order.Arrange(m.store, slices.Collect(hold.Ops()))
+				order.Arrange(m.store, hold.Decoded().Parts[2:])
 				want := windows == 0 || checks <= 16
 				if admits(m, hold) != want || admits(m, groupOf(command.KindMulti, parse("get k"), hold)) != want || want && windows > 0 && order.RaisesBytes < len(record.Raises{}) {
 					t.Errorf("%d checks with %d sliding windows have %d bytes for raises; admitted: %v", checks, windows, order.RaisesBytes, admits(m, hold))

@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
@@ -20,6 +21,7 @@ type Config = capacity.Config
 type Machine struct {
 	store     *store.Store
 	txn       *txn.Txn
+	checker   *money.Checker
 	evaluator *eval.Evaluator
 	committer *eval.Committer
 	sessions  *replies.Sessions
@@ -42,7 +44,7 @@ func NewMachine(config capacity.Config) *Machine {
 		config.SessionHorizon = command.DefaultSessionHorizon
 	}
 	e := eval.NewEngine(config)
-	m := &Machine{store: e.Store, txn: e.Txn, evaluator: e.Evaluator, committer: e.Committer}
+	m := &Machine{store: e.Store, txn: e.Txn, checker: e.Checker, evaluator: e.Evaluator, committer: e.Committer}
 	m.sessions = replies.New(config, m.store, &m.store.Changes)
 	m.sweeper = store.NewSweeper(m.store, m.sessions)
 	m.loader = store.NewLoader(m.store, m.sessions, m.sweeper)

@@ -18,6 +18,12 @@ import (
 //   - Much longer or shorter periods begin at once. The period that the key leaves is set aside, and
 //     what is drawn meanwhile counts in it too. So a key that comes back finds no fresh allowance there.
 
+// Calendar is what books need of a command.Calendar.
+type Calendar interface {
+	Period(at int64) (start, end int64)
+	LongestMs() int64
+}
+
 // mostAside is how many periods can be set aside.
 const mostAside = 2
 
@@ -29,7 +35,7 @@ func areAlike(aMs, bMs int64) bool { return 2*min(aMs, bMs) > max(aMs, bMs) }
 
 // Follow brings the books to a time under a calendar, and reports whether that has begun another period.
 // After an error they must not be written.
-func (b *Books) Follow(calendar *command.Calendar, nowMs int64) (turned bool, err error) {
+func (b *Books) Follow(calendar Calendar, nowMs int64) (turned bool, err error) {
 	lengthMs := calendar.LongestMs()
 	b.aside.forget(nowMs)
 	b.aside.keep(mostAside)
@@ -56,7 +62,7 @@ func (b *Books) Stay(nowMs int64) (turned bool) {
 }
 
 // turn opens the period that has a time, after one of about its length.
-func (b *Books) turn(calendar *command.Calendar, nowMs int64) {
+func (b *Books) turn(calendar Calendar, nowMs int64) {
 	var carried int64
 	start, end := calendar.Period(nowMs)
 	if start < b.Open.End && b.Open.End <= nowMs {
@@ -80,7 +86,7 @@ func (b *Books) leadIn(start, end, earlierEnd, earlierDrawn int64) (carried int6
 }
 
 // changeLength goes over to a calendar whose periods are much longer or shorter.
-func (b *Books) changeLength(calendar *command.Calendar, nowMs int64) error {
+func (b *Books) changeLength(calendar Calendar, nowMs int64) error {
 	lengthMs := calendar.LongestMs()
 	last := b.aside.take(lengthMs)
 	if err := b.setAside(lengthMs, nowMs); err != nil {

@@ -2,14 +2,12 @@ package books
 
 import (
 	"slices"
-
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // How books follow a calendar before format 10. A period is set aside only when it has ended, and shorter ones follow it.
 
 // FollowInFormat9 is follow, also for format 8.
-func (b *Books) FollowInFormat9(calendar *command.Calendar, nowMs int64) (turned bool) {
+func (b *Books) FollowInFormat9(calendar Calendar, nowMs int64) (turned bool) {
 	turned = nowMs >= b.Open.End || nowMs < b.Open.Start
 	if turned && !b.InFormat8 {
 		b.turnOrResume(calendar, nowMs, b.turnTo)
@@ -25,7 +23,7 @@ func (b *Books) FollowInFormat9(calendar *command.Calendar, nowMs int64) (turned
 //
 // A period never ends sooner than it was to. If the calendar has changed meanwhile, a short one leads up to the new
 // calendar's next. It brings no fresh allowance, or a spender could get one each day by naming one calendar after another.
-func (b *Books) turnTo(calendar *command.Calendar, nowMs int64) {
+func (b *Books) turnTo(calendar Calendar, nowMs int64) {
 	var next Period
 	next.Start, next.End = calendar.Period(nowMs)
 	if b.aside.forget(nowMs); calendar.LongestMs() < b.LongestMs {
@@ -46,7 +44,7 @@ func (b *Books) turnTo(calendar *command.Calendar, nowMs int64) {
 
 // lengthen makes the open period last as long as that of a slower calendar. Otherwise a key whose
 // periods were opened under a daily plan would get a monthly plan's allowance every day.
-func (b *Books) lengthen(calendar *command.Calendar, nowMs int64) {
+func (b *Books) lengthen(calendar Calendar, nowMs int64) {
 	start, end := calendar.Period(nowMs)
 	b.carried = max(b.carried, b.aside.carriedInto(start, nowMs))
 	b.Open.End, b.LongestMs = max(b.Open.End, end), calendar.LongestMs()

@@ -10,7 +10,7 @@ import (
 
 // turnOrResume is turn, but goes on with a period that the books have already. A restore
 // that puts the time back makes periods come round again, and each has one allowance and one row.
-func (b *Books) turnOrResume(calendar *command.Calendar, nowMs int64, turn func(*command.Calendar, int64)) {
+func (b *Books) turnOrResume(calendar Calendar, nowMs int64, turn func(Calendar, int64)) {
 	resumed, found := b.takeClosed(nowMs)
 	ahead := b.takeAhead(nowMs)
 	turn(calendar, nowMs)

@@ -82,6 +82,7 @@ func New() *Draft {
 // Begin empties the draft, to follow a machine at that stamp.
 func (d *Draft) Begin(from *store.Store, stamp command.Time) {
 	d.M.Store.Follow(from)
+	d.M.Checker.ForgetPlans()
 	d.inGroup, d.forgets = from.Place.Judges, &from.Place.DraftedForgets
 	d.stamp, d.LoadedAt = min(stamp, command.LatestStamp), 0
 	clear(d.contents)

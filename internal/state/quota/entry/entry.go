@@ -126,7 +126,7 @@ func (e *Entry) Append(dst []byte) []byte {
 // timeMarked is a bit that no time uses. In an entry it stands for Marked.
 const timeMarked = 1 << 63
 
-// AppendValue takes the balance that the Entry has.
+// AppendValue takes the balance that the Entry has. It may use any spare capacity of dst.
 func AppendValue(v *record.Value, dst, key []byte, balance int128.Int) []byte {
 	if v.Kind.IsOpaque() {
 		return appendOpaque(v, dst, key)
@@ -154,7 +154,7 @@ func AppendValue(v *record.Value, dst, key []byte, balance int128.Int) []byte {
 		if v.Kind == record.KindWindow && v.Since != 0 { // the longest varint would pass KeyEntryBytes
 			dst = record.Le.AppendUint64(dst, uint64(v.Amount))
 		} else {
-			dst = binary.AppendUvarint(dst, uint64(v.Amount))
+			dst = command.AppendUvarintAtOnce(dst, uint64(v.Amount))
 		}
 		if v.Worth != 0 {
 			dst = record.AppendUint56(dst, uint64(v.Worth))
@@ -170,7 +170,7 @@ func AppendValue(v *record.Value, dst, key []byte, balance int128.Int) []byte {
 			tag, dst = tag|record.TagHolds, record.Le.AppendUint64(record.Le.AppendUint64(dst, v.Holds.Word()), uint64(v.Holds.Latest))
 		}
 		if n, fits := balance.Int64(); fits {
-			dst = binary.AppendVarint(dst, n)
+			dst = command.AppendVarintAtOnce(dst, n)
 		} else {
 			tag, dst = tag|record.TagWide, record.Le.AppendUint64(record.Le.AppendUint64(dst, balance.Lo), uint64(balance.Hi))
 		}

@@ -15,9 +15,7 @@ func (e *Evaluator) once(p command.Parts) {
 	switch first := e.store.OwnRecord(key); {
 	case first.Reply == nil || first.Deadline <= earliest && !first.Pins(e.store.Clock):
 		start := len(e.txn.Out)
-		if !e.WritePlainly(body) {
-			e.Write(body)
-		}
+		e.Write(body)
 		if len(e.txn.Out)-start > record.MaxOnceReplyBytes { // only in a commit, and no runner makes such a one
 			e.txn.Out = command.AppendError(e.txn.Out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
 		}

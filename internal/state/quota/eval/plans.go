@@ -11,6 +11,7 @@ import (
 
 // planOp runs TH.PLAN.
 func (e *Evaluator) planOp(op *command.Op) {
+	e.checker.ForgetPlans()
 	var p command.Plan
 	found, key := e.store.LoadPlan(&p, op.Key), &e.store.PlanKey.Key
 	switch {

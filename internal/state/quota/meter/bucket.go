@@ -22,32 +22,41 @@ type Bucket struct {
 	Worth         record.Worth
 }
 
-func BucketOf(op *command.Op) Bucket {
-	period, burst := op.PeriodMs*int64(command.Millisecond), op.Burst
-	if burst == 0 {
-		burst = op.Limit
+// BucketOf is that of an op with a rate.
+func BucketOf(op *command.Op) (b Bucket) {
+	b.set(op)
+	return b
+}
+
+func (b *Bucket) set(op *command.Op) {
+	b.TicksPerNs, b.TicksPerToken, b.Burst = op.Limit, op.PeriodMs*int64(command.Millisecond), op.Burst
+	if b.Burst == 0 {
+		b.Burst = op.Limit
 	}
-	return Bucket{TicksPerNs: op.Limit, TicksPerToken: period, Capacity: int128.Product(burst, period), Burst: burst, Worth: record.WorthOf(period, op.Limit)}
+	b.Capacity, b.Worth = int128.Product(b.Burst, b.TicksPerToken), record.WorthOf(b.TicksPerToken, op.Limit)
 }
 
 // debt is how many ticks the bucket lacks of being full.
 func (b *Bucket) debt(c *record.Cell) int128.Int {
-	if !c.Exists() {
+	switch {
+	case !c.Exists():
 		return int128.Int{}
-	}
-	if excess := b.excess(c); excess > 0 {
-		return b.Capacity.Add(int128.Product(int64(excess), b.TicksPerNs))
-	}
-	if b.changesRate(c) {
-		// As many tokens are lacking as before. With no sum in it, this rounds alike on every processor.
-		wait := float64(c.Ends-c.Now) * (b.Worth.Nanoseconds() / c.Worth.Nanoseconds())
-		wait = max(wait, 1) // a new rate takes no RemovalStep, so it must not remove the key
-		return int128.Product(int64(math.Round(min(wait, float64(command.MaxPeriodMs*command.Millisecond)))), b.TicksPerNs)
-	}
-	if c.Marked {
+	case b.changesRate(c):
+		return b.debtAtNewRate(c)
+	case c.Marked:
 		return b.TicksIn(c.Ends-c.Now, 0)
 	}
 	return b.TicksIn(c.Ends-c.Now, c.Amount)
+}
+
+func (b *Bucket) debtAtNewRate(c *record.Cell) int128.Int {
+	if excess := b.excess(c); excess > 0 {
+		return b.Capacity.Add(int128.Product(int64(excess), b.TicksPerNs))
+	}
+	// As many tokens are lacking as before. With no sum in it, this rounds alike on every processor.
+	wait := float64(c.Ends-c.Now) * (b.Worth.Nanoseconds() / c.Worth.Nanoseconds())
+	wait = max(wait, 1) // a new rate takes no RemovalStep, so it must not remove the key
+	return int128.Product(int64(math.Round(min(wait, float64(command.MaxPeriodMs*command.Millisecond)))), b.TicksPerNs)
 }
 
 // TicksIn is the reverse of duration. The rounding may have been counted under a higher limit.
@@ -147,29 +156,4 @@ func (b *Bucket) UntilFull(c *record.Cell) command.Time {
 		return wait
 	}
 	return max(c.Ends-c.Now, 0)
-}
-
-type bucketMeter struct{}
-
-func (bucketMeter) adopt(op *command.Op, c *record.Cell) {
-	b := BucketOf(op)
-	b.AdoptRate(c)
-}
-
-func (bucketMeter) Wait(op *command.Op, c *record.Cell) command.Time {
-	b := BucketOf(op)
-	return b.Wait(c, op.N)
-}
-
-func (bucketMeter) charge(op *command.Op, c *record.Cell, n int64) {
-	if b := BucketOf(op); n < 0 {
-		b.GiveBack(c, -n)
-	} else {
-		b.Take(c, n)
-	}
-}
-
-func (bucketMeter) Report(dst command.Reply, op *command.Op, c *record.Cell, v Verdict) command.Reply {
-	b := BucketOf(op)
-	return AppendLimitVerdict(dst, v, b.Remaining(c), b.UntilFull(c))
 }

@@ -13,7 +13,6 @@ import (
 //
 // The value has the sum of the counts (amount), and when the newest stops counting (ends). Its data is the period in
 // milliseconds, and then the counts of the steps before the newest, going back. So most charges change only the sum.
-type slidingMeter struct{}
 
 // steps is a sliding window as it stands at one moment.
 type steps struct {
@@ -96,16 +95,14 @@ func SlidingUse(c *record.Cell) int64 {
 	return s.used
 }
 
-func (slidingMeter) adopt(op *command.Op, c *record.Cell) {
-	if c.SlidingPeriodMs() != op.PeriodMs {
-		var s steps
-		if s.load(c, op.PeriodMs); s.used > 0 { // a new period takes no RemovalStep, so it must not remove the key
-			s.store(c)
-		}
+func adoptSlidingPeriod(op *command.Op, c *record.Cell) {
+	var s steps
+	if s.load(c, op.PeriodMs); s.used > 0 { // a new period takes no RemovalStep, so it must not remove the key
+		s.store(c)
 	}
 }
 
-func (slidingMeter) Wait(op *command.Op, c *record.Cell) command.Time {
+func waitForSliding(op *command.Op, c *record.Cell) command.Time {
 	if op.N > op.Limit {
 		return command.Never
 	}
@@ -127,7 +124,8 @@ func chargedInThisStep(op *command.Op, c *record.Cell) bool {
 	return c.Ends == c.Now-c.Now%length+(record.SlidingSteps+1)*length && c.SlidingPeriodMs() == op.PeriodMs
 }
 
-func (slidingMeter) charge(op *command.Op, c *record.Cell, n int64) {
+// useSliding adds n, of either sign, to the use.
+func useSliding(op *command.Op, c *record.Cell, n int64) {
 	if n > 0 && chargedInThisStep(op, c) {
 		c.Change()
 		c.Amount += min(n, math.MaxInt64-c.Amount)
@@ -144,7 +142,8 @@ func (slidingMeter) charge(op *command.Op, c *record.Cell, n int64) {
 	s.store(c)
 }
 
-func (slidingMeter) Report(dst command.Reply, op *command.Op, c *record.Cell, v Verdict) command.Reply {
+// slidingLeft is what the op's limit leaves, and how long until nothing counts as used.
+func slidingLeft(op *command.Op, c *record.Cell) (remaining int64, reset command.Time) {
 	used, ends := c.Amount, c.Ends
 	if !chargedInThisStep(op, c) {
 		var s steps
@@ -154,7 +153,7 @@ func (slidingMeter) Report(dst command.Reply, op *command.Op, c *record.Cell, v 
 			ends = s.endOf(newest)
 		}
 	}
-	return AppendLimitVerdict(dst, v, max(op.Limit-used, 0), ends-c.Now)
+	return max(op.Limit-used, 0), ends - c.Now
 }
 
 // IsSliding reports whether an encoded value is a sliding window.

@@ -15,12 +15,12 @@ type grant struct {
 }
 
 // grantsOf appends what can still go back, the oldest first.
-func grantsOf(d *record.Draw, dst []grant) []grant {
+func grantsOf(d *Draw, dst []grant) []grant {
 	if d.Refundable == 0 {
 		return dst
 	}
 	dst = append(dst, grant{d.At, d.Refundable})
-	r := command.NewReader(d.Raises[:])
+	r := command.NewReader(d.Raises)
 	for length := record.StepLength(int64(r.Uvarint())); length > 0; {
 		n, steps := int64(r.Uvarint()), command.Time(r.Byte())
 		if n == 0 {
@@ -34,7 +34,7 @@ func grantsOf(d *record.Draw, dst []grant) []grant {
 
 // setGrants is the reverse. Version 0.3 took holds with more checks, whose grants may not fit.
 // The smallest raise then counts with the grant before it. Its refund may then leave a newer count in place of an older one, which never makes room sooner than it is due.
-func setGrants(d *record.Draw, grants []grant, periodMs int64) {
+func setGrants(d *Draw, grants []grant, periodMs int64) {
 	length := record.StepLength(periodMs)
 	merge := func(i int) {
 		grants[i-1].n += grants[i].n
@@ -46,8 +46,8 @@ func setGrants(d *record.Draw, grants []grant, periodMs int64) {
 		}
 	}
 	for {
-		encoded, smallest := binary.AppendUvarint(make([]byte, 0, 2*len(d.Raises)), uint64(periodMs)), len(grants)-1
-		d.At, d.Refundable, d.Raises = grants[0].at, grants[0].n, record.Raises{}
+		encoded, smallest := binary.AppendUvarint(make([]byte, 0, 2*len(record.Raises{})), uint64(periodMs)), len(grants)-1
+		d.At, d.Refundable = grants[0].at, grants[0].n
 		for i, g := range grants[1:] {
 			encoded = append(binary.AppendUvarint(encoded, uint64(g.n)), byte(g.at/length-d.At/length))
 			d.Refundable += g.n
@@ -55,8 +55,8 @@ func setGrants(d *record.Draw, grants []grant, periodMs int64) {
 				smallest = 1 + i
 			}
 		}
-		if len(encoded) <= d.RaisesBytes {
-			copy(d.Raises[:], encoded)
+		if len(encoded) <= len(d.Raises) {
+			clear(d.Raises[copy(d.Raises, encoded):])
 			return
 		}
 		merge(smallest)
@@ -69,12 +69,12 @@ func countsAt(now, granted command.Time, periodMs int64) bool {
 	return now/length-granted/length <= record.SlidingSteps
 }
 
-func (slidingMeter) note(d *record.Draw, op *command.Op, c *record.Cell) {
+func noteSliding(d *Draw, op *command.Op, c *record.Cell) {
 	var space [record.SlidingSteps + 2]grant
 	setGrants(d, append(grantsOf(d, space[:0]), grant{c.Now, op.N}), op.PeriodMs)
 }
 
-func (slidingMeter) review(d *record.Draw, op *command.Op, c *record.Cell) bool {
+func reviewSliding(d *Draw, op *command.Op, c *record.Cell) bool {
 	var space [record.SlidingSteps + 1]grant
 	counting := slices.DeleteFunc(grantsOf(d, space[:0]), func(g grant) bool {
 		return !c.HasGrantsOf(g.at) || !countsAt(c.Now, g.at, c.SlidingPeriodMs()) || !countsAt(c.Now, g.at, op.PeriodMs)
@@ -85,8 +85,8 @@ func (slidingMeter) review(d *record.Draw, op *command.Op, c *record.Cell) bool 
 	return len(counting) > 0
 }
 
-// refund begins with the oldest grant. A changed period may have moved a count to a later step, but never to an earlier one.
-func (slidingMeter) refund(d *record.Draw, op *command.Op, c *record.Cell, unused int64) {
+// refundSliding begins with the oldest grant. A changed period may have moved a count to a later step, but never to an earlier one.
+func refundSliding(d *Draw, op *command.Op, c *record.Cell, unused int64) {
 	var s steps
 	var space [record.SlidingSteps + 1]grant
 	s.load(c, op.PeriodMs)

@@ -10,43 +10,23 @@ import (
 // A window stores what has been used (amount) and when it is over (ends). The
 // limit comes with each command, so a new one applies at once. So does a new
 // period, whether or not there is room: the use so far counts in the window it defines.
-type windowMeter struct{}
 
-func (windowMeter) adopt(op *command.Op, c *record.Cell) {
-	if c.Ends != c.Now+untilWindowEnds(op, c) {
-		useWindow(op, c, 0)
-	}
-}
-
-func (windowMeter) charge(op *command.Op, c *record.Cell, n int64) { useWindow(op, c, n) }
-
-func (windowMeter) Report(dst command.Reply, op *command.Op, c *record.Cell, v Verdict) command.Reply {
-	return AppendLimitVerdict(dst, v, max(op.Limit-WindowUse(op, c), 0), windowReset(op, c))
-}
-
-func untilWindowEnds(op *command.Op, c *record.Cell) command.Time { return UntilPeriodEnds(op, c.Now) }
-
-func UntilPeriodEnds(op *command.Op, now command.Time) command.Time {
-	period := command.Time(op.PeriodMs) * command.Millisecond
-	return period - now%period
-}
-
-func (windowMeter) Wait(op *command.Op, c *record.Cell) command.Time {
+func (m *Meter) waitForWindow(c *record.Cell) command.Time {
 	switch {
-	case op.N > op.Limit:
+	case m.N > m.Limit:
 		return command.Never
-	case WindowUse(op, c) <= op.Limit-op.N:
+	case WindowUse(m.Op, c) <= m.Limit-m.N:
 		return 0
 	}
-	return windowReset(op, c)
+	return m.windowReset(c)
 }
 
 // windowReset is how long until nothing counts as used.
-func windowReset(op *command.Op, c *record.Cell) command.Time {
-	if ends := useEnds(op, c); ends > c.Now {
+func (m *Meter) windowReset(c *record.Cell) command.Time {
+	if ends := useEnds(m.Op, c); ends > c.Now {
 		return ends - c.Now
 	}
-	return untilWindowEnds(op, c)
+	return m.periodEnds - c.Now
 }
 
 // WindowUse is what counts against the op's limit.
@@ -58,8 +38,8 @@ func WindowUse(op *command.Op, c *record.Cell) int64 {
 }
 
 // useWindow adds n, of either sign, to the use.
-func useWindow(op *command.Op, c *record.Cell, n int64) {
-	used := WindowUse(op, c)
+func (m *Meter) useWindow(c *record.Cell, n int64) {
+	used := WindowUse(m.Op, c)
 	if used == 0 {
 		c.Since = 0 // a rewound window can outlast its use
 	}
@@ -69,7 +49,7 @@ func useWindow(op *command.Op, c *record.Cell, n int64) {
 	}
 	c.Become(record.KindWindow)
 	if c.Amount = used; n > 0 || !record.IsRewound(c.Ends) {
-		c.Ends = c.Now + untilWindowEnds(op, c)
+		c.Ends = m.periodEnds
 	}
 }
 

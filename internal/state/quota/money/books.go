@@ -37,7 +37,7 @@ type account struct {
 }
 
 // load reads the books that an op uses, and brings them to the cell's time.
-func (a *account) load(ks *store.Store, op *command.Op, c *record.Cell, p *command.Plan) (err error) {
+func (a *account) load(ks *store.Store, op *command.Op, c *record.Cell, p *command.Plan, calendar books.Calendar) (err error) {
 	a.record = ks.BooksKeyOf(op)
 	held := record.DecodeRemembered(ks.Get(a.record))
 	if held.Deadline <= c.Now {
@@ -48,9 +48,9 @@ func (a *account) load(ks *store.Store, op *command.Op, c *record.Cell, p *comma
 	a.found, a.hadPeriod, a.tried = held.Deadline, a.Open.End != 0, 0
 	longestMs := a.LongestMs
 	if ks.Rules.PeriodsRunToTheirEnds {
-		a.turned = a.FollowInFormat9(&p.Calendar, c.NowMs())
+		a.turned = a.FollowInFormat9(calendar, c.NowMs())
 	} else {
-		a.turned, err = a.Follow(&p.Calendar, c.NowMs())
+		a.turned, err = a.Follow(calendar, c.NowMs())
 	}
 	if err != nil && op.Flags.Any(command.FlagActual|command.FlagForce) { // the call has run, and a refusal would make it free
 		a.Decode(held.Contents(command.TypeBooks))
@@ -91,7 +91,7 @@ func (a *account) save(rec *store.Store, c *record.Cell) {
 	if !rec.Rules.BooksLeaveKeyAlone {
 		idleMs = max(idleMs, min(a.LongestMs, books.HourMs)*books.HoursInAnyMonth)
 	}
-	a.write(rec, a.Append(a.encoded[:0]), max(a.found, command.Time(0).PlusMs(a.Open.End+idleMs)))
+	a.write(rec, a.Append(record.BeginContents(a.encoded)), max(a.found, command.Time(0).PlusMs(a.Open.End+idleMs)))
 }
 
 // DeleteBooks runs a KindDel with FlagBooks. Under an open advance a long key keeps empty books, since only those may have its name.
@@ -106,7 +106,7 @@ func (ck *Checker) DeleteBooks(op *command.Op, c *record.Cell) {
 		ck.txn.Forget(a.record)
 		return
 	}
-	a.write(ck.store, nil, held.Deadline)
+	a.write(ck.store, record.BeginContents(nil), held.Deadline)
 	ck.txn.Out = command.AppendInt(ck.txn.Out, record.OneIf(hadPeriod))
 }
 
@@ -126,33 +126,30 @@ func (a *account) keepUntil(rec *store.Store, deadline command.Time) {
 		stored.Lent = a.Lent
 		contents = stored.Append(nil)
 	}
-	a.write(rec, append(a.encoded[:0], contents...), max(a.found, deadline))
+	a.write(rec, append(record.BeginContents(a.encoded), contents...), max(a.found, deadline))
 }
 
-// write takes contents that lie at the start of a.encoded.
+// write takes contents that were appended to record.BeginContents.
 func (a *account) write(rec *store.Store, contents []byte, deadline command.Time) {
-	a.encoded = command.AppendBytes(append(contents, byte(command.TypeBooks)), contents)
-	record := record.Remembered{Deadline: deadline, Reply: a.encoded[len(contents):]}
+	a.encoded = contents
+	record := record.Remembered{Deadline: deadline, Reply: record.EndContents(contents, command.TypeBooks)}
 	rec.PutRemembered(a.record, record)
 	rec.ChangedOnce(a.record, record)
 }
 
-// keepKeyFindable is for a budget of a hold that is being opened or raised.
+// keepKeyFindable is for a budget whose key the record does not spell, when the hold is opened or raised.
 func (j *jointHold) keepKeyFindable(i int, end command.Time) {
-	e, op, d := j.e, &j.ops[i], &j.draws[i]
-	if j.ofFormat8 || record.SpellsKey(op.Key, len(j.ops)) {
-		return
-	}
+	e, op, d := j.e, j.checks[i].Op, &j.draws[i]
 	if d.Advanced > 0 && d.Held > 0 {
-		e.store.Advances.Counters[record.DigestOfKey(op.Key)] = j.cells[i].Key.Position()
+		e.store.Advances.Counters[record.DigestOfKey(op.Key)] = j.checks[i].cell.Key.Position()
 	}
-	mayGetAdvance := price.NeedsNameKept(op, len(j.ops)) && j.spending.sources[i].hasCredit // from the start, since a raise may take no room
+	mayGetAdvance := price.NeedsNameKept(op, len(j.checks)) && j.spending.sources[i].hasCredit // from the start, since a raise may take no room
 	keep := mayGetAdvance || d.Advanced > 0 && !op.UsesBooks()
 	if e.store.Rules.LosesNamesOfLongKeys {
 		keep = mayGetAdvance && len(op.Key) <= command.MaxAccountBytes
 	}
 	if keep {
-		e.keepName(op.Key, end+record.LapsedLife, j.cells[i].Now)
+		e.keepName(op.Key, end+record.LapsedLife, j.checks[i].cell.Now)
 	}
 }
 

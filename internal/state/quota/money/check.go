@@ -8,20 +8,42 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
-// Check runs a check that stands alone.
+// Checker runs the commands that ask for quota: checks, holds and spends.
+type Checker struct {
+	store *store.Store
+	txn   *txn.Txn
+	plans planCache
+
+	// The working space of the command in hand.
+	group group
+	joint jointHold
+}
+
+// NewChecker takes the command in hand from t.
+func NewChecker(ks *store.Store, t *txn.Txn) *Checker {
+	ck := &Checker{store: ks, txn: t, plans: planCache{store: ks}}
+	ck.group.e, ck.joint.group = ck, &ck.group
+	ck.group.spending = spending{e: ck, all: &ck.group}
+	return ck
+}
+
+// Check runs a check that stands alone, on a cell that suits it.
 func (ck *Checker) Check(op *command.Op, c *record.Cell) {
 	if op.HasLapsed(c.Now) {
 		ck.txn.Out = append(ck.txn.Out, command.Lapsed...)
 		return
 	}
-	meter.AdoptRate(op, c)
-	v := ck.judge(op, c)
+	var m meter.Meter
+	if m.Set(op, c.Now); !m.IsOnBudget() {
+		m.AdoptRate(c)
+	}
+	v := ck.judge(&m, c)
 	if v.Closed {
 		ck.txn.Out = txn.AppendClosedHold(ck.txn.Out)
 		return
 	}
 	charges := v.Charges(op, v.Room())
-	if !meter.BalanceAfter(op, c, charges).Fits() {
+	if !m.BalanceAfter(c.Balance, charges).Fits() {
 		ck.txn.Out = txn.AppendOverflow(ck.txn.Out)
 		return
 	}
@@ -29,47 +51,36 @@ func (ck *Checker) Check(op *command.Op, c *record.Cell) {
 		ck.txn.NoteRefusal(op, c.Now, c.Balance)
 	}
 	if charges {
-		ck.charge(op, c)
+		ck.charge(&m, c)
 	}
-	if ck.report(op, c, v); ck.txn.Tallies() {
+	if ck.report(&m, c, v); ck.txn.Tallies() {
 		ck.txn.Tally(op, v.Room())
 	}
 }
 
-func (ck *Checker) judge(op *command.Op, c *record.Cell) meter.Verdict {
-	if op.Kind == command.KindReserve {
-		return ck.JudgeReserve(op, c)
+func (ck *Checker) judge(m *meter.Meter, c *record.Cell) meter.Verdict {
+	if m.Kind == command.KindReserve {
+		return ck.JudgeReserve(m.Op, c)
 	}
-	v := meter.Verdict{Free: op.N == 0}
-	if !op.Flags.Any(command.FlagRefund) {
-		v.Wait = meter.ByKind[op.Kind].Wait(op, c)
+	v := meter.Verdict{Free: m.N == 0}
+	if !m.Flags.Any(command.FlagRefund) {
+		v.Wait = m.Wait(c)
 	}
 	return v
 }
 
-func (ck *Checker) charge(op *command.Op, c *record.Cell) {
-	meter.ChargeValue(op, c)
-	if op.Kind == command.KindReserve {
-		ck.openHold(op, c)
+func (ck *Checker) charge(m *meter.Meter, c *record.Cell) {
+	m.Charge(c, record.Spent(m.Op))
+	if m.Kind == command.KindReserve {
+		ck.openHold(m.Op, c)
 	}
 }
 
-func (ck *Checker) report(op *command.Op, c *record.Cell, v meter.Verdict) {
-	if op.Flags.Any(command.FlagForce) && op.Kind.IsLimit() && !ck.store.Rules.WaitLeavesOutForcedCharge {
-		v.WaitAfter = meter.ByKind[op.Kind].Wait(op, c)
+// report tells a forced charge of a limit how long it is until there is room for the same again.
+func (ck *Checker) report(m *meter.Meter, c *record.Cell, v meter.Verdict) {
+	retryAfter := v.Wait
+	if m.Flags.Any(command.FlagForce) && m.Kind.IsLimit() && !ck.store.Rules.WaitLeavesOutForcedCharge {
+		retryAfter = max(retryAfter, m.Wait(c))
 	}
-	ck.txn.Out = meter.ByKind[op.Kind].Report(ck.txn.Out, op, c, v)
+	ck.txn.Out = m.Report(ck.txn.Out, c, v.Room(), retryAfter)
 }
-
-// Checker runs the commands that ask for quota: checks, holds and spends.
-type Checker struct {
-	store *store.Store
-	txn   *txn.Txn
-
-	// The working space of the command in hand.
-	checks    *checks
-	jointHold *jointHold
-}
-
-// NewChecker takes the command in hand from t.
-func NewChecker(ks *store.Store, t *txn.Txn) *Checker { return &Checker{store: ks, txn: t} }

@@ -5,7 +5,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
 // No expiry ends a debt that a SPEND has made. The key is marked, takes no new expiry while it is below zero, and loses the
@@ -20,8 +19,8 @@ func (s *spending) keepDebts() {
 	if s.e.store.Rules.DebtsExpire {
 		return
 	}
-	for i := range s.all.ops {
-		if c := s.cell(i); s.all.ops[i].IsSource() && s.sources[i].hasPaid && c.Exists() {
+	for i := range s.all.checks {
+		if c := s.cell(i); s.all.checks[i].IsSource() && s.sources[i].hasPaid && c.Exists() {
 			if owes := c.Balance.Less(int128.Int{}); owes || c.Owes {
 				c.Change()
 				c.Owes = owes
@@ -43,9 +42,9 @@ func (ck *Checker) keepDebt(c *record.Cell) {
 }
 
 // addHold also notes a hold that the grace would not outlast.
-func (ck *Checker) addHold(c *record.Cell, names txn.OpenedHold, end command.Time, amount int64) record.Hold {
+func (ck *Checker) addHold(c *record.Cell, end command.Time, amount int64) record.Hold {
 	if !ck.store.Rules.DebtsExpire {
 		c.HadLongHold = c.HadLongHold && c.Holds.Any() || end > c.Now.PlusMs(DebtGraceMs)
 	}
-	return ck.txn.AddHold(c, names, end, amount)
+	return ck.txn.AddHold(c, end, amount)
 }

@@ -9,14 +9,14 @@ import (
 )
 
 // noteRefusals blames only the keys that had no room.
-func (ck *Checker) noteRefusals(all *checks) {
-	for i := range all.ops {
-		switch op, c := &all.ops[i], &all.cells[all.cellOf[i]]; {
-		case all.verdicts[i].Room():
+func (g *group) noteRefusals() {
+	for i := range g.checks {
+		switch op, c := g.checks[i].Op, g.checks[i].cell; {
+		case g.checks[i].verdict.Room():
 		case !op.IsSource():
-			ck.txn.NoteRefusal(op, c.Now, c.Balance)
+			g.e.txn.NoteRefusal(op, c.Now, c.Balance)
 		case op.Flags.Any(command.FlagSpend):
-			all.spending.noteRefusal(i)
+			g.spending.noteRefusal(i)
 		}
 	}
 }
@@ -24,13 +24,13 @@ func (ck *Checker) noteRefusals(all *checks) {
 // noteRefusal tells of the SPEND that begins at an index under its first key. It shows only
 // what that key has left, since a reader of the event may have no right to the others.
 func (s *spending) noteRefusal(first int) {
-	whole, left := s.all.ops[first], s.sources[first].room(s.cell(first))
+	whole, left := *s.all.checks[first].Op, s.sources[first].room(s.cell(first))
 	otherKeys := make([][]byte, 0, command.MaxSources)
 	for i := first + 1; i < s.sources[first].end; i++ {
 		if s.e.store.Rules.HasEventsOfFormat8 {
 			left = record.SumOrMost(left, s.sources[i].room(s.cell(i)))
 		} else {
-			otherKeys = append(otherKeys, s.all.ops[i].Key)
+			otherKeys = append(otherKeys, s.all.checks[i].Key)
 		}
 	}
 	whole.N = s.sources[first].asked
@@ -43,13 +43,13 @@ func (src *source) hasFunds(owned int128.Int) bool {
 
 // hasMoreThanItsCounter reports a source whose counter alone does not say whether it has run out.
 func (s *spending) hasMoreThanItsCounter(i int) bool {
-	op := &s.all.ops[i]
+	op := &s.all.checks[i]
 	return op.UsesBooks() || op.IsSource() && s.sources[i].overdraft > 0 && !s.e.store.Rules.HasEventsOfFormat8
 }
 
 // noteFunds takes over from the cells of those.
 func (s *spending) noteFunds() {
-	for i := range s.all.ops {
+	for i := range s.all.checks {
 		if src := &s.sources[i]; s.hasMoreThanItsCounter(i) {
 			src.hadFunds, s.cell(i).HadFunds = src.hasFunds(src.owned), false
 		}
@@ -58,12 +58,12 @@ func (s *spending) noteFunds() {
 
 // noteUse follows the entries in the books.
 func (s *spending) noteUse() {
-	for i := range s.all.ops {
+	for i := range s.all.checks {
 		src, c := &s.sources[i], s.cell(i)
 		if !s.hasMoreThanItsCounter(i) || !s.e.store.HasFeed() {
 			continue
 		}
-		if s.all.ops[i].UsesBooks() {
+		if s.all.checks[i].UsesBooks() {
 			s.noteThresholds(src.account, c)
 		}
 		owned := src.owned

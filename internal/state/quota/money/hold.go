@@ -33,7 +33,8 @@ func (ck *Checker) judgeRepeat(op *command.Op, held int64) meter.Verdict {
 
 // openHold remembers an amount that has just been debited.
 func (ck *Checker) openHold(op *command.Op, c *record.Cell) {
-	key, h := ck.store.HoldKeyOf(op), ck.addHold(c, txn.OpenedHold{Key: op.Key, Name: op.Hold}, c.Now.PlusMs(op.TTLMs), op.N)
+	key, h := ck.store.HoldKeyOf(op), ck.addHold(c, c.Now.PlusMs(op.TTLMs), op.N)
+	ck.txn.NoteOpened(op.Key, op.Hold, false)
 	ck.store.WriteHold(key, h)
 	ck.store.NoteEnd(key.Position(), min(h.Deadline, c.Deadline()))
 }
@@ -59,5 +60,5 @@ func (ck *Checker) Settle(op *command.Op, c *record.Cell) {
 	} else if !h.IsClosed(ck.store.Clock) && !ck.txn.SparesTombstones && !ck.store.Rules.LeavesUnknownHoldsOpen {
 		ck.store.CloseHold(key, c.Now)
 	}
-	ck.txn.Out = command.AppendInts(ck.txn.Out, record.OneIf(open), int64(balance.Lo))
+	ck.txn.Out = command.AppendVerdict(ck.txn.Out, 2, open, int64(balance.Lo))
 }

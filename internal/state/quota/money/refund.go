@@ -11,9 +11,9 @@ import (
 // refund is always granted. The reply's amount says how much could go back.
 func (s *spending) refund() {
 	left, knowsOthers := s.sources[0].asked, s.countWithoutPlan() == 1 // the books have one figure for all of those
-	for i := len(s.all.ops) - 1; i >= 0; i-- {
+	for i := len(s.all.checks) - 1; i >= 0; i-- {
 		switch src, a := &s.sources[i], s.sources[i].account; {
-		case s.all.ops[i].UsesBooks():
+		case s.all.checks[i].UsesBooks():
 			src.share = s.refundBalance(i, &a.Open.Balance, left)
 			src.share += a.takeOff(&a.Open.Allowance, left-src.share)
 		case a != nil && knowsOthers:
@@ -21,15 +21,15 @@ func (s *spending) refund() {
 		}
 		left -= s.sources[i].share
 	}
-	s.all.verdicts[0] = meter.Verdict{}
+	s.all.checks[0].verdict = meter.Verdict{}
 	s.reckon()
 	s.save()
 	s.e.txn.Out = s.report(s.e.txn.Out, 0)
 }
 
 func (s *spending) countWithoutPlan() (count int64) {
-	for i := range s.all.ops {
-		count += record.OneIf(!s.all.ops[i].UsesBooks())
+	for i := range s.all.checks {
+		count += record.OneIf(!s.all.checks[i].UsesBooks())
 	}
 	return count
 }

@@ -25,12 +25,12 @@ const _ = uint(record.PartReplyBytes - spendReplyBytes)
 // spending is the working space of the SPENDs among some checks.
 type spending struct {
 	e   *Checker
-	all *checks
+	all *group
 	// sources go by check, and accounts by cell.
 	sources  []source
 	accounts []account
 	// draws are nil unless the command is a TH.HOLD or a TH.CLOSE.
-	draws []record.Draw
+	draws []meter.Draw
 	// ofFormat8 means that the command goes by the rules of that format.
 	ofFormat8 bool
 }
@@ -62,20 +62,24 @@ type source struct {
 }
 
 // openSpends reads the plans and books that the checks name. draws is nil unless they are a joint command's.
-func (ck *Checker) openSpends(all *checks, draws []record.Draw, ofFormat8 bool) error {
-	if !all.hasSpend {
+func (g *group) openSpends(draws []meter.Draw, ofFormat8 bool) error {
+	if !g.hasSpend() {
 		return nil
 	}
-	s := &all.spending
-	if s.e == nil {
-		*s = spending{e: ck, all: all, sources: make([]source, command.MaxChecks), accounts: make([]account, command.MaxChecks)}
+	return g.spending.openAll(draws, ofFormat8)
+}
+
+func (s *spending) openAll(draws []meter.Draw, ofFormat8 bool) error {
+	all := s.all
+	if len(s.sources) < len(all.checks) {
+		s.sources, s.accounts = make([]source, cap(all.checks)), make([]account, cap(all.checks))
 	}
 	s.draws, s.ofFormat8 = draws, ofFormat8
 	for i := range all.cells {
 		s.accounts[i].record, s.accounts[i].changed = nil, false
 	}
-	for i := range all.ops {
-		if all.ops[i].Flags.Any(command.FlagSpend) {
+	for i := range all.checks {
+		if all.checks[i].Flags.Any(command.FlagSpend) {
 			if err := s.open(i); err != nil {
 				return err
 			}
@@ -88,31 +92,32 @@ func (ck *Checker) openSpends(all *checks, draws []record.Draw, ofFormat8 bool) 
 
 // open readies the sources of the SPEND that begins at an index.
 func (s *spending) open(first int) error {
-	ops, end := s.all.ops, first+1
+	ops, end := s.all.checks, first+1
 	for end < len(ops) && ops[end].Flags.Any(command.FlagThen) {
 		end++
 	}
-	var plan command.Plan
+	var overdraft int64 // of the last plan
 	var firstAccount *account
 	for i := first; i < end; i++ {
 		src := &s.sources[i]
 		if *src = (source{asked: ops[i].N, end: end}); !ops[i].UsesBooks() {
 			continue
 		}
-		if s.hadOtherPlan(i) {
+		if s.all.sharesKeys && s.hadOtherPlan(i) {
 			return errMixedPlans
 		}
-		if err := s.e.store.LoadTerms(&plan, &ops[i]); err != nil {
+		plan, calendar, err := s.e.plans.terms(ops[i].Op)
+		if err != nil {
 			return err
 		}
-		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.cellOf[i]]; src.account.record == nil {
-			if err := src.account.load(s.e.store, &ops[i], s.cell(i), &plan); err != nil {
+		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.checks[i].place]; src.account.record == nil {
+			if err := src.account.load(s.e.store, ops[i].Op, s.cell(i), &plan.Plan, calendar); err != nil {
 				return err
 			}
 		}
-		firstAccount = cmp.Or(firstAccount, src.account)
+		firstAccount, overdraft = cmp.Or(firstAccount, src.account), plan.Overdraft
 	}
-	s.sources[end-1].overdraft = plan.Overdraft
+	s.sources[end-1].overdraft = overdraft
 	for i := first; i < end; i++ {
 		s.sources[i].account = cmp.Or(s.sources[i].account, firstAccount)
 		s.sources[i].hasCredit = ops[i].UsesBooks() || firstAccount != nil && i == end-1
@@ -131,7 +136,7 @@ var errMixedPlans = errors.New("two checks give one key different plans; use a k
 // hadOtherPlan reports that an earlier check would count its use in the same books.
 func (s *spending) hadOtherPlan(i int) bool {
 	for earlier := range i {
-		if op := &s.all.ops[earlier]; s.all.cellOf[earlier] == s.all.cellOf[i] && op.UsesBooks() && !bytes.Equal(op.Facts, s.all.ops[i].Facts) {
+		if op := &s.all.checks[earlier]; s.all.checks[earlier].place == s.all.checks[i].place && op.UsesBooks() && !bytes.Equal(op.Facts, s.all.checks[i].Facts) {
 			return true
 		}
 	}
@@ -141,12 +146,12 @@ func (s *spending) hadOtherPlan(i int) bool {
 // The least bound on a group's reply has room for those errors.
 const _ = uint(record.GroupReplyBytes + record.PartReplyBytes - 3 - len("no plan is named ''; see TH.PLAN") - command.MaxPlanNameBytes)
 
-func (s *spending) cell(i int) *record.Cell { return &s.all.cells[s.all.cellOf[i]] }
+func (s *spending) cell(i int) *record.Cell { return s.all.checks[i].cell }
 
 // reckon notes what each source owns, while the counters' holds are in step with their balances.
 func (s *spending) reckon() {
-	for i := range s.all.ops {
-		if s.all.ops[i].IsSource() {
+	for i := range s.all.checks {
+		if s.all.checks[i].IsSource() {
 			s.sources[i].owned = s.e.store.BalanceWithHolds(&s.cell(i).Value)
 			s.sources[i].inBalance = s.ofFormat8 || s.cell(i).Holds.Borrowed
 		}
@@ -187,45 +192,45 @@ func (s *spending) divide(first int, cells []record.Cell) (short int64) {
 		short = max(short-sources[i].share, 0)
 	}
 	for i := range sources {
-		op := &s.all.ops[first+i]
-		op.N = min(short, max(sources[i].room(&cells[s.all.cellOf[first+i]])-sources[i].claimed, 0))
+		op := &s.all.checks[first+i]
+		op.N = min(short, max(sources[i].room(&cells[s.all.checks[first+i].place])-sources[i].claimed, 0))
 		short -= op.N
 	}
 	return short
 }
 
-// judge is called for each source in turn, as checks are tried on the tentative cells.
-func (s *spending) judge(i int) meter.Verdict {
-	if src := &s.sources[i]; s.all.ops[i].Flags.Any(command.FlagSpend) {
-		src.verdict = s.judgeWhole(i)
+// judge is called for each source in turn, with the cells on which the checks are tried.
+func (s *spending) judge(i int, cells []record.Cell) meter.Verdict {
+	if src := &s.sources[i]; s.all.checks[i].Flags.Any(command.FlagSpend) {
+		src.verdict = s.judgeWhole(i, cells)
 	} else {
 		src.verdict = s.sources[i-1].verdict
 	}
-	return meter.Verdict{Wait: s.sources[i].verdict.Wait, Free: s.all.ops[i].N == 0}
+	return meter.Verdict{Wait: s.sources[i].verdict.Wait, Free: s.all.checks[i].N == 0}
 }
 
-func (s *spending) judgeWhole(first int) meter.Verdict {
-	op, src := &s.all.ops[first], &s.sources[first]
+func (s *spending) judgeWhole(first int, cells []record.Cell) meter.Verdict {
+	op, src := &s.all.checks[first], &s.sources[first]
 	for i := first; i < src.end && s.draws != nil; i++ {
 		s.sources[i].share = s.draws[i].Amount
 	}
-	switch short := s.divide(first, s.all.tentative); {
+	switch short := s.divide(first, cells); {
 	case short == 0, op.Flags.Any(command.FlagUpTo) && short < src.asked:
 		return meter.Verdict{}
 	case op.Flags.Any(command.FlagForce):
-		s.all.ops[src.end-1].N += short
+		s.all.checks[src.end-1].N += short
 	default: // the first key stands for the refusal
 		for i := first; i < src.end; i++ {
-			s.all.ops[i].N = 0
+			s.all.checks[i].N = 0
 		}
 		op.N = short
 	}
 	return meter.Verdict{Wait: command.Never}
 }
 
-// try is charge for a tentative cell.
+// try is charge for the copy of a cell.
 func (s *spending) try(i int, c *record.Cell) {
-	n := s.all.ops[i].N
+	n := s.all.checks[i].N
 	if covered := s.covered(i, n, c); covered > 0 && !s.ofFormat8 {
 		s.sources[i].account.tried += covered
 		n -= covered
@@ -241,7 +246,7 @@ func (s *spending) forgetTries() {
 
 // charge takes the N of a source.
 func (s *spending) charge(i int) {
-	src, c, n := &s.sources[i], s.cell(i), s.all.ops[i].N
+	src, c, n := &s.sources[i], s.cell(i), s.all.checks[i].N
 	src.share += n
 	if s.draws == nil {
 		n = s.enter(i, n)
@@ -260,7 +265,7 @@ func (s *spending) charge(i int) {
 func (s *spending) covered(i int, cost int64, c *record.Cell) int64 {
 	src, d := &s.sources[i], new(record.Draw)
 	if s.draws != nil {
-		d = &s.draws[i]
+		d = &s.draws[i].Draw
 	}
 	most := min(cost, src.allowanceLeft())
 	if s.e.store.Rules.HoldsInBalance {
@@ -274,7 +279,7 @@ func (s *spending) covered(i int, cost int64, c *record.Cell) int64 {
 func (s *spending) enter(i int, cost int64) (due int64) {
 	src, covered := &s.sources[i], s.covered(i, cost, s.cell(i))
 	switch a := src.account; {
-	case s.all.ops[i].UsesBooks():
+	case s.all.checks[i].UsesBooks():
 		if i == src.end-1 && !s.ofFormat8 {
 			a.Lent = record.SumOrMost(a.Lent, max(covered-src.unheldAllowance(s.cell(i)), 0))
 		}
@@ -290,8 +295,8 @@ func (s *spending) enter(i int, cost int64) (due int64) {
 // settle divides the real costs of a TH.CLOSE, and leaves as each source's N what its counter must pay.
 // What was held pays first, so a refund goes to the keys that were drawn on last.
 func (s *spending) settle() {
-	for first := range s.all.ops {
-		if !s.all.ops[first].Flags.Any(command.FlagSpend) {
+	for first := range s.all.checks {
+		if !s.all.checks[first].Flags.Any(command.FlagSpend) {
 			continue
 		}
 		unpaid, end := s.sources[first].asked, s.sources[first].end
@@ -299,9 +304,9 @@ func (s *spending) settle() {
 			s.claim(i)
 		}
 		short := s.placeDebt(first, s.divide(first, s.all.cells))
-		s.all.ops[end-1].N += short
+		s.all.checks[end-1].N += short
 		for i := first; i < end; i++ {
-			op, src := &s.all.ops[i], &s.sources[i]
+			op, src := &s.all.checks[i], &s.sources[i]
 			src.share = min(src.share+op.N, unpaid)
 			op.N, unpaid = s.enter(i, src.share), unpaid-src.share
 			s.repay(i)
@@ -313,7 +318,7 @@ func (s *spending) settle() {
 // earlier key makes no debt while any allowance is left, even if that is held. What it so took of this hold is that key's debt.
 func (s *spending) placeDebt(first int, short int64) (left int64) {
 	for i := first; i < s.sources[first].end; i++ {
-		if op, src := &s.all.ops[i], &s.sources[i]; op.UsesBooks() {
+		if op, src := &s.all.checks[i], &s.sources[i]; op.UsesBooks() {
 			taken := min(short, s.draws[i].Advanced-src.claimed, src.account.Lent)
 			op.N, short, src.account.Lent = op.N+taken, short-taken, src.account.Lent-taken
 		}
@@ -324,7 +329,7 @@ func (s *spending) placeDebt(first int, short int64) (left int64) {
 // repay cuts a source's lent to what its open holds lack of the allowance. A lapse or
 // a release writes no books, so this also runs before a hold, which must inherit no loan.
 func (s *spending) repay(i int) {
-	if src := &s.sources[i]; s.all.ops[i].UsesBooks() {
+	if src := &s.sources[i]; s.all.checks[i].UsesBooks() {
 		if lack := s.cell(i).Advanced.Sub(int128.Of(src.allowanceLeft())).Amount(); lack < src.account.Lent {
 			src.account.Lent, src.account.repaid = lack, true
 		}
@@ -339,15 +344,15 @@ func (s *spending) claim(i int) {
 	}
 	src.claimed = min(d.Advanced, src.roomWith(c.Balance, int128.Int{}))
 	src.share = d.Amount - d.Advanced + src.claimed
-	if s.ofFormat8 && s.all.ops[i].UsesBooks() {
+	if s.ofFormat8 && s.all.checks[i].UsesBooks() {
 		src.share = min(src.share, src.roomBeside(int128.Int{}))
 	}
 }
 
 // save writes the books that have changed.
 func (s *spending) save() {
-	for i := range s.all.ops {
-		if src := &s.sources[i]; s.all.ops[i].UsesBooks() && src.asked > 0 && src.account.wasLowered {
+	for i := range s.all.checks {
+		if src := &s.sources[i]; s.all.checks[i].UsesBooks() && src.asked > 0 && src.account.wasLowered {
 			src.account.changed = true // even a refusal then raises the alerts, and none raises them again
 		}
 	}
@@ -380,10 +385,8 @@ func (s *spending) report(dst command.Reply, first int) command.Reply {
 			renewsAfterMs = a.Open.End - c.NowMs()
 		}
 	}
-	dst = command.AppendArray(dst, 4+len(sources))
-	for _, n := range [...]int64{record.OneIf(s.all.verdicts[first].Room()), available, amount, renewsAfterMs} {
-		dst = command.AppendInt(dst, n)
-	}
+	dst = command.AppendVerdict(dst, byte(4+len(sources)), s.all.checks[first].verdict.Room(), available)
+	dst = command.AppendInt(command.AppendInt(dst, amount), renewsAfterMs)
 	for i := range sources {
 		dst = command.AppendInt(dst, sources[i].share)
 	}

@@ -12,17 +12,49 @@ type Cell struct {
 	Key *table.Key
 	Now command.Time // the command's time
 
-	WasRemoved  bool // the table holds KindNothing for it
-	WasOpaque   bool // or an opaque value
-	HadTurnover bool // or a bucket that has one
-	WasDated    bool // or a since
-	WasSliding  bool // or a sliding window
+	// Stored are the extras of what the table holds.
+	Stored Extras
 	// HadFunds means that a write has found a budget that had not run out.
 	HadFunds bool
 	// Advanced is what open holds have of the key's allowance and overdraft. Only a SPEND with a plan loads it.
 	Advanced int128.Int
 	// KnownEnd is the FirstEnd of what the table holds.
 	KnownEnd command.Time
+}
+
+// Extras are what a value counts for, or against, beyond its key.
+type Extras uint8
+
+const (
+	ExtraRemoved Extras = 1 << iota // it is KindNothing
+	ExtraOpaque
+	ExtraSliding
+	ExtraTurnover
+	ExtraSince // of a bucket
+)
+
+// ExtrasOf takes the first byte of a value in the table.
+func ExtrasOf(tag byte) Extras { return extrasByTag[tag&^TagMarked] }
+
+var extrasByTag = func() (byTag [TagMarked]Extras) {
+	for tag := range byte(len(byTag)) {
+		switch kind := Kind(tag & TagKindMask); {
+		case kind == KindNothing:
+			byTag[tag] = ExtraRemoved
+		case kind.IsOpaque():
+			byTag[tag] = ExtraOpaque
+		case Kind(tag&^TagSince) == KindSliding:
+			byTag[tag] = ExtraSliding
+		case kind == KindBucket:
+			byTag[tag] = Extras(OneIf(tag&tagTurnover != 0))*ExtraTurnover | Extras(OneIf(tag&TagSince != 0))*ExtraSince
+		}
+	}
+	return byTag
+}()
+
+// Since is 1 for an extra that has come, -1 for one that has gone, and otherwise zero.
+func (x Extras) Since(before, which Extras) int64 {
+	return OneIf(x&which != 0) - OneIf(before&which != 0)
 }
 
 // Is reports whether the cell holds that kind, or nothing.

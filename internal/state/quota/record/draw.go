@@ -19,9 +19,6 @@ type Draw struct {
 	// At is when the first of that was counted, or the time from which a bucket has been regaining it.
 	// In format 8 a window has its end here.
 	At command.Time
-	// Raises are those of a sliding window, and its record has room for RaisesBytes of them.
-	Raises      Raises
-	RaisesBytes int
 	// Fastest is the highest rate at which a bucket was drawn from since then.
 	Fastest Worth
 	// Turnover is what the bucket's would be if nobody else had drawn on it after this hold.

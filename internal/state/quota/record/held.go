@@ -65,7 +65,7 @@ func DigestOfKey(key []byte) KeyDigest {
 
 // SpellsKey reports whether a hold with so many checks has room for the key.
 func SpellsKey(key []byte, checks int) bool {
-	return len(key) <= min(MostDrawsBytes/checks-BudgetHeadBytes, math.MaxUint8)
+	return len(key) <= math.MaxUint8 && (BudgetHeadBytes+len(key))*checks <= MostDrawsBytes
 }
 
 // MayBeDigested reports whether some hold would have only a KeyDigest of the key.
@@ -94,8 +94,15 @@ func CutBudgetDraw(b []byte) (first BudgetDraw, rest []byte) {
 	return b[:size], b[size:]
 }
 
-func (b BudgetDraw) Draw() Draw {
-	return Draw{Amount: int64(Le.Uint64(b) &^ HasAdvance), Held: b.Held(), Advanced: b.Advanced(), Generation: Le.Uint64(b[16:])}
+func (b BudgetDraw) Draw() (d Draw) {
+	b.ReadInto(&d)
+	return d
+}
+
+// ReadInto is Draw without a copy.
+func (b BudgetDraw) ReadInto(d *Draw) {
+	*d = Draw{}
+	d.Amount, d.Held, d.Advanced, d.Generation = int64(Le.Uint64(b)&^HasAdvance), b.Held(), b.Advanced(), Le.Uint64(b[16:])
 }
 
 func (b BudgetDraw) Held() int64 { return int64(Le.Uint64(b[8:])) }

@@ -75,11 +75,32 @@ const _ = uint(MaxOnceReplyBytes - MarkedHeadBytes - command.MaxPlanBytes)
 
 // Contents returns nil unless the record has that in place of a reply.
 func (first Remembered) Contents(of command.Type) []byte {
-	if len(first.Reply) == 0 || command.Type(first.Reply[0]) != of {
+	b := first.Reply
+	if len(b) < 2 || command.Type(b[0]) != of {
 		return nil
 	}
-	r := command.NewReader(first.Reply[1:])
-	return r.Bytes()
+	size, at := int(b[1]), 2
+	if size >= 0x80 && len(b) > at { // no record needs a third byte
+		size, at = size&0x7f|int(b[2])<<7, 3
+	}
+	if size > len(b)-at {
+		return nil
+	}
+	return b[at : at+size]
+}
+
+// BeginContents empties a buffer but for the room of a head. The caller appends the contents, and gives all to EndContents.
+func BeginContents(buffer []byte) []byte { return append(buffer[:0], 0, 0, 0) }
+
+// EndContents returns what a record has in place of a reply.
+func EndContents(b []byte, of command.Type) command.Reply {
+	size := len(b) - MarkedHeadBytes
+	if size < 0x80 {
+		b[1], b[2] = byte(of), byte(size)
+		return b[1:]
+	}
+	b[0], b[1], b[2] = byte(of), byte(size)|0x80, byte(size>>7)
+	return b
 }
 
 // The longest replies. They set the prices of ids, and so are a part of the format too.

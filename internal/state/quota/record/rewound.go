@@ -30,6 +30,10 @@ func EndForPeriod(end command.Time, periodMs int64) command.Time {
 	if !IsRewound(end) || periodMs == 0 {
 		return end
 	}
+	return rewoundEnd(end, periodMs)
+}
+
+func rewoundEnd(end command.Time, periodMs int64) command.Time {
 	mark := command.Millisecond - end%command.Millisecond
 	takenAt := max(end+mark-(mark%lifeSteps)<<(mark/lifeSteps)*command.Millisecond, 0)
 	period := command.Time(periodMs) * command.Millisecond

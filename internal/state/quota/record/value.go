@@ -123,10 +123,7 @@ func (v *Value) packs() bool {
 }
 
 // IsPlainCounter reports whether an encoded value is a counter that time cannot change.
-func IsPlainCounter(b []byte) bool { return IsPlain(b, KindCounter) }
-
-// IsPlain reports whether an encoded value is of that kind, and has nothing else in its tag.
-func IsPlain(b []byte, kind Kind) bool { return len(b) > 0 && b[0] == byte(kind) }
+func IsPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(KindCounter) }
 
 // HasTurnover reports whether an encoded value is a bucket that counts its [Turnover].
 func HasTurnover(b []byte) bool { return b[0]&^(TagMarked|TagSince) == byte(KindBucket)|tagTurnover }
@@ -138,33 +135,6 @@ func TimeOfValue(b []byte) command.Time {
 	}
 	return command.Time(Le.Uint64(b[1:]))
 }
-
-func DecodePlainCounter(b []byte) (last command.Time, balance int64) {
-	return command.Time(Le.Uint64(b[1:])), int64(Le.Uint64(b[9:]))
-}
-
-func EncodePlainCounter(b []byte, last command.Time, balance int64) {
-	Le.PutUint64(b[1:], uint64(last))
-	Le.PutUint64(b[9:], uint64(balance))
-}
-
-// PlainLimit is what a charge changes in a plain bucket or window.
-type PlainLimit struct {
-	Last, Ends command.Time
-	Amount     int64
-}
-
-func DecodePlainLimit(b []byte) PlainLimit {
-	return PlainLimit{Ends: command.Time(Le.Uint64(b[17:])), Amount: int64(Le.Uint64(b[9:])), Last: TimeOfValue(b)}
-}
-
-func (l PlainLimit) Encode(b []byte) {
-	Le.PutUint64(b[17:], uint64(l.Ends))
-	Le.PutUint64(b[9:], uint64(l.Amount))
-	Le.PutUint64(b[1:], uint64(l.Last))
-}
-
-func WorthOfPlainBucket(b []byte) Worth { return Worth(Le.Uint64(b[25:])) }
 
 // TableLayout is layout, or the packed form where that will do.
 func (v *Value) TableLayout() (tag byte, size int) {

@@ -1,10 +1,9 @@
 package room
 
 import (
-	"slices"
-
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/meter"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -36,18 +35,18 @@ func (fd *Finder) payForHeldLimits(f Finding, p command.Parts, now command.Time)
 	if fd.store.Format < format.Nine || !fd.FindOpenHold(held, p[1].Bytes, now) {
 		return
 	}
-	ops := slices.Collect(p[1].Bytes.Ops())
+	ops := p[2:]
 	var order money.DrawOrder
-	var draws [command.MaxChecks]record.Draw
+	var draws [command.MaxChecks]meter.Draw
 	order.Arrange(fd.store, ops)
-	order.Decode(draws[:], held, ops)
+	order.Read(draws[:], held, ops)
 	for i := range ops {
-		if !price.MayCreate(&ops[i]) {
+		if !price.MayCreate(&ops[i].Op) {
 			continue
 		}
 		f = f[1:] // the first is the name's
 		if ops[i].Kind.IsLimit() && ops[i].N <= draws[i].Amount {
-			f[0].PaidBytes = int32(price.OpGrowth(&ops[i]).MemoryBytes)
+			f[0].PaidBytes = int32(price.OpGrowth(&ops[i].Op).MemoryBytes)
 		}
 	}
 }

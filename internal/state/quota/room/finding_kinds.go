@@ -1,8 +1,6 @@
 package room
 
 import (
-	"slices"
-
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
@@ -80,10 +78,10 @@ func (fd *Finder) FindOpenHold(held record.Remembered, body command.Command, now
 	if !body.Kind().IsJoint() || !held.IsOpenHold() || held.Deadline <= now {
 		return false
 	}
-	ops := slices.Collect(body.Ops())
+	checks := body.Decoded().Parts[1:]
 	var order money.DrawOrder
-	order.Arrange(fd.store, ops)
-	return order.Fits(held, ops)
+	order.Arrange(fd.store, checks)
+	return order.Read(nil, held, checks)
 }
 
 // findPage is a Finding's element for a KindPut of a page.

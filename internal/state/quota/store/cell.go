@@ -14,16 +14,15 @@ import (
 func (s *Store) Load(c *record.Cell, key *table.Key) {
 	b := s.Table.Get(key)
 	s.DecodeValue(&c.Value, b)
-	if c.KnownEnd = command.Never; b != nil {
-		c.KnownEnd = c.FirstEnd()
+	c.Key, c.Now, c.HadFunds, c.Advanced = key, max(s.Clock, c.Last), false, int128.Int{}
+	if b == nil {
+		c.Stored, c.KnownEnd = 0, command.Never
+		return
 	}
-	c.Key, c.WasRemoved = key, c.Kind == record.KindNothing && c.Last != 0
-	c.WasOpaque, c.HadTurnover = c.Kind.IsOpaque(), c.Turnover != 0
-	if c.WasSliding = c.Kind == record.KindSliding; c.WasSliding {
+	c.Stored, c.KnownEnd = record.ExtrasOf(b[0]), c.FirstEnd()
+	if c.Kind == record.KindSliding {
 		c.Data = slices.Clone(c.Data) // the table may move it when another cell is stored
 	}
-	c.HadFunds, c.WasDated, c.Advanced = false, c.IsDatedBucket(), int128.Int{}
-	c.Now = max(s.Clock, c.Last)
 }
 
 func (s *Store) ForgetIfEnded(c *record.Cell) {
@@ -47,45 +46,64 @@ func (s *Store) Save(c *record.Cell) {
 	s.Put(c)
 }
 
-// Put is store for what a checkpoint need not hear of.
+// Put is Save for what a checkpoint need not hear of.
 func (s *Store) Put(c *record.Cell) {
-	if c.WasRemoved {
+	tag, size := c.TableLayout()
+	if extras := record.ExtrasOf(tag); extras != c.Stored || extras&(record.ExtraRemoved|record.ExtraOpaque) != 0 {
+		if s.countExtras(c, extras); !c.Exists() && c.Deadline() <= s.Clock {
+			s.Deadlines.boxFor(&c.Value, s.Table.Get(c.Key))
+			s.Table.Delete(c.Key)
+			return
+		}
+	}
+	if ends := c.FirstEnd(); ends < c.KnownEnd {
+		s.NoteEnd(c.Key.Position(), ends)
+	}
+	s.putLaidOut(c.Key, &c.Value, tag, size)
+}
+
+// countExtras is for a cell that is about to be stored with those.
+func (s *Store) countExtras(c *record.Cell, extras record.Extras) {
+	if c.Stored&record.ExtraRemoved != 0 {
 		s.RemovedKeys--
 	}
-	if c.WasOpaque {
+	if !c.Exists() && c.Deadline() > s.Clock {
+		s.RemovedKeys++
+	}
+	if c.Stored&record.ExtraOpaque != 0 {
 		s.dropPages(c)
 		s.Census.countOpaque(c.Key, len(s.Table.Get(c.Key))-record.PlainValueBytes, -1)
 	}
 	if c.Kind.IsOpaque() {
 		s.Census.countOpaque(c.Key, len(c.Data), 1)
 	}
-	if is := c.Kind == record.KindSliding; is != c.WasSliding {
-		s.Census.countSliding(c.Key, record.OneIf(is)-record.OneIf(c.WasSliding))
+	if more := extras.Since(c.Stored, record.ExtraSliding); more != 0 {
+		s.Census.countSliding(c.Key, more)
 	}
-	if has := c.Turnover != 0; has != c.HadTurnover {
-		s.Census.countTurnover(c.Key, record.OneIf(has)-record.OneIf(c.HadTurnover))
+	if more := extras.Since(c.Stored, record.ExtraTurnover); more != 0 {
+		s.Census.countTurnover(c.Key, more)
 	}
-	if is := c.IsDatedBucket(); is != c.WasDated {
-		s.Census.countDatedBucket(c.Key, record.OneIf(is)-record.OneIf(c.WasDated))
+	if more := extras.Since(c.Stored, record.ExtraSince); more != 0 {
+		s.Census.countDatedBucket(c.Key, more)
 	}
-	if !c.Exists() {
-		if c.Deadline() <= s.Clock {
-			s.Deadlines.boxFor(&c.Value, s.Table.Get(c.Key))
-			s.Table.Delete(c.Key)
-			return
-		}
-		s.RemovedKeys++
-	}
-	if ends := c.FirstEnd(); ends < c.KnownEnd {
-		s.NoteEnd(c.Key.Position(), ends)
-	}
-	s.putValue(c.Key, &c.Value)
 }
 
 func (s *Store) putValue(key *table.Key, v *record.Value) {
 	tag, size := v.TableLayout()
-	b := s.spaceToEncode(size)
-	v.Encode(b, tag, s.Deadlines.boxFor(v, s.Table.Get(key)))
+	s.putLaidOut(key, v, tag, size)
+}
+
+// putLaidOut changes the record where it is, unless it needs another size.
+func (s *Store) putLaidOut(key *table.Key, v *record.Value, tag byte, size int) {
+	b := s.Table.Get(key)
+	box := s.Deadlines.boxFor(v, b)
+	if len(b) == size {
+		v.Encode(b, tag, box)
+		s.Table.Reseal(key)
+		return
+	}
+	b = s.spaceToEncode(size)
+	v.Encode(b, tag, box)
 	s.Table.Put(key, b)
 }
 

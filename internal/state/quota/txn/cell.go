@@ -35,12 +35,20 @@ func (t *Txn) Open(c *record.Cell, key *table.Key) {
 
 // OpenForWrite also brings the value up to the command's time.
 func (t *Txn) OpenForWrite(c *record.Cell, key *table.Key) {
-	t.Open(c, key)
-	if !c.Exists() && c.Last == 0 {
+	if t.Fetch(c, key); c.KnownEnd <= c.Now || c.Marked || !c.Exists() {
+		t.passEnds(c)
+		return
+	}
+	c.HadFunds, c.Last = t.store.HasFunds(c), c.Now
+}
+
+// passEnds is the rest of that for a key that is watched or missing, or of which something may have ended.
+func (t *Txn) passEnds(c *record.Cell) {
+	if t.store.ForgetIfEnded(c); !c.Exists() && c.Last == 0 {
 		return // a write that leaves a missing key missing must not take room
 	}
 	if c.Holds.Any() && c.Holds.Soonest <= c.Now && t.store.HasFeed() {
-		t.store.NoteLapsesOf(key.Name, c.Value, c.Now)
+		t.store.NoteLapsesOf(c.Key.Name, c.Value, c.Now)
 	}
 	c.HadFunds = c.Deadline() > c.Now && t.store.HasFunds(c)
 	if !c.Marked || !t.store.KeepsMark(c) {

@@ -22,14 +22,3 @@ func (t *Txn) NoteRefusal(op *command.Op, now command.Time, balance int128.Int, 
 	}
 	t.store.Feed.Note(&event, otherKeys...)
 }
-
-// NotePlainAdd is for the short cut, which also takes an add that runs as a write.
-func (t *Txn) NotePlainAdd(op *command.Op, mode command.Mode, last command.Time, left int64) {
-	if mode == command.ModeAdd {
-		t.store.NoteBlindAdd(op, last, left)
-	} else if left <= 0 && left-op.N > 0 {
-		t.store.NoteExhaustion(op.Key, max(t.Stamp, t.store.Clock, last), int128.Of(left))
-	} else {
-		t.store.NoteAddWithoutFunds(op, max(t.Stamp, t.store.Clock, last), left)
-	}
-}

@@ -18,22 +18,28 @@ func (t *Txn) DropBorrowedHolds(c *record.Cell) {
 	}
 }
 
-// OpenedHold points into the command in hand.
-type OpenedHold struct {
+// openedHold points into the command in hand.
+type openedHold struct {
 	Key, Name []byte
 	Joint     bool
 }
 
 // AddHold puts a hold in its counter's set.
-func (t *Txn) AddHold(c *record.Cell, names OpenedHold, deadline command.Time, amount int64) record.Hold {
+func (t *Txn) AddHold(c *record.Cell, deadline command.Time, amount int64) record.Hold {
 	if !c.Holds.Any() {
 		c.Holds.Generation = t.store.GenerationAt(c.Now)
 		t.noteNewSet(c)
 	}
 	h := record.Hold{Deadline: deadline, Amount: amount, Generation: c.Holds.Generation}
-	t.opened = append(t.opened, names)
 	t.store.Deadlines.Enter(&c.Holds, h)
 	return h
+}
+
+// NoteOpened must follow AddHold, in case a later part of the command drops the counter.
+func (t *Txn) NoteOpened(key, name []byte, joint bool) {
+	if !t.IsAlone {
+		t.opened = append(t.opened, openedHold{key, name, joint})
+	}
 }
 
 // dropHolds forgets all holds, and gives nothing back. Their records stay for a while, and
@@ -67,7 +73,7 @@ func (t *Txn) dropHolds(c *record.Cell) {
 
 // disown is for a counter that is dropped by the very command that drew on it: see dropHolds.
 // A command may drop many, so it lists the record among the changes only at its end.
-func (t *Txn) disown(h OpenedHold) {
+func (t *Txn) disown(h openedHold) {
 	var name table.Key
 	t.store.Hash(&name, record.SpaceOnce, h.Name)
 	held, b := t.store.CopyOfDraw(&name, h.Key)
@@ -89,6 +95,11 @@ func (t *Txn) putDisowned(name *table.Key, record record.Remembered) {
 type DrawnLimit struct {
 	Key, Name []byte
 	FromEnd   int
+}
+
+// ForgetDrawn is for a joint hold whose record is being written anew.
+func (t *Txn) ForgetDrawn(name []byte) {
+	t.Drawn = slices.DeleteFunc(t.Drawn, func(d DrawnLimit) bool { return bytes.Equal(d.Name, name) })
 }
 
 // dropDraws is disown for a limit. One that is made again at this very time would pass for the same.

@@ -1,11 +1,8 @@
 package txn
 
 import (
-	"slices"
-
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // Verdicts are counted as commands run, and only for those that this replica answers. A
@@ -29,22 +26,6 @@ func (t *Txn) Tally(op *command.Op, granted bool) {
 			account.CountRefusedKey(op.Key)
 		}
 	}
-}
-
-// TallyGranted is tallyAll for the short cut.
-func (t *Txn) TallyGranted(checks command.Parts) {
-	counted := make([]*usage.Account, 0, command.MaxChecks)
-	for i := range checks {
-		counted = CountOnce(counted, t.Usage.Of(checks[i].Key), true)
-	}
-}
-
-func CountOnce(counted []*usage.Account, account *usage.Account, granted bool) []*usage.Account {
-	if slices.Contains(counted, account) {
-		return counted
-	}
-	account.CountVerdict(granted)
-	return append(counted, account)
 }
 
 // UsualAlerts are for a plan that names none.

@@ -22,6 +22,13 @@ const (
 )
 
 func (t *Txn) stepOf(op *command.Op) command.Time {
+	if op.Flags&^(command.FlagHeld|command.FlagForce) == 0 && op.Kind <= command.KindSettle { // the usual charge
+		return 0
+	}
+	return t.stepOfUnusual(op)
+}
+
+func (t *Txn) stepOfUnusual(op *command.Op) command.Time {
 	if op.Kind == command.KindSet && !t.store.SetsWithoutStep() {
 		return RemovalStep
 	}

@@ -18,11 +18,12 @@ type Txn struct {
 	ReportOrphans func(key []byte)
 
 	Writing          command.Parts // nil in a draft
+	IsAlone          bool          // it is no transaction, commit or draft, so nothing follows the holds that it opens
 	Stamp            command.Time
 	Late             Lateness
 	Out              command.Reply
 	Alone            record.Cell // of an op that is in no group of checks
-	opened           []OpenedHold
+	opened           []openedHold
 	Drawn            []DrawnLimit
 	disowned         [][]byte // the names of joint holds
 	Usage            *usage.Sheet

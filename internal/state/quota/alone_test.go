@@ -15,8 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
-// A command inside MULTI never takes the short cut, so it serves as the oracle.
-func TestShortCutAgreesWithGeneralPath(t *testing.T) {
+func TestEdgesOfACounterAreTheSameAloneAndInATransaction(t *testing.T) {
 	key := []byte("k")
 	edges := []int64{math.MinInt64, -5, -1, 0, 1, 5, 6, math.MaxInt64}
 	run := func(balance int64, c command.Command, stamp command.Time) (reply command.Reply, state []byte) {
@@ -45,8 +44,8 @@ func TestShortCutAgreesWithGeneralPath(t *testing.T) {
 	}
 }
 
-// nearlyPlain draws a command that a short cut takes, one that it only just leaves, or one that makes a key unfit for it.
-func (w *world) nearlyPlain() (line string, isCharge bool) {
+// chargeOrUpset draws a charge, or a command that makes its key unusual.
+func (w *world) chargeOrUpset() (line string, isCharge bool) {
 	counter := func() string { return pick(w, "a:c", "a:d", "b:c", "b:d") }
 	amount := func() int64 { return pick[int64](w, 0, 1, 1, 1, 1, 2, 2, 3) }
 	option := func() string { return pick(w, "", "", "", "", "", "", "", "", "force", "refund") }
@@ -89,33 +88,33 @@ func tracesOnKeys(m *Machine) string {
 	return text
 }
 
-func TestShortCutsLeaveWhatTheGeneralPathLeaves(t *testing.T) {
+func TestAChargeLeavesTheSameAloneAndInATransaction(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
 		config := capacity.Config{Chunks: 2, FeedBytes: 1 << 20, Usage: meterOf("a", "b")}
-		short := NewMachine(config)
+		alone := NewMachine(config)
 		config.Usage = meterOf("a", "b")
-		w, general, now := newWorld(seed), NewMachine(config), epoch
+		w, inside, now := newWorld(seed), NewMachine(config), epoch
 		for step := range 200 {
 			if now += pick(w, 0, 1, 333_333, command.Millisecond-now%command.Millisecond, 4*command.Millisecond); w.IntN(20) == 0 {
-				short.Barrier(now)
-				general.Barrier(now)
+				alone.Barrier(now)
+				inside.Barrier(now)
 			}
-			line, isCharge := w.nearlyPlain()
+			line, isCharge := w.chargeOrUpset()
 			c, stamp := parse(line), now-pick(w, 0, 0, 0, 3*command.Millisecond)
 			if c.Validate() != nil {
 				continue
 			}
-			_, want, _ := apply(general, groupOf(command.KindMulti, c), stamp).CutArray()
+			_, want, _ := apply(inside, groupOf(command.KindMulti, c), stamp).CutArray()
 			if isCharge && w.IntN(4) == 0 {
 				c = onceOf(fmt.Sprint(step), 60_000, c)
 			} else if c.Mode() != command.ModeWrite {
 				c = c.Strict()
 			}
-			got := apply(short, c, stamp)
-			short.SweepAll()
-			general.SweepAll()
-			if left, wantLeft := tracesOnKeys(short), tracesOnKeys(general); !bytes.Equal(got, want) || left != wantLeft {
+			got := apply(alone, c, stamp)
+			alone.SweepAll()
+			inside.SweepAll()
+			if left, wantLeft := tracesOnKeys(alone), tracesOnKeys(inside); !bytes.Equal(got, want) || left != wantLeft {
 				t.Fatalf("seed %d, step %d: %v got %v and left\n%swant %v and\n%s", seed, step, c, got, left, want, wantLeft)
 			}
 		}
