@@ -173,23 +173,31 @@ func TestALateCommandKeepsItsStampIfNobodyCanTellWhetherItWasAnswered(t *testing
 }
 
 func TestAnUndecidedCommandIsNotOvertaken(t *testing.T) {
-	for _, renumbered := range []bool{false, true} {
-		s, first, rival := leading(t).at(noon), debitAt(1, noon), debitAt(2, noon)
-		s.hear(1, first, votesAt(noon, cleanOn(first, 0)))
-		s.hear(1, rival, votesAt(noon, cleanOn(first, 0), uncleanOn(rival)))
-		if renumbered { // and so far only the first of each log has come again
-			again := &votes{member: true, start: 9, first: 9, time: noon, votes: []vote{cleanOn(first, 0)}}
-			s.hear(1, again)
-			s.hear(2, votesAt(noon, cleanOn(rival, 0)))
-			s.hear(3, votesAt(noon, uncleanOn(rival)))
-			s.require(!s.placed(rival), "a vote lost its place in the log")
-			continue
-		}
-		s.hear(2, votesAt(noon, cleanOn(rival, 0)))
-		s.require(!s.placed(rival), "it placed a command before one that replicas 3 and 4 may have chosen")
-		s.hear(3, votesAt(noon, cleanOn(first, 0)))
-		s.require(s.placed(rival) && s.timeGiven(first) == noon, "it never placed them")
-	}
+	s, first, rival := leading(t).at(noon), debitAt(1, noon), debitAt(2, noon)
+	s.hear(1, first, votesAt(noon, cleanOn(first, 0)))
+	s.hear(1, rival, votesAt(noon, cleanOn(first, 0), uncleanOn(rival)))
+	s.hear(2, votesAt(noon, cleanOn(rival, 0)))
+	s.require(!s.placed(rival), "it placed a command before one that replicas 3 and 4 may have chosen")
+	s.hear(3, votesAt(noon, cleanOn(first, 0)))
+	s.require(s.placed(rival) && s.timeGiven(first) == noon, "it never placed them")
+}
+
+// Replica 3 votes too late to bear the first stamp out, which leaves that command undecided.
+func TestARenumberedVoteKeepsItsPlace(t *testing.T) {
+	s, first, rival := leading(t).at(noon), debitAt(1, noon), debitAt(2, noon)
+	s.hear(3, first, rival, votesAt(later, cleanOn(first, 0), uncleanOn(rival)))
+	s.hear(3, &votes{member: true, start: 9, first: 9, time: later, votes: []vote{cleanOn(first, 0)}})
+	s.hear(2, votesAt(noon, cleanOn(rival, 0)))
+	s.hear(4, votesAt(noon, uncleanOn(rival)))
+	s.require(!s.placed(rival), "a vote lost its place in the log")
+}
+
+func TestAnUndecidedCommandDoesNotCutItsProposersLog(t *testing.T) {
+	s, first, rival := leading(t).at(noon), debitAt(1, noon), debitAt(2, noon)
+	s.hear(1, first, rival, votesAt(noon, cleanOn(first, 0), uncleanOn(rival)))
+	s.hear(2, votesAt(noon, cleanOn(rival, 0)))
+	s.hear(3, votesAt(noon, uncleanOn(rival)))
+	s.require(s.placed(rival) && !s.placed(first), "it waits, though two voters met the rival first")
 }
 
 func TestAFrozenCoordinatorGivesNoTimeThatAMajorityHasPassed(t *testing.T) {
