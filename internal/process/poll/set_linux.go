@@ -20,8 +20,6 @@ type set struct {
 	system *epoll
 	fd     int
 	count  atomic.Int32
-	// isForClients means that it has neither links nor the bell.
-	isForClients bool
 	// Only the owner gives the set to another.
 	owner      atomic.Pointer[thread]
 	coroutines coroutines
@@ -184,8 +182,8 @@ func (s *set) poll() []unix.EpollEvent {
 	return s.events[:n]
 }
 
-// lineUp puts the clients that have something to do in the line. Light links run at once.
-func (s *set) lineUp(at time.Duration) {
+// lineUp puts the clients that have something to do in the line. Light links run at once. It counts both.
+func (s *set) lineUp(at time.Duration) (count int) {
 	if s.isDue.Load() {
 		noticed := len(s.serving)
 		s.takeDue()
@@ -207,7 +205,8 @@ func (s *set) lineUp(at time.Duration) {
 		}
 	}
 	clear(s.serving)
-	s.serving = s.serving[:0]
+	count, s.serving = len(s.serving), s.serving[:0]
+	return count
 }
 
 func (s *set) takeDue() {

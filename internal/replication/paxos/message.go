@@ -38,7 +38,6 @@ const (
 	kindAskWord
 	kindWord
 	kindLaterRestatement
-	kindDescribedBatch
 )
 
 // fetchBatches asks for unsettled batches.
@@ -152,7 +151,6 @@ type restatement struct {
 }
 
 func (*Batch) kind() kind          { return kindBatch }
-func (*describedBatch) kind() kind { return kindDescribedBatch }
 func (*fetchBatches) kind() kind   { return kindFetchBatches }
 func (*votes) kind() kind          { return kindVotes }
 func (*resendVotes) kind() kind    { return kindResendVotes }

@@ -56,24 +56,62 @@ func TestIDsThatAreForgottenDoNotPileUpAmongTheExpiries(t *testing.T) {
 	}
 }
 
-func TestSweepLeavesEndedIDsToCommandsOnlyWhileThoseKeepComing(t *testing.T) {
-	const ids = 1000
-	m := NewMachine(capacity.Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
+// withEndedIDs has so many, which were loaded or not.
+func withEndedIDs(t *testing.T, ids int, loaded bool) *Machine {
+	m := NewMachine(capacity.Config{Chunks: 16, MaxMemoryBytes: 64 << 20})
 	m.Barrier(epoch)
 	for i := range ids {
-		apply(m, parse(fmt.Sprintf("once i%d 1000 add k 1", i)), epoch)
+		apply(m, parse(fmt.Sprintf("once i%06d 1000 add k 1", i)), epoch)
 	}
-	m.Barrier(epoch + record.IdGrace)
-	m.sweeper.Records.DeleteExpired()
-	m.Barrier(epoch + record.IdGrace + command.Second + store.ExpiryTick)
+	if loaded {
+		m = restore(t, m.store.Config, snapshot(m))
+	}
+	m.Barrier(epoch + record.IdGrace + 2*command.Second)
+	return m
+}
+
+func TestSweepHurriesWithEndedIDsOnlyWhenNoCommandsCome(t *testing.T) {
+	m := withEndedIDs(t, 2000, false)
 	m.sweeper.Resting = 1 << 30 // no page finds them
-	if m.Sweep(); m.store.Records() != 1+ids {
-		t.Errorf("%d records are left just after the commands", m.store.Records())
+	if more := m.Sweep(); more || m.store.Records() < 1500 {
+		t.Errorf("just after the commands it asks for more (%t), and leaves %d records", more, m.store.Records())
 	}
-	for range 2 * store.StepsLeftToCommands {
-		m.Sweep()
+	for m.Sweep() {
 	}
 	if m.store.Records() != 1 {
 		t.Errorf("%d records are left in an idle store", m.store.Records())
+	}
+}
+
+func TestNewIDsTakeThePlacesOfEndedOnesAFewAtATime(t *testing.T) {
+	const ids, few = 20_000, 64
+	for _, loaded := range []bool{false, true} {
+		m := withEndedIDs(t, ids, loaded)
+		cursor := m.sweeper.Records.Cursor
+		for i := range ids - few {
+			apply(m, parse(fmt.Sprintf("once n%06d 1000 add k 1", i)), m.Clock())
+			if records := m.store.Records(); records < ids-few || records > ids+few || m.sweeper.Records.Cursor != cursor {
+				t.Fatalf("loaded %t: after %d new ids there are %d records, and the sweeper is at %d", loaded, i, records, m.sweeper.Records.Cursor)
+			}
+		}
+	}
+}
+
+func TestNoCommandGoesThroughAllTheEndsOfForgottenIDs(t *testing.T) {
+	const ids = 20_000
+	m := NewMachine(capacity.Config{Chunks: 16, MaxMemoryBytes: 64 << 20})
+	m.Barrier(epoch)
+	for i := range ids {
+		apply(m, parse(fmt.Sprintf("multi once i%d 1000 add k 1; forget i%[1]d; once i%[1]d 600000 add k 1", i)), epoch)
+	}
+	m.Barrier(epoch + record.IdGrace + 2*command.Second)
+	for i := range ids / 10 {
+		listed := m.store.Expiries.Count
+		if apply(m, parse(fmt.Sprintf("set k%d 1", i)), m.Clock()); listed-m.store.Expiries.Count > ids/40 {
+			t.Fatalf("one command went through %d", listed-m.store.Expiries.Count)
+		}
+	}
+	if m.store.Expiries.Count != ids {
+		t.Errorf("%d ends are listed for %d ids", m.store.Expiries.Count, ids)
 	}
 }

@@ -50,6 +50,8 @@ func TestALapSkipsRecordsThatLast(t *testing.T) {
 }
 
 func goRound(m *Machine) {
+	for m.sweeper.Records.DeleteExpired() > 0 { // no lap is owed before these have gone
+	}
 	m.sweeper.Records.Pace.OwedLaps = 1
 	m.sweeper.SweepWhatIsOwed()
 }
@@ -64,9 +66,9 @@ func TestTheHoldsOfADeletedKeyAreSweptInShortSteps(t *testing.T) {
 	for range 2000 {
 		before := m.store.Records()
 		m.Sweep()
-		long += int(record.OneIf(before-m.store.Records() > 2*store.ShortPageRecords))
+		long += int(record.OneIf(before-m.store.Records() > store.MostReclaimed))
 	}
-	if long > 1 || m.store.Records() > 0 {
+	if long > 0 || m.store.Records() > 0 {
 		t.Errorf("%d steps were long, and %d records are left", long, m.store.Records())
 	}
 }

@@ -106,7 +106,9 @@ type slab struct {
 	items int64
 	// lastPosition is that of the last item, if it is a record. Zero means that it has to be worked out.
 	lastPosition Position
-	holes        *holes
+	firstHole    offset
+	// holeBytes is the size of its items while it is among the slabs that may have holes, and otherwise zero.
+	holeBytes int
 }
 
 // push adds an item to the slab and returns its place.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"unsafe"
 )
@@ -26,11 +27,11 @@ func bytesOf[T any](s []T) []byte {
 // someMemory is a part of the table, with the small ones as likely as the large.
 func (p *pair) someMemory() []byte {
 	d := &p.chunks[0]
-	switch segment := d.entries[p.random.IntN(len(d.entries))]; p.random.IntN(7) {
+	switch segment := d.entries[p.random.IntN(len(d.entries))].offset(); p.random.IntN(7) {
 	case 0:
 		return bytesOf(d.entries)
 	case 1:
-		return p.memory[segment:][:slotsBegin]
+		return p.memory[segment:][:rowsBegin]
 	case 2, 3:
 		return p.memory[segment:][:segmentBytes]
 	case 4:
@@ -87,6 +88,15 @@ func TestDamageAnywhereIsFoundOrHarmless(t *testing.T) {
 	}
 }
 
+// slotOf returns the one slot of a key that has just been found.
+func slotOf(t *Table, k *Key) []slot {
+	for w, _ := t.wayTo(k.position); ; w.step() {
+		if r := rowOn(t.memory, &w); r.indexOf(k.slot) >= 0 {
+			return r.slots[r.indexOf(k.slot):][:1]
+		}
+	}
+}
+
 func TestEveryBitOfARecordAndOfItsSlotIsChecked(t *testing.T) {
 	for _, valueBytes := range []int{0, 17, 200, CheckedValueBytes + 9} {
 		table, value := New(Config{Chunks: 1, OffHeap: true}), bytes.Repeat([]byte{7}, valueBytes)
@@ -99,8 +109,8 @@ func TestEveryBitOfARecordAndOfItsSlotIsChecked(t *testing.T) {
 		table.Hash(&k, 1, []byte("name"))
 		table.Put(&k, value)
 		read()
-		itsSlot := slotOffset(table.segmentOffset(k.position), home(k.position.tag()))
-		for what, b := range map[string][]byte{"record": table.memory[k.slot.offset():][:recordBytes(4, valueBytes)], "slot": table.memory[itsSlot:][:8]} {
+		itsSlot := bytesOf(slotOf(table, &k))
+		for what, b := range map[string][]byte{"record": table.memory[k.slot.offset():][:recordBytes(4, valueBytes)], "slot": itsSlot} {
 			for bit := range 8 * len(b) {
 				if b[bit/8] ^= 1 << (bit % 8); Catch(read) == nil {
 					t.Fatalf("with a value of %d bytes, bit %d of the %s goes unnoticed", valueBytes, bit, what)
@@ -113,22 +123,23 @@ func TestEveryBitOfARecordAndOfItsSlotIsChecked(t *testing.T) {
 
 func TestADamagedSlotDoesNotLeadToAnOldValue(t *testing.T) {
 	table := New(Config{Chunks: 1})
-	var keys [mostHoles + 3]Key
+	var keys [heapPageBytes / 8]Key
 	for i := range keys {
-		table.Hash(&keys[i], 0, fmt.Append(nil, 10+i))
+		table.Hash(&keys[i], 0, fmt.Appendf(nil, "%020d", i))
 		table.Put(&keys[i], []byte("old"))
 	}
 	k := &keys[len(keys)-1]
 	table.Get(k)
 	before := k.slot
-	for i := range mostHoles + 1 { // which moves the last record
+	for i := 0; table.Get(k) != nil && k.slot == before; i++ { // until the last record has moved
 		table.Delete(&keys[i])
 	}
 	table.Put(k, []byte("new"))
-	s := table.segmentAt(k.position)
-	s.slots[s.indexOf(k.position.tag(), k.slot.offset())] = before
+	slotOf(table, k)[0] = before
 
 	table.Hash(k, 0, k.Name)
+	table.Expect(k) // so that the row is not checked
+	table.FetchExpected()
 	if Catch(func() { table.Get(k) }) == nil {
 		t.Errorf("it reads %s", table.Get(k))
 	}
@@ -145,6 +156,24 @@ func TestADamagedPositionFindsNothingOrIsReported(t *testing.T) {
 			table.FetchExpected()
 			if _, value := table.GetAt(&kept); value != nil {
 				t.Errorf("with bit %d flipped it finds %q", bit, value)
+			}
+		})
+	}
+}
+
+func TestADamagedDirectoryHidesNoKey(t *testing.T) {
+	table := New(Config{Chunks: 1})
+	var k Key
+	for i := range 4 * splitAt {
+		table.Hash(&k, 0, fmt.Append(nil, i))
+		table.Put(&k, nil)
+	}
+	own := table.entryOf(k.position)
+	for _, other := range slices.Clone(table.chunks[0].entries) {
+		own.number = other.number
+		Catch(func() {
+			if table.Hash(&k, 0, k.Name); table.Get(&k) == nil {
+				t.Errorf("by segment %d the key is absent", other.number)
 			}
 		})
 	}

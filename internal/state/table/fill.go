@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 // Batch gathers the records of one chunk for Fill. It can be used again afterwards.
@@ -51,7 +52,7 @@ func (t *Table) Fill(chunk int, b *Batch) {
 	for i, r := range b.records {
 		b.slots = append(b.slots, newSlot(r.tag, offset(i)*fineStep)) // the place is not known yet
 	}
-	groups := groupSlots(nil, slotGroup{segmentHead{first: ChunkStart(chunk)}, b.slots, nil}, deepest(len(b.slots)))
+	groups := groupSlots(nil, slotGroup{segmentHead{first: ChunkStart(chunk)}, b.slots, 0}, deepest(len(b.slots)))
 
 	t.filling.Lock()
 	t.allocate(chunk, b, groups)
@@ -71,12 +72,11 @@ func (t *Table) Fill(chunk int, b *Batch) {
 	d := &t.chunks[chunk]
 	for _, g := range groups {
 		for i, s := range g.slots {
-			if placed := newSlot(s.tag(), b.records[s.offset()/fineStep].at); i < splitAt {
-				g.segment.add(placed)
-			} else {
-				d.spilled, d.spilledCheck = append(d.spilled, placed), d.spilledCheck+mix(uint64(placed), 0)
+			if g.slots[i] = newSlot(s.tag(), b.records[s.offset()/fineStep].at); i >= splitAt {
+				d.spilled, d.spilledCheck = append(d.spilled, g.slots[i]), d.spilledCheck+mix(uint64(g.slots[i]), 0)
 			}
 		}
+		(*segment)(unsafe.Pointer(&memory[g.at])).build(g.head, g.slots[:min(len(g.slots), splitAt)])
 	}
 	slices.Sort(d.spilled)
 	d.records = len(b.records)
@@ -95,9 +95,9 @@ func (t *Table) touchAhead(bytes int) {
 
 // slotGroup is the slots that will share a segment.
 type slotGroup struct {
-	head    segmentHead
-	slots   []slot
-	segment *segment
+	head  segmentHead
+	slots []slot
+	at    offset
 }
 
 // groupSlots halves a group by the next bit of its tags until each part fits a segment, or is at the greatest depth.
@@ -106,17 +106,13 @@ func groupSlots(groups []slotGroup, g slotGroup, maxDepth uint32) []slotGroup {
 		return append(groups, g)
 	}
 	half := segmentHead{first: g.head.first, depth: g.head.depth + 1}
-	bit, lower := tagBits-half.depth, 0
-	for i, s := range g.slots {
-		g.slots[i], g.slots[lower] = g.slots[lower], s
-		lower += int(^s.tag() >> bit & 1)
-	}
+	lower := partition(g.slots, g.head.depth)
 	groups = groupSlots(groups, slotGroup{head: half, slots: g.slots[:lower]}, maxDepth)
 	half.first += half.span()
 	return groupSlots(groups, slotGroup{head: half, slots: g.slots[lower:]}, maxDepth)
 }
 
-// allocate finds a place for each record, and an empty segment for each group.
+// allocate finds a place for each record, and one for each group's segment.
 func (t *Table) allocate(chunk int, b *Batch, groups []slotGroup) {
 	t.forgetPlaces()
 	start := int32(0)
@@ -126,11 +122,9 @@ func (t *Table) allocate(chunk int, b *Batch, groups []slotGroup) {
 		t.count(chunk, record(b.bytes[start:]), 1)
 		start = r.end
 	}
-	for _, g := range groups {
-		t.newSegment(g.head.first, g.head.depth)
+	for i, g := range groups {
+		groups[i].at = t.newSegment()
+		t.register(groups[i].at, g.head, min(len(g.slots), splitAt))
 		t.spilled += int64(max(len(g.slots)-splitAt, 0))
-	}
-	for i := range groups {
-		groups[i].segment = t.segmentAt(groups[i].head.first)
 	}
 }

@@ -1,39 +1,118 @@
 package table
 
-import "slices"
-
-// holes are the few places in a slab whose records have gone, and which wait for new ones. None is the slab's last.
+// A hole is a place in a slab whose record has gone, and which waits for a new one. Ids and holds end as fast as
+// they come, so nearly every hole is soon used again. Only when all holes together take more than they
+// may is one filled with the last record of its slab, which takes four misses of the cache.
 //
-// To move a record into a hole takes four misses of the cache. Ids and holds end as fast as they come, so that is seldom needed.
+// The holes of a slab are in a list, the newest first. Each has three words: a zero, with which no record
+// begins, and sealed links to the next hole and to the one before. The first needs no link back.
+const (
+	nextHoleAt, priorHoleAt = 8, 16
+	leastHoleBytes          = 24
+)
+
+// holes is what a table knows of all of them.
 type holes struct {
-	count int
-	// links are sealed, like those of pages.
-	links [mostHoles]uint64
+	bytes int64
+	// They may take fixedBytes, and for each record what its space has to spare.
+	fixedBytes int64
+	spareBytes [Spaces]int64
+	// slabs includes all that have any.
+	slabs []*slab
 }
 
-// Only records of up to fineBytes leave holes, so those add little to the page that a slab has started anyway.
-const mostHoles = 15
+func newHoles(c Config) holes {
+	h := holes{fixedBytes: heapPageBytes / 8, spareBytes: c.SpareBytes}
+	if c.OffHeap {
+		h.fixedBytes = int64(c.zones()) * offHeapPageBytes // see FixedBytes
+	}
+	return h
+}
+
+func (t *Table) hasTooManyHoles() bool {
+	most := t.holes.fixedBytes
+	for space, spare := range &t.holes.spareBytes {
+		most += spare * t.usage[space].Records
+	}
+	return t.holes.bytes > most
+}
 
 // place returns room for a record.
 func (t *Table) place(s *slab, itemBytes int, position Position) offset {
-	if h := s.holes; h != nil && h.count > 0 {
-		h.count--
-		return unsealLink(h.links[h.count])
+	if at := s.firstHole; at != 0 {
+		if t.unlinkHole(s, at); at == s.last {
+			s.lastPosition = position
+		}
+		t.prefetch(s.firstHole, min(itemBytes, fineBytes)) // for the next
+		return at
 	}
 	at := t.push(s, itemBytes)
 	s.lastPosition = position
-	t.prefetch(at+offset(itemBytes), min(itemBytes, 2*cacheLineBytes)) // for the next
+	t.prefetch(at+offset(itemBytes), min(itemBytes, fineBytes))
 	return at
 }
 
-// vacate frees a record that has been checked, and has no slot any more. If it may not leave a hole, the last of its slab takes its place.
+// vacate frees a record that has been checked, and has no slot any more.
 func (t *Table) vacate(chunk int, at offset) {
 	class := classOf(record(t.memory[at:]).bytes())
 	s, itemBytes := t.slabs.of(class, chunk), classBytes(class)
-	if s.last != at && itemBytes <= fineBytes && s.addHole(at) {
-		record(t.memory[at:]).void()
+	if itemBytes < leastHoleBytes || itemBytes > fineBytes {
+		t.fill(s, itemBytes, at)
+	} else {
+		t.addHole(s, itemBytes, at)
+	}
+	for t.hasTooManyHoles() {
+		t.closeHole(s)
+	}
+}
+
+func (t *Table) addHole(s *slab, itemBytes int, at offset) {
+	le.PutUint64(t.memory[at:], 0)
+	le.PutUint64(t.memory[at+nextHoleAt:], sealedLink(s.firstHole))
+	if s.firstHole != 0 {
+		le.PutUint64(t.memory[s.firstHole+priorHoleAt:], sealedLink(at))
+	}
+	if s.holeBytes == 0 {
+		s.holeBytes, t.holes.slabs = itemBytes, append(t.holes.slabs, s)
+	}
+	s.firstHole, t.holes.bytes = at, t.holes.bytes+int64(itemBytes)
+}
+
+func (t *Table) isHole(at offset) bool { return le.Uint64(t.memory[at:]) == 0 }
+
+func (t *Table) unlinkHole(s *slab, at offset) {
+	if !t.isHole(at) {
+		panic(Damage("a hole"))
+	}
+	next := unsealLink(le.Uint64(t.memory[at+nextHoleAt:]))
+	if t.holes.bytes -= int64(s.holeBytes); at == s.firstHole {
+		s.firstHole = next
 		return
 	}
+	prior := unsealLink(le.Uint64(t.memory[at+priorHoleAt:]))
+	if le.PutUint64(t.memory[prior+nextHoleAt:], sealedLink(next)); next != 0 {
+		le.PutUint64(t.memory[next+priorHoleAt:], sealedLink(prior))
+	}
+}
+
+// closeHole makes a slab shorter by one: that slab if it has a hole, or else another.
+func (t *Table) closeHole(s *slab) {
+	for h := &t.holes; s.firstHole == 0; {
+		last := len(h.slabs) - 1
+		if s = h.slabs[last]; s.firstHole == 0 {
+			s.holeBytes, h.slabs = 0, h.slabs[:last]
+		}
+	}
+	hole := s.firstHole
+	if t.isHole(s.last) {
+		hole = s.last
+	}
+	t.unlinkHole(s, hole)
+	t.fill(s, s.holeBytes, hole)
+}
+
+// fill moves a slab's last record into a place that is free, unless that is the last.
+func (t *Table) fill(s *slab, itemBytes int, at offset) {
 	moves := s.last != at
 	if moves {
 		r, position := t.record(s.last), t.lastPosition(s)
@@ -42,34 +121,7 @@ func (t *Table) vacate(chunk int, at offset) {
 		copy(t.memory[at:], r[:r.bytes()])
 	}
 	record(t.memory[s.last:]).void()
-	for t.pop(s, itemBytes); s.removeHole(s.last); {
-		t.pop(s, itemBytes)
-	}
-	if moves {
+	if t.pop(s, itemBytes); moves && s.last != 0 && !t.isHole(s.last) {
 		t.expectMove(s, itemBytes)
 	}
-}
-
-func (s *slab) addHole(at offset) (added bool) {
-	if s.holes == nil {
-		s.holes = new(holes)
-	}
-	h := s.holes
-	if h.count == mostHoles {
-		return false
-	}
-	h.links[h.count], h.count = sealedLink(at), h.count+1
-	return true
-}
-
-func (s *slab) removeHole(at offset) (removed bool) {
-	h := s.holes
-	if h == nil {
-		return false
-	}
-	i := slices.Index(h.links[:h.count], sealedLink(at))
-	if i >= 0 {
-		h.links[i], h.count = h.links[h.count-1], h.count-1
-	}
-	return i >= 0
 }

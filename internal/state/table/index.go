@@ -20,186 +20,65 @@ func (p Position) Chunk() int { return p.chunk() }
 func (p Position) chunk() int  { return int(p >> tagBits) }
 func (p Position) tag() uint32 { return uint32(p & (1<<tagBits - 1)) }
 
-// slot is a tag and a record's place; zero if empty. The tag is all that a
-// split or a merge needs, so neither touches a record.
-type slot uint64
-
-func newSlot(tag uint32, at offset) slot { return slot(tag)<<offsetBits | slot(at/fineStep) }
-func (s slot) tag() uint32               { return uint32(s >> offsetBits) }
-func (s slot) offset() offset            { return offset(s&(1<<offsetBits-1)) * fineStep }
-
-const (
-	segmentSlots = 493 // sixteen segments and a link fill a page
-	rowSlots     = 16  // share a check, so that a search need not read a whole segment
-	segmentRows  = (segmentSlots + rowSlots - 1) / rowSlots
-	segmentBytes = int(unsafe.Sizeof(segment{}))
-	slotsBegin   = unsafe.Offsetof(segment{}.slots)
-
-	// A growing index thus costs 10 to 20 bytes a record, and a shrinking one up to 24.
-	splitAt = 410
-	mergeAt = 340 // in two segments together
-)
-
-// segment is a small hash table with linear probing. It holds the tags that
-// begin with the same depth bits as its first.
-type segment struct {
-	segmentHead
-	headCheck uint32
-	rowChecks [segmentRows]uint32
-	slots     [segmentSlots]slot
-}
-
-type segmentHead struct {
-	first       Position
-	depth, used uint32
-}
-
-func home(tag uint32) int { return int(tag % segmentSlots) }
-
-func following(i int) int {
-	if i == segmentSlots-1 {
-		return 0
-	}
-	return i + 1
-}
-
-// span is how many positions the segment covers.
-func (h segmentHead) span() Position { return 1 << (tagBits - h.depth) }
-
-// end is the tag after the last that it covers.
-func (h segmentHead) end() uint32 { return h.first.tag() + uint32(h.span()) }
-
-func (h segmentHead) check() uint32 {
-	return CheckOfWords(uint64(h.first), uint64(h.depth)<<32|uint64(h.used), 0)
-}
-
-// setHead is for a segment whose head is new, or has just been checked.
-func (s *segment) setHead(first Position, depth, used uint32) {
-	s.segmentHead = segmentHead{first, depth, used}
-	s.headCheck = s.check()
-}
-
-func (s *segment) checkHead() {
-	if s.headCheck != s.check() {
-		panic(Damage("the head of a segment"))
-	}
-}
-
-// set changes a slot. Damage that its row has already will still show.
-func (s *segment) set(i int, to slot) {
-	s.rowChecks[i/rowSlots] += mix(uint64(to), i%rowSlots) - mix(uint64(s.slots[i]), i%rowSlots)
-	s.slots[i] = to
-}
-
-func (s *segment) checkRow(row int) {
-	var check uint32
-	for i, each := range s.slots[row*rowSlots : min((row+1)*rowSlots, segmentSlots)] {
-		check += mix(uint64(each), i)
-	}
-	if check != s.rowChecks[row] {
-		panic(Damage("the index"))
-	}
-}
-
-// checkRun checks the slots from one up to the next that is empty, and returns that.
-func (s *segment) checkRun(i int) (empty int) {
-	for s.checkRow(i / rowSlots); s.slots[i] != 0; {
-		if i = following(i); i%rowSlots == 0 {
-			s.checkRow(i / rowSlots)
-		}
-	}
-	return i
-}
-
-func (s *segment) checkRows() {
-	for row := range segmentRows {
-		s.checkRow(row)
-	}
-}
-
-// all returns every slot, checked.
-func (s *segment) all() *[segmentSlots]slot {
-	s.checkRows()
-	return &s.slots
-}
-
-func (s *segment) add(added slot) {
-	i := home(added.tag())
-	for left := segmentSlots; s.slots[i] != 0; i, left = following(i), left-1 {
-		if left == 0 {
-			panic(Damage("a segment with no empty slot"))
-		}
-	}
-	s.set(i, added)
-	s.setHead(s.first, s.depth, s.used+1)
-}
-
-func (s *segment) indexOf(tag uint32, at offset) int {
-	wanted := newSlot(tag, at)
-	for i, left := home(tag), segmentSlots; s.slots[i] != 0 && left > 0; i, left = following(i), left-1 {
-		if s.slots[i] == wanted {
-			return i
-		}
-	}
-	panic(Damage("the slot of a record"))
-}
-
-// drop empties a slot, and closes the gap so that no search stops short.
-func (s *segment) drop(gap int) {
-	behind := func(from, to int) int { return (to - from + segmentSlots) % segmentSlots }
-	for i, empty := following(gap), s.checkRun(gap); i != empty; i = following(i) {
-		if behind(home(s.slots[i].tag()), i) >= behind(gap, i) {
-			s.set(gap, s.slots[i])
-			gap = i
-		}
-	}
-	s.set(gap, 0)
-	s.setHead(s.first, s.depth, s.used-1)
-}
-
 // directory finds a chunk's segments by the top bits of a tag, as in
 // extendible hashing. It has one entry for every 200 records or so.
 type directory struct {
-	entries []offset // empty until the chunk's first record
-	shift   uint32   // from a tag to an entry
+	entries []entry // empty until the chunk's first record
+	shift   uint32  // from a tag to an entry
 	records int
 	// These slots are in order: see spill.go.
 	spilled      []slot
 	spilledCheck uint32
 }
 
-func (t *Table) segment(at offset) *segment { return (*segment)(unsafe.Pointer(&t.memory[at])) }
+// entry leads to a segment. It has no check, since the rows have theirs.
+type entry struct {
+	number uint32
+	depth  uint16
+	// used counts the segment's slots, in the first of its entries. It decides only when segments split and merge.
+	used uint16
+}
 
-// segmentOffset returns zero if the chunk has no segment. Anything else is safe to read, but may be the wrong place.
-func (t *Table) segmentOffset(p Position) offset {
+func (e entry) offset() offset { return offset(e.number)*segmentStride + linkBytes }
+
+// entryOf returns nil if the chunk has no segment. Any other leads to memory that is safe to read, but may be the wrong place.
+func (t *Table) entryOf(p Position) *entry {
 	d := &t.chunks[p.chunk()]
 	if i := int(p.tag() >> (d.shift & 31)); i < len(d.entries) {
-		if at := d.entries[i]; at != 0 && at%8 == 0 && at <= offset(len(t.memory)-segmentBytes) {
-			return at
+		if e := &d.entries[i]; int(e.offset())+segmentBytes <= len(t.memory) {
+			return e
 		}
 	} else if d.records == 0 {
-		return 0
+		return nil
 	}
 	panic(Damage("a directory"))
 }
 
-func slotOffset(segment offset, i int) offset {
-	return segment + offset(slotsBegin) + offset(i)*offset(unsafe.Sizeof(slot(0)))
+// firstEntryOf is the one that counts the slots of a position's segment, which must exist.
+func (t *Table) firstEntryOf(p Position) *entry {
+	d := &t.chunks[p.chunk()]
+	others := tagBits - uint32(t.entryOf(p).depth)
+	return &d.entries[p.tag()>>others<<others>>(d.shift&31)]
 }
 
-// slotIn reads one slot. Going through a *segment would cost another cache
-// miss, because Go checks a pointer for nil by reading what it points to.
-func (t *Table) slotIn(segment offset, i int) slot {
-	return *(*slot)(unsafe.Pointer(&t.memory[slotOffset(segment, i)]))
+// wayTo reports false if the chunk has no segment.
+func (t *Table) wayTo(p Position) (w way, exists bool) {
+	e := t.entryOf(p)
+	if e == nil {
+		return w, false
+	}
+	return wayIn(e.offset(), seedOf(p, uint32(e.depth)), p.tag()), true
 }
+
+func (t *Table) segment(at offset) *segment { return (*segment)(unsafe.Pointer(&t.memory[at])) }
 
 // segmentAt returns the segment that covers p, or nil if the chunk has none.
 func (t *Table) segmentAt(p Position) *segment {
-	at := t.segmentOffset(p)
-	if at == 0 {
+	e := t.entryOf(p)
+	if e == nil {
 		return nil
 	}
-	s := t.segment(at)
+	s := t.segment(e.offset())
 	if s.checkHead(); p-s.first >= s.span() {
 		panic(Damage("a directory"))
 	}
@@ -207,15 +86,13 @@ func (t *Table) segmentAt(p Position) *segment {
 }
 
 // register points the directory at a segment.
-func (t *Table) register(at offset) {
-	t.segment(at).checkHead()
-	head := t.segment(at).segmentHead
+func (t *Table) register(at offset, head segmentHead, used int) {
 	d := &t.chunks[head.first.chunk()]
 	if d.entries == nil {
-		d.entries, d.shift = make([]offset, 1), tagBits
+		d.entries, d.shift = make([]entry, 1), tagBits
 	}
 	for tagBits-head.depth < d.shift {
-		doubled := make([]offset, 2*len(d.entries))
+		doubled := make([]entry, 2*len(d.entries))
 		for i := range doubled {
 			doubled[i] = d.entries[i/2]
 		}
@@ -223,53 +100,55 @@ func (t *Table) register(at offset) {
 	}
 	entries := d.entries[head.first.tag()>>d.shift:][:head.span()>>d.shift]
 	for i := range entries {
-		entries[i] = at
+		entries[i] = entry{uint32(at / segmentStride), uint16(head.depth), uint16(used)}
 	}
 }
 
-// segmentsShift moves segments to the end of their page. Each then begins just after a page of the system
-// does, and not just before, so that its head and its slots take one walk of the page tables.
-func (t *Table) segmentsShift() offset { return (t.pageBytes - linkBytes) % offset(segmentBytes) }
+// spaced takes the place of a segment in its slab, where they would lie end to end, and gives each its stride.
+func (t *Table) spaced(at offset) offset {
+	return at + at&(t.pageBytes-1)/offset(segmentBytes)*linkBytes
+}
 
-func (t *Table) newSegment(first Position, depth uint32) *segment {
-	at := t.push(&t.segments, segmentBytes) + t.segmentsShift()
-	*t.segment(at) = segment{}
-	t.segment(at).setHead(first, depth, 0)
-	t.register(at)
-	return t.segment(at)
+func (t *Table) newSegment() offset { return t.spaced(t.push(&t.segments, segmentBytes)) }
+
+// rebuild gives a segment other slots.
+func (t *Table) rebuild(at offset, head segmentHead, slots []slot) {
+	t.segment(at).build(head, slots)
+	t.register(at, head, len(slots))
 }
 
 func (t *Table) insert(p Position, at offset) {
-	s := t.segmentAt(p)
-	if s == nil {
-		s = t.newSegment(p-Position(p.tag()), 0)
+	if t.entryOf(p) == nil {
+		t.rebuild(t.newSegment(), segmentHead{first: ChunkStart(p.chunk())}, nil)
 	}
-	d := &t.chunks[p.chunk()]
-	d.records++
-	for s.used >= splitAt {
-		if s.depth >= deepest(d.records) {
+	d, e := &t.chunks[p.chunk()], t.firstEntryOf(p)
+	for d.records++; e.used >= splitAt; e = t.firstEntryOf(p) {
+		if uint32(e.depth) >= deepest(d.records) {
 			t.spill(d, newSlot(p.tag(), at))
 			return
 		}
-		t.split(t.segmentOffset(p))
-		s = t.segmentAt(p)
+		t.split(p)
 	}
-	s.add(newSlot(p.tag(), at))
+	w, _ := t.wayTo(p)
+	t.change(w, 0, newSlot(p.tag(), at), 1)
+	e.used++
 }
 
-func (t *Table) split(at offset) {
-	old := *t.segment(at)
-	middle := old.first + old.span()/2
-	upper := t.newSegment(middle, old.depth+1)
-	lower := t.segment(at)
-	*lower = segment{}
-	lower.setHead(old.first, old.depth+1, 0)
-	halves, bit := [2]*segment{lower, upper}, tagBits-lower.depth
-	for _, s := range old.all() {
-		if s != 0 {
-			halves[s.tag()>>bit&1].add(s)
-		}
+// repoint makes a record's slot lead to another place.
+func (t *Table) repoint(p Position, from, to offset) {
+	if d := &t.chunks[p.chunk()]; t.unspill(d, newSlot(p.tag(), from)) {
+		t.spill(d, newSlot(p.tag(), to))
+	} else {
+		t.changeSlot(p, from, newSlot(p.tag(), to), 0)
 	}
+}
+
+func (t *Table) changeSlot(p Position, from offset, to slot, passing int8) {
+	w, exists := t.wayTo(p)
+	if !exists {
+		panic(Damage("a position that was kept"))
+	}
+	t.change(w, newSlot(p.tag(), from), to, passing)
 }
 
 func (t *Table) remove(p Position, at offset) {
@@ -278,36 +157,42 @@ func (t *Table) remove(p Position, at offset) {
 	if t.unspill(d, newSlot(p.tag(), at)) {
 		return
 	}
-	s := t.segmentAt(p)
-	s.drop(s.indexOf(p.tag(), at))
-	if s.used <= mergeAt/2 {
-		t.merge(s)
+	t.changeSlot(p, at, 0, -1)
+	e := t.firstEntryOf(p)
+	if e.used--; e.used <= mergeAt/2 && e.depth > 0 {
+		span := segmentHead{depth: uint32(e.depth)}.span()
+		if other := t.firstEntryOf(p ^ span); other.depth == e.depth && e.used+other.used <= mergeAt {
+			t.merge(p)
+		}
 	}
 }
 
-// merge takes in the other half of the segment that s was split from, if both are sparse.
-func (t *Table) merge(s *segment) {
-	if s.depth == 0 {
-		return
+// split halves the segment of a position.
+func (t *Table) split(p Position) {
+	var space segmentSpace
+	old, at := t.segmentAt(p), t.entryOf(p).offset()
+	slots, half := old.all(&space), segmentHead{old.first, old.depth + 1}
+	lower := partition(slots, old.depth)
+	t.rebuild(at, half, slots[:lower])
+	half.first += half.span()
+	t.rebuild(t.newSegment(), half, slots[lower:])
+}
+
+// merge joins the segment of a position with the other half of the one that it was split from.
+func (t *Table) merge(p Position) {
+	var space, otherSpace segmentSpace
+	s := t.segmentAt(p)
+	other, hole := t.segmentAt(p^s.span()), t.entryOf(p^s.span()).offset()
+	if other.depth != s.depth || s.depth == 0 {
+		panic(Damage("a directory"))
 	}
-	hole := t.segmentOffset(s.first ^ s.span())
-	other := t.segmentAt(s.first ^ s.span())
-	if other.depth != s.depth || s.used+other.used > mergeAt {
-		return
+	t.rebuild(t.entryOf(p).offset(), segmentHead{min(s.first, other.first), s.depth - 1}, append(s.all(&space), other.all(&otherSpace)...))
+	last := t.segment(t.spaced(t.segments.last))
+	if last != other {
+		last.checkHead()
+		*other = *last
+		t.register(hole, other.segmentHead, int(t.firstEntryOf(other.first).used))
 	}
-	for _, moved := range other.all() {
-		if moved != 0 {
-			s.add(moved)
-		}
-	}
-	at := t.segmentOffset(s.first)
-	s.setHead(min(s.first, other.first), s.depth-1, s.used)
-	t.register(at)
-	last := t.segments.last + t.segmentsShift()
-	if last != hole {
-		*other = *t.segment(last)
-		t.register(hole)
-	}
-	t.segment(last).headCheck++ // so that a damaged directory cannot lead to this copy
+	*last = segment{} // so that a damaged directory cannot lead to this copy
 	t.pop(&t.segments, segmentBytes)
 }

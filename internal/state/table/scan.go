@@ -84,6 +84,7 @@ func (t *Table) slotsFrom(group, groups int, from uint32, about int, checked boo
 			slots = before(slots, until)
 		}
 	}
+	var space segmentSpace
 	slots = t.page[:0]
 	for chunk := group * chunks; chunk < (group+1)*chunks; chunk++ {
 		for tag := from; tag < until; {
@@ -94,7 +95,7 @@ func (t *Table) slotsFrom(group, groups int, from uint32, about int, checked boo
 			if checked {
 				s.checkRows()
 			}
-			slots = append(s.appendSlots(slots, from, until), t.chunks[chunk].spilledBetween(tag, min(s.end(), until))...)
+			slots = append(append(slots, s.slotsIn(slotsOfTags(from, until), &space)...), t.chunks[chunk].spilledBetween(tag, min(s.end(), until))...)
 			if tag = s.end(); len(slots) > 2*mostSlots {
 				keepFirst()
 			}
@@ -103,19 +104,6 @@ func (t *Table) slotsFrom(group, groups int, from uint32, about int, checked boo
 	keepFirst()
 	t.page = slots
 	return slots, until
-}
-
-// appendSlots appends the slots whose tags are from from up to until.
-func (s *segment) appendSlots(dst []slot, from, until uint32) []slot {
-	// A slot begins with its tag, and none in use is zero. The end of the last tag wraps round, harmlessly.
-	first := max(newSlot(from, 0), 1)
-	width := newSlot(until, 0) - first
-	for _, each := range &s.slots {
-		if each-first < width {
-			dst = append(dst, each)
-		}
-	}
-	return dst
 }
 
 func before(slots []slot, tag uint32) []slot {

@@ -84,7 +84,7 @@ func TestCursorsDoNotShowWhereTheIndexSplits(t *testing.T) {
 			}
 		}
 		for range 10 * chunks {
-			split.split(split.segmentOffset(Position(split.random.Uint64N(chunks << tagBits))))
+			split.split(Position(split.random.Uint64N(chunks << tagBits)))
 		}
 		for range 300 {
 			from, all := plain.random.Uint64N(scanGroups<<tagBits), func(Space, []byte, []byte) bool { return false }

@@ -11,7 +11,8 @@ const (
 
 // FixedBytes is the most memory that a table takes apart from its records: a
 // segment for each chunk, a started page for each slab, the started loans, and what is
-// warmed ahead. No record is as small as the first three classes, whose pages serve for loans. On the heap it is zero, so that a simulator's tiny bounds have meaning.
+// warmed ahead. No record is as small as the first four classes, whose pages serve for loans and holes.
+// On the heap it is zero, so that a simulator's tiny bounds have meaning.
 func (c Config) FixedBytes() int64 {
 	if !c.OffHeap {
 		return 0

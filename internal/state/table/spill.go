@@ -31,6 +31,9 @@ func (t *Table) spill(d *directory, s slot) {
 
 // unspill removes a slot from the list, and reports whether it was there.
 func (t *Table) unspill(d *directory, s slot) bool {
+	if len(d.spilled) == 0 {
+		return false
+	}
 	i, found := slices.BinarySearch(d.spilled, s)
 	if !found {
 		return false
@@ -63,15 +66,3 @@ func (d *directory) spilledBetween(from, until uint32) []slot {
 	count, _ := slices.BinarySearchFunc(d.spilled[first:], until, byTag)
 	return d.spilled[first:][:count]
 }
-
-func (t *Table) searchSpilled(k *Key) {
-	tag := k.position.tag()
-	for _, s := range t.chunks[k.Chunk()].spilledBetween(tag, tag+1) {
-		if t.foundIn(s, k) {
-			return
-		}
-	}
-}
-
-// AnySpilled reports whether GetAt may miss a record.
-func (t *Table) AnySpilled() bool { return t.spilled > 0 }

@@ -3,12 +3,13 @@
 // Nothing here takes longer as the table grows, and the garbage collector has
 // nothing to look at:
 //
-//   - Records lie in slabs, one for each size. A slab has only a few holes, because its
-//     last record moves into any others (holes.go). So there is never
-//     anything to compact, and an emptied page can serve any size (arena.go).
+//   - Records lie in slabs, one for each size. New records go into the holes that others have
+//     left, and if those are too many, a slab's last record does (holes.go). So there is never
+//     much to compact, and an emptied page can serve any size (arena.go).
 //     Small records of neighbouring chunks lie together (zone.go).
 //   - The index is split by hash into chunks, and each chunk into segments of
-//     about 4 KiB that split and merge one at a time (index.go). It holds any
+//     about 4 KiB that split and merge one at a time (index.go, segment.go). A key mostly needs
+//     one cache line of that (row.go). It holds any
 //     number of records with one hash (spill.go).
 //   - An empty table can be filled from several goroutines, a chunk each (fill.go).
 //   - Memory may fail, so all of it has checks (check.go). A record is checked whenever it is
@@ -49,12 +50,15 @@ type Config struct {
 	// ExpectedBytes is a hint for how much address space to reserve off the
 	// heap, and how many zones to have.
 	ExpectedBytes int64
+	// SpareBytes is the memory that holes may take for each record of a space.
+	SpareBytes [Spaces]int64
 }
 
 // Table maps keys to values.
 type Table struct {
 	arena
 	slabs    slabs
+	holes    holes
 	segments slab
 	chunks   []directory
 	spilled  int64 // slots, in all chunks
@@ -89,6 +93,7 @@ func New(config Config) *Table {
 	return &Table{
 		arena:   newArena(config),
 		slabs:   newSlabs(config),
+		holes:   newHoles(config),
 		chunks:  make([]directory, config.Chunks),
 		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
 		version: 1, allMovedAt: 1,
@@ -100,6 +105,7 @@ func (t *Table) Clear() {
 	t.memory, t.free, t.segments, t.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
 	clear(t.chunks)
 	t.crowding.reset()
+	t.holes.bytes, t.holes.slabs = 0, t.holes.slabs[:0]
 	clear(t.slabs.small)
 	clear(t.slabs.large[:])
 	t.forgetPlaces()
@@ -184,10 +190,14 @@ func (t *Table) Get(k *Key) []byte {
 	return k.value
 }
 
-// GetAt is Get for a key from ExpectAt. It finds some record of that position, though it may miss one that has spilled.
+// GetAt is Get for a key from ExpectAt. It finds some record of that position.
 // The key then stands for that record, for a Delete that follows at once.
 func (t *Table) GetAt(k *Key) (Space, []byte) {
-	if k.slot = t.likelySlot(t.segmentOffset(k.position), k.position.tag()); k.slot == 0 {
+	if k.slot = k.likely; !t.isUnmoved(k, k.likelyAt) {
+		k.slot = 0
+		t.slotsAt(k.position, func(s slot) bool { k.slot = s; return false })
+	}
+	if k.slot == 0 {
 		return 0, nil
 	}
 	r := t.record(k.slot.offset())
@@ -269,16 +279,6 @@ func (t *Table) Delete(k *Key) {
 	t.vacate(k.Chunk(), hole)
 }
 
-// repoint makes a record's slot lead to another place.
-func (t *Table) repoint(position Position, from, to offset) {
-	if d := &t.chunks[position.chunk()]; t.unspill(d, newSlot(position.tag(), from)) {
-		t.spill(d, newSlot(position.tag(), to))
-	} else {
-		segment := t.segmentAt(position)
-		segment.set(segment.indexOf(position.tag(), from), newSlot(position.tag(), to))
-	}
-}
-
 func (t *Table) lastPosition(s *slab) Position {
 	if s.lastPosition == 0 {
 		r := t.record(s.last)
@@ -340,19 +340,7 @@ func (t *Table) search(k *Key) {
 	if t.isUnmoved(k, k.likelyAt) && t.foundIn(k.likely, k) {
 		return
 	}
-	segment, tag := t.segmentOffset(k.position), k.position.tag()
-	if segment == 0 {
-		return
-	}
-	for i, left := home(tag), segmentSlots; left > 0; i, left = following(i), left-1 {
-		if s := t.slotIn(segment, i); s == 0 {
-			break
-		} else if s.tag() == tag && t.foundIn(s, k) {
-			return // a key has only one sealed record, so the way to it needs no check
-		}
-	}
-	t.segmentAt(k.position).checkRun(home(tag))
-	t.searchSpilled(k)
+	t.slotsAt(k.position, func(s slot) bool { return !t.foundIn(s, k) })
 }
 
 // foundIn reports whether a slot in use is the key's, and if so tells the key.

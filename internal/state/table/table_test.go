@@ -176,3 +176,54 @@ func TestMemoryIsDenseAndReusedAcrossSizes(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsThatComeAsOthersGoMoveNone(t *testing.T) {
+	const records, burst = 20_000, 2000
+	table := New(Config{Chunks: 4, SpareBytes: [Spaces]int64{16}})
+	key := func(i int) *Key {
+		var k Key
+		table.Hash(&k, 0, fmt.Appendf(nil, "%040d", i))
+		return &k
+	}
+	places := map[int]slot{}
+	for i := range 3 * records {
+		if i >= records && i%burst == 0 {
+			for old := i - records; old < i-records+burst; old++ {
+				if k := key(old); table.Get(k) == nil || k.slot != places[old] {
+					t.Fatalf("record %d has moved", old)
+				}
+				table.Delete(key(old))
+			}
+		}
+		k := key(i)
+		table.Put(k, nil)
+		table.Get(k)
+		places[i] = k.slot
+	}
+	for i := range 3 * records {
+		table.Delete(key(i))
+	}
+	if table.holes.bytes > table.holes.fixedBytes {
+		t.Errorf("an empty table has %d bytes of holes", table.holes.bytes)
+	}
+}
+
+// Slots never move, so a row must forget those that have passed it.
+func TestSearchesStayShortWhileRecordsComeAndGo(t *testing.T) {
+	const records = splitAt * 9 / 10
+	table := New(Config{Chunks: 1})
+	var k Key
+	rows := 0
+	for i := range 100 * records {
+		table.Hash(&k, 0, fmt.Append(nil, i-records))
+		table.Delete(&k)
+		table.Hash(&k, 0, fmt.Append(nil, i))
+		for w, more := table.wayTo(k.position); more; more = w.stepBeyond(rowOn(table.memory, &w)) {
+			rows++
+		}
+		table.Put(&k, nil)
+	}
+	if mean := float64(rows) / (100 * records); mean > 2 {
+		t.Errorf("a search for an absent key reads %.2f rows", mean)
+	}
+}

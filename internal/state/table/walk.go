@@ -8,11 +8,13 @@ func (t *Table) Walk(from Position, visit func(space Space, name, value []byte))
 	if from.chunk() >= len(t.chunks) {
 		return 0
 	}
-	var space gathered
-	records, next := t.gather(from, &space)
-	for i, at := range records {
-		t.prefetchAhead(records, i)
-		r := t.record(at).whole()
+	var space segmentSpace
+	slots, next := t.gather(from, &space)
+	for i, s := range slots {
+		if i+lookahead < len(slots) {
+			t.prefetch(slots[i+lookahead].offset(), cacheLineBytes)
+		}
+		r := t.record(s.offset()).whole()
 		visit(r.space(), r.name(), r.value())
 	}
 	if next.chunk() == len(t.chunks) {
@@ -21,32 +23,18 @@ func (t *Table) Walk(from Position, visit func(space Space, name, value []byte))
 	return next
 }
 
-// gathered has room for a segment's records, and one more.
-type gathered [splitAt + 1]offset
-
-// gather lists the records from a position to the end of its segment.
-func (t *Table) gather(from Position, space *gathered) (records []offset, next Position) {
+// gather lists the slots from a position to the end of its segment.
+func (t *Table) gather(from Position, space *segmentSpace) (slots []slot, next Position) {
 	s := t.segmentAt(from)
 	if s == nil {
 		return nil, ChunkStart(from.chunk() + 1)
 	}
-	// Whether a slot is in use is a coin toss, so this is written to need no
-	// branch: every slot is copied, and only those in use are counted.
-	first, n := max(newSlot(from.tag(), 0), 1), 0
-	for _, each := range s.all() {
-		space[n] = each.offset()
-		if each >= first {
-			n++
-		}
+	s.checkRows()
+	slots = append(s.slotsIn(slotsOfTags(from.tag(), s.end()), space), t.chunks[from.chunk()].spilledBetween(from.tag(), s.end())...)
+	for _, each := range slots[:min(len(slots), lookahead)] {
+		t.prefetch(each.offset(), cacheLineBytes)
 	}
-	records = space[:n]
-	for _, each := range t.chunks[from.chunk()].spilledBetween(from.tag(), s.end()) {
-		records = append(records, each.offset())
-	}
-	for _, at := range records[:min(len(records), lookahead)] {
-		t.prefetch(at, cacheLineBytes)
-	}
-	return records, s.first + s.span()
+	return slots, s.first + s.span()
 }
 
 const (
@@ -55,30 +43,12 @@ const (
 	typicalRecordBytes = 96
 )
 
-func (t *Table) prefetchAhead(records []offset, i int) {
-	if i+lookahead < len(records) {
-		t.prefetch(records[i+lookahead], cacheLineBytes)
-	}
-}
-
 // VisitAt shows visit the records of a space at one position. There is seldom more than one. visit must not change the table.
 func (t *Table) VisitAt(at Position, space Space, visit func(name, value []byte)) {
-	segment, tag := t.segmentOffset(at), at.tag()
-	if segment == 0 {
-		return
-	}
-	show := func(s slot) {
+	t.slotsAt(at, func(s slot) bool {
 		if r := t.record(s.offset()); r.space() == space {
 			visit(r.name(), r.value())
 		}
-	}
-	t.segmentAt(at).checkRun(home(tag))
-	for i, left := home(tag), segmentSlots; left > 0 && t.slotIn(segment, i) != 0; i, left = following(i), left-1 {
-		if s := t.slotIn(segment, i); s.tag() == tag {
-			show(s)
-		}
-	}
-	for _, s := range t.chunks[at.chunk()].spilledBetween(tag, tag+1) {
-		show(s)
-	}
+		return true
+	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -66,7 +67,11 @@ type Config struct {
 }
 
 func (c Config) Table() table.Config {
-	return table.Config{Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes}
+	const spare = 24 // of the 62 bytes by which a price rounds an id or a hold up, unless it is long
+	return table.Config{
+		Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes,
+		SpareBytes: [table.Spaces]int64{record.SpaceHolds: spare, record.SpaceOnce: spare},
+	}
 }
 
 // An opaque value is a string, hash, list, set or sorted set, as bytes that only a runner

@@ -14,17 +14,13 @@ type collector struct {
 	store  *Store
 	Pace   sweepPace
 	Cursor uint64
-	// mostListed is the most expiries that a lap has met.
-	mostListed int64
 	// amidGarbage means that the last page had much, and allQuiet that sweepWhereDue last found none due.
 	amidGarbage, allQuiet bool
-	// leftToCommands is for how many more steps Sweep may count on commands to keep up with expiries.
-	leftToCommands int
 
-	// Of the page in hand: how many records it has, and which are garbage,
+	// Of the page in hand: how many records it has, how many are garbage, and the first of those,
 	// each as a space and then a name.
-	Visited int
-	garbage []byte
+	Visited, found int
+	garbage        []byte
 	// ends is the soonest at which any of the others can become garbage.
 	ends command.Time
 	// holds have not lapsed, but their keys may have dropped them. Those are looked up
@@ -39,23 +35,19 @@ type sweptHold struct {
 	record.Hold
 }
 
-// advance goes a little further in a lap that is owed. In a whole one it also deletes all that was listed and had ended.
+// advance goes a little further in a lap that is owed.
 func (s *collector) advance() {
-	from, lap := s.Cursor, s.store.Table.Cursors()
 	if skipped := s.skipQuiet(s.Pace.OwedLaps); skipped == 0 {
 		s.sweepPage(LongPageRecords)
-	}
-	if s.store.Expiries.Count > 0 {
-		before, laps := s.store.RecordsFootprint(), float64((s.Cursor-from-1)%lap+1)/float64(lap)
-		s.mostListed = max(s.mostListed, s.store.Expiries.Count)
-		s.deleteExpiredUpTo(1 + int(laps*float64(s.mostListed)))
-		s.Pace.reclaimed(before.Minus(s.store.RecordsFootprint()))
 	}
 }
 
 // A page is long, since finding its records means reading a segment of each of many chunks.
 // But to delete one takes far longer than to visit it, and commands wait meanwhile. So it is short amid much garbage.
 const LongPageRecords, ShortPageRecords = 1024, 256
+
+// MostReclaimed is for one page. One that has more garbage is swept again.
+const MostReclaimed = ShortPageRecords * 3 / 2
 
 // sweepWhereDue sweeps the next page that may have garbage. If none may, it sweeps a short one, for the little that the sweep map misses.
 func (s *collector) sweepWhereDue(records int) (reclaimed int) {
@@ -71,16 +63,16 @@ func (s *collector) sweepPage(records int) (reclaimed int) {
 	if s.amidGarbage {
 		records = ShortPageRecords
 	}
-	s.Visited, s.garbage, s.ends = 0, s.garbage[:0], command.Never
+	s.Visited, s.found, s.garbage, s.ends = 0, 0, s.garbage[:0], command.Never
 	next := s.store.Table.Sweep(s.Cursor, records, s.noteGarbage)
 	s.visitHolds()
-	laps := s.moveOn(next, s.ends)
-	for found := command.NewReader(s.garbage); !found.Done(); reclaimed++ {
-		s.reclaim(table.Space(found.Byte()), found.Bytes())
+	if s.found <= MostReclaimed {
+		laps := s.moveOn(next, s.ends)
+		s.Pace.advanced(laps)
+		s.store.Place.SheddingLaps -= laps
 	}
-	s.amidGarbage = reclaimed*LongPageRecords > s.Visited*ShortPageRecords
-	s.Pace.advanced(laps)
-	s.store.Place.SheddingLaps -= laps
+	s.amidGarbage, reclaimed = s.found*LongPageRecords > s.Visited*ShortPageRecords, min(s.found, MostReclaimed)
+	s.reclaimFound()
 	s.Pace.reclaimed(before.Minus(s.store.RecordsFootprint()))
 	return reclaimed
 }
@@ -138,7 +130,26 @@ func (s *collector) visitHold(h sweptHold, key *table.Key) {
 }
 
 func (s *collector) add(space table.Space, name []byte) {
-	s.garbage = command.AppendBytes(append(s.garbage, byte(space)), name)
+	if s.found++; s.found <= MostReclaimed {
+		s.garbage = command.AppendBytes(append(s.garbage, byte(space)), name)
+	}
+}
+
+// reclaimFound looks them up together, so that the cache misses overlap.
+func (s *collector) reclaimFound() {
+	for found := command.NewReader(s.garbage); !found.Done(); {
+		var spaces [len(s.keys)]table.Space
+		count := 0
+		for ; count < len(s.keys) && !found.Done(); count++ {
+			spaces[count] = table.Space(found.Byte())
+			s.store.Table.Hash(&s.keys[count], spaces[count], found.Bytes())
+			s.store.Table.Expect(&s.keys[count])
+		}
+		s.store.Table.FetchExpected()
+		for i, space := range spaces[:count] {
+			s.reclaim(space, &s.keys[i])
+		}
+	}
 }
 
 // IsGarbage reports whether a record itself shows that there is anything to reclaim from it.
@@ -178,14 +189,13 @@ func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time)
 }
 
 // reclaim deletes a record that has ended, or gives a counter its lapsed holds back.
-func (s *collector) reclaim(space table.Space, name []byte) {
-	key := &s.store.PartKey
-	if s.store.Table.Hash(key, space, name); space != record.SpaceKeys {
+func (s *collector) reclaim(space table.Space, key *table.Key) {
+	if space != record.SpaceKeys {
 		s.store.Discard(space, key)
 		return
 	}
 	var c record.Cell
-	if s.store.Load(&c, key); s.store.Place.Kept.Lacks(space, name) {
+	if s.store.Load(&c, key); s.store.Place.Kept.Lacks(space, key.Name) {
 		s.store.Deadlines.Free(&c.Holds.Tree)
 		c.Value = record.Value{}
 	}

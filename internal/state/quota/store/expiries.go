@@ -1,9 +1,8 @@
 package store
 
 import (
-	"cmp"
-
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -17,10 +16,11 @@ type expiries struct {
 	// next is the first tick that may have any.
 	next  int64
 	Count int64
-	// owed is how many should be taken, to keep up with those that are added.
-	owed int
-	// cutsLast says from which end of a list some were last taken.
-	cutsLast bool
+	// recent saves most looks at the map. It goes by the low bits of a tick.
+	recent [16]struct {
+		tick int64
+		list *[]table.Position
+	}
 	// Any that is not listed ends between these times.
 	unlistedFrom, unlistedTo command.Time
 }
@@ -29,9 +29,6 @@ type expiries struct {
 const expiryTicks = int64(3600 * command.Second / ExpiryTick)
 
 const ExpiryTick = command.Second / 16
-
-// StepsLeftToCommands of Sweep outlast the gaps in steady traffic.
-const StepsLeftToCommands = 16
 
 // SpareExpiries may be listed however few records there are.
 const SpareExpiries = 256
@@ -46,21 +43,20 @@ func (x *expiries) add(at table.Position, ends, clock command.Time) (listed bool
 		x.leaveOut(ends, ends, clock)
 		return false
 	}
-	list := x.byTick[tick]
-	if list == nil {
-		list = new([]table.Position)
-		x.byTick[tick] = list
-	}
-	*list, x.Count, x.owed = append(*list, at), x.Count+1, x.owed+1
-	if x.lags(clock) {
-		x.owed++
-	}
+	list := x.listOf(tick)
+	*list, x.Count = append(*list, at), x.Count+1
 	return true
 }
 
-// lags reports that some may have waited for longer than steady traffic leaves them. The agreed clock ends a barrier's worth at once.
-func (x *expiries) lags(clock command.Time) bool {
-	return x.next < int64((clock-2*record.ClockAge)/ExpiryTick)
+func (x *expiries) listOf(tick int64) *[]table.Position {
+	r := &x.recent[uint64(tick)%uint64(len(x.recent))]
+	if r.list == nil || r.tick != tick || len(*r.list) == 0 {
+		if r.tick, r.list = tick, x.byTick[tick]; r.list == nil {
+			list := make([]table.Position, 0, 4)
+			r.list, x.byTick[tick] = &list, &list
+		}
+	}
+	return r.list
 }
 
 // leaveOut notes that some which end between two times are not listed.
@@ -88,8 +84,9 @@ func (x *expiries) ending(clock command.Time) int64 {
 func (x *expiries) take(most int, clock command.Time) []table.Position {
 	for ; x.Count > 0 && x.next <= int64(clock/ExpiryTick); x.next++ {
 		if list := x.byTick[x.next]; list != nil {
-			taken := x.cut(list, min(most, len(*list)))
-			if x.Count -= int64(len(taken)); len(*list) == 0 {
+			taken := (*list)[:min(most, len(*list))]
+			if *list, x.Count = (*list)[len(taken):], x.Count-int64(len(taken)); len(*list) == 0 {
+				*list = nil
 				delete(x.byTick, x.next)
 			}
 			return taken
@@ -98,33 +95,22 @@ func (x *expiries) take(most int, clock command.Time) []table.Position {
 	return nil
 }
 
-// cut takes from each end of a list in turn. Records that lived long lie at one and the others at the other, and new ones come mixed.
-func (x *expiries) cut(list *[]table.Position, count int) (taken []table.Position) {
-	all := *list
-	if x.cutsLast = !x.cutsLast; x.cutsLast {
-		*list, taken = all[:len(all)-count], all[len(all)-count:]
-	} else {
-		taken, *list = all[:count], all[count:]
-	}
-	return taken
-}
-
 // keepWithin forgets all if most stand for records that are gone. So the
 // lists fit in what short ids and holds count for beyond the memory that they take.
 func (x *expiries) keepWithin(records int64) (forgot bool) {
 	if x.Count > 2*records+SpareExpiries {
 		x.byTick, x.Count = map[int64]*[]table.Position{}, 0
+		clear(x.recent[:])
 		return true
 	}
 	return false
 }
 
 // expectEnd lists an id or a tombstone that has just been stored.
-func (s *Store) expectEnd(key *table.Key, ends command.Time) {
-	if listed := s.Expiries.add(key.Position(), ends, s.Clock); !listed {
-		s.NoteEnd(key.Position(), ends)
+func (s *Store) expectEnd(at table.Position, ends command.Time) {
+	if listed := s.Expiries.add(at, ends, s.Clock); !listed {
+		s.NoteEnd(at, ends)
 	}
-	s.limitExpiries()
 }
 
 func (s *Store) limitExpiries() {
@@ -134,19 +120,23 @@ func (s *Store) limitExpiries() {
 	}
 }
 
-// keepUpWithExpiries deletes as fast as commands add, or twice as fast if it lags. At an even
-// pace each new record takes the place of an old one. Any faster, and others must be moved there.
-func (s *collector) keepUpWithExpiries() {
-	for s.store.Expiries.owed >= len(s.keys) {
-		s.store.Expiries.owed -= cmp.Or(s.DeleteExpired(), len(s.keys))
-		s.leftToCommands = StepsLeftToCommands
-	}
+// makeRoom deletes what has ended until the records are no larger than they have been. So each new id takes the place
+// of an old one. It returns the size to charge for, which shows no growth while anything that is listed has ended.
+//
+// A list may lead to many that are gone. So it takes no more than the growth warrants, and leaves the rest to the next call.
+func (s *collector) makeRoom() price.Footprint {
+	const bytesForEach = 32
 	s.store.limitExpiries()
-}
-
-// leavesExpiriesToCommands reports that a burst of deletions would only undo that even pace.
-func (s *collector) leavesExpiriesToCommands() bool {
-	return s.leftToCommands > 0 && !s.store.Expiries.lags(s.store.Clock)
+	size := s.store.RecordsFootprint()
+	grown := size.Minus(s.Pace.paid)
+	for most := max(grown.MemoryBytes, grown.SnapshotBytes) / bytesForEach; !size.Within(s.Pace.paid); size = s.store.RecordsFootprint() {
+		if most < 0 {
+			return s.Pace.paid
+		} else if most -= int64(len(s.keys)); s.DeleteExpired() == 0 {
+			break
+		}
+	}
+	return size
 }
 
 // DeleteExpired deletes a few, and returns how many it has taken from the lists. Like a command's,
@@ -160,7 +150,7 @@ func (s *collector) DeleteExpired() (taken int) {
 	for i := range ended {
 		if space, b := s.store.Table.GetAt(&s.keys[i]); b != nil && isListable(space, b) && s.IsGarbage(space, b) {
 			s.store.Table.Delete(&s.keys[i])
-		} else if b != nil || s.store.Table.AnySpilled() {
+		} else if b != nil {
 			s.store.NoteEnd(ended[i], s.store.Clock) // it may be there, behind another
 		}
 	}

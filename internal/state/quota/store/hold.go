@@ -12,7 +12,7 @@ func (s *Store) PutHold(key *table.Key, h record.Hold) {
 	h.Encode(b)
 	s.Table.Put(key, b)
 	if h.IsTombstone() { // an open hold seldom lives to its end
-		s.expectEnd(key, h.Deadline)
+		s.expectEnd(key.Position(), h.Deadline)
 	}
 }
 

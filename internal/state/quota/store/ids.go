@@ -68,7 +68,7 @@ func (s *Store) PutRemembered(key *table.Key, first record.Remembered) {
 	if first.IsOpenHold() { // which seldom lives to its end
 		s.NoteEnd(key.Position(), first.Deadline.Plus(record.IdGrace))
 	} else {
-		s.expectEnd(key, first.Deadline.Plus(record.IdGrace))
+		s.expectEnd(key.Position(), first.Deadline.Plus(record.IdGrace))
 	}
 }
 

@@ -105,6 +105,11 @@ func errMisplaced(e *entry.Entry) error {
 	return fmt.Errorf("%v %q belongs in another chunk, so the state is not this cluster's", e.Kind, e.Key)
 }
 
+type loadedID struct {
+	at       table.Position
+	deadline command.Time
+}
+
 func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 	batch := new(table.Batch)
 	ld.Lock()
@@ -118,7 +123,7 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 	var opaque price.Footprint
 	var turnovers, datedBuckets, slidings, budgetDraws int64
 	var jointHolds []byte
-	var lastID command.Time
+	var ids []loadedID
 	removed, sets, pages, ledger := 0, 0, 0, EmptyLedger(ld.store.Census.Ledger.Set)
 	err := entry.Read(entries, func(e *entry.Entry) error {
 		switch e.Kind {
@@ -146,7 +151,9 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 				jointHolds = command.AppendBytes(jointHolds, e.Key)
 			}
 			ledger.CountStored(record.SpaceOnce, e.Key, b)
-			lastID = max(lastID, e.Deadline)
+			if !e.Remembered().IsOpenHold() {
+				ids = append(ids, loadedID{key.Position(), e.Deadline})
+			}
 		default:
 			ld.store.Table.Hash(&key, record.SpaceKeys, e.Key)
 			if len(e.Data) > ld.store.Config.MaxValueBytes() {
@@ -182,7 +189,9 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 	ld.spareBatches, ld.bareSets, ld.store.RemovedKeys = append(ld.spareBatches, batch), ld.bareSets+sets, ld.store.RemovedKeys+int64(removed)
 	ld.missingPages += pages
 	ld.store.Census.DatedBuckets += datedBuckets
-	ld.store.Expiries.leaveOut(0, lastID.Plus(record.IdGrace), ld.store.Clock)
+	for _, id := range ids {
+		ld.store.expectEnd(id.at, id.deadline.Plus(record.IdGrace))
+	}
 	ld.store.Census.Opaque, ld.store.Census.Turnovers, ld.store.Census.Slidings = ld.store.Census.Opaque.Plus(opaque), ld.store.Census.Turnovers+turnovers, ld.store.Census.Slidings+slidings
 	ld.jointNames, ld.store.Census.BudgetDraws = append(ld.jointNames, jointHolds...), ld.store.Census.BudgetDraws+budgetDraws
 	for i, room := range ledger.Used {

@@ -34,12 +34,11 @@ type Sweeper struct {
 // KeepPace sweeps as far as the growth since the last call requires.
 func (s *Sweeper) KeepPace() {
 	s.busy = true
-	s.Records.keepUpWithExpiries()
 	if s.store.PagesPut > 0 { // those that take the place of dropped ones show no growth
 		s.Records.sweepDropped(2 * s.store.PagesPut)
 		s.store.PagesPut = 0
 	}
-	if grown := s.Records.Pace.charge(s.store.RecordsFootprint(), s.roomInUse()); grown.MemoryBytes > 0 {
+	if grown := s.Records.Pace.charge(s.Records.makeRoom(), s.roomInUse()); grown.MemoryBytes > 0 {
 		s.Records.sweepNodes(1 + int(grown.MemoryBytes/DeadlineBytes))
 		s.Records.sweepDropped(1 + int(grown.MemoryBytes/collection.PageBytes))
 		s.sweepIfOutrun()
@@ -96,7 +95,7 @@ func (s *Sweeper) Sweep() (more bool) {
 	visited, reclaimed := 0, 0
 	// What is listed goes first. A page would find a few of those, and seem worth following with another.
 	wantsRoom := pressed || s.store.Place.Sheds() || s.isAboutToRefuse()
-	expiring := (wantsRoom || !s.Records.leavesExpiriesToCommands()) && s.Records.deleteExpiredUpTo(stepRecords)
+	expiring := s.Records.deleteExpiredUpTo(stepRecords)
 	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
 	// is followed by steps that rest, unless it has shown that there is much to reclaim.
 	if s.Resting -= haste * stepRecords; s.Resting <= 0 && !expiring {
@@ -120,13 +119,15 @@ func (s *Sweeper) Sweep() (more bool) {
 		return true
 	}
 	yields := s.busy && !pressed && !s.IsNearlyFull() && !s.store.Place.hurries()
-	s.busy, s.Records.leftToCommands = false, max(s.Records.leftToCommands-1, 0)
+	expiring = expiring && (wantsRoom || !s.busy) // commands take their places, which is cheaper
+	s.busy = false
 	return !yields && (rich || expiring || s.store.Deadlines.HasDropped() || len(s.store.dropped) > 0)
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
 func (s *Sweeper) SweepAll() {
 	s.store.SweepMap.Doubt()
+	s.Records.deleteExpiredUpTo(math.MaxInt)
 	s.Records.Pace.OwedLaps, s.sessionsPace.OwedLaps = 1, 1
 	s.SweepWhatIsOwed()
 	s.Records.sweepNodes(math.MaxInt)

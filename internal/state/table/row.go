@@ -1,0 +1,156 @@
+package table
+
+import "unsafe"
+
+// slot is a tag and a record's place; zero if empty. The tag is all that a
+// split or a merge needs, so neither touches a record.
+type slot uint64
+
+func newSlot(tag uint32, at offset) slot { return slot(tag)<<offsetBits | slot(at/fineStep) }
+func (s slot) tag() uint32               { return uint32(s >> offsetBits) }
+func (s slot) offset() offset            { return offset(s&(1<<offsetBits-1)) * fineStep }
+
+// slotRange has the slots in use whose tags lie in a range. It tests one with no branch, since that is a coin toss.
+type slotRange struct{ first, width slot }
+
+// slotsOfTags leaves until out. The end of the last tag wraps round, harmlessly.
+func slotsOfTags(from, until uint32) slotRange {
+	first := max(newSlot(from, 0), 1)
+	return slotRange{first, newSlot(until, 0) - first}
+}
+
+func (r slotRange) has(s slot) bool { return s-r.first < r.width }
+
+// row is one cache line of the index, with its own check. To find a key, to be sure that it is absent, to add it
+// or to remove it mostly takes that line alone.
+//
+// A slot whose row is full goes on to another, by one of eight routes. The rows that it has passed count it,
+// so a search ends at the first row that none has passed on its route, and no slot ever moves.
+type row struct {
+	slots [rowSlots]slot
+	// passed has four bits for each route. A count that reaches manyPassed stays there.
+	passed uint32
+	check  uint32
+}
+
+const (
+	rowSlots, routes = 7, 8
+	rowBytes         = offset(unsafe.Sizeof(row{}))
+	manyPassed       = 15
+)
+
+// checkFor multiplies each word by an odd number of its own, so that any flipped bit reaches the top of the sum.
+// The seed says which row this should be, so a damaged directory cannot pass another off for it.
+func (r *row) checkFor(seed uint64) uint32 {
+	s := &r.slots
+	sum := s[0]*0x9e3779b97f4a7c15 + s[1]*0xc2b2ae3d27d4eb4f + s[2]*0xd6e8feb86659fd93 + s[3]*0xa0761d6478bd642f +
+		s[4]*0xe7037ed1a0b428db + s[5]*0x8ebc6af09c88c6e3 + s[6]*0x589965cc75374cc3
+	return uint32((uint64(sum) + uint64(r.passed)*0x94d049bb133111eb + seed*0xbf58476d1ce4e5b9) >> 32)
+}
+
+func (r *row) seal(seed uint64) { r.check = r.checkFor(seed) }
+
+func (r *row) verify(seed uint64) {
+	if r.check != r.checkFor(seed) {
+		panic(Damage("the index"))
+	}
+}
+
+// indexOf returns -1 if the row has no such slot.
+func (r *row) indexOf(wanted slot) int {
+	at := -1
+	for i, s := range &r.slots {
+		if s == wanted {
+			at = i
+		}
+	}
+	return at
+}
+
+// anyIn returns zero if the row has none.
+func (r *row) anyIn(wanted slotRange) (found slot) {
+	for _, s := range &r.slots {
+		if wanted.has(s) {
+			found = s
+		}
+	}
+	return found
+}
+
+func (r *row) passedOn(route uint8) uint32 { return r.passed >> (route % routes * 4) & manyPassed }
+
+func (r *row) countPassed(route uint8, by int8) {
+	if r.passedOn(route) != manyPassed {
+		r.passed += uint32(by) << (route % routes * 4)
+	}
+}
+
+// way goes through the rows of a segment in which a tag may be.
+type way struct {
+	// first is the place of the segment's first row, and firstSeed its seed.
+	first     offset
+	firstSeed uint64
+	row       uint8
+	route     uint8
+	steps     uint8
+}
+
+// strides have no factor in common with segmentRows, so each route leads through all rows.
+var strides = [routes]uint8{1, 5, 11, 17, 23, 38, 47, 62}
+
+func wayIn(segment offset, seed uint64, tag uint32) way {
+	return way{first: segment + rowsBegin, firstSeed: seed, row: uint8(tag % segmentRows), route: uint8(tag / segmentRows % routes)}
+}
+
+func (w *way) place() offset { return w.first + offset(w.row)*rowBytes }
+func (w *way) seed() uint64  { return w.firstSeed + uint64(w.row) }
+
+// step reports whether there was another row.
+func (w *way) step() bool {
+	if w.row += strides[w.route%routes]; w.row >= segmentRows {
+		w.row -= segmentRows
+	}
+	w.steps++
+	return w.steps < segmentRows
+}
+
+// stepBeyond reports whether a search must go on after a row.
+func (w *way) stepBeyond(r *row) bool { return r.passedOn(w.route) != 0 && w.step() }
+
+func rowOn(memory []byte, w *way) *row { return (*row)(unsafe.Pointer(&memory[w.place()])) }
+
+// change finds a slot, which is zero for a free one, and gives it another value. Each row before it counts so many more that have passed.
+func (t *Table) change(w way, from, to slot, passing int8) {
+	for more := true; more; more = w.step() {
+		r := rowOn(t.memory, &w)
+		r.verify(w.seed())
+		if i := r.indexOf(from); i >= 0 {
+			r.slots[i] = to
+			r.seal(w.seed())
+			return
+		}
+		r.countPassed(w.route, passing)
+		r.seal(w.seed())
+	}
+	panic(Damage("the slot of a record"))
+}
+
+// slotsAt yields every slot of a position.
+func (t *Table) slotsAt(p Position, yield func(slot) bool) {
+	w, more := t.wayTo(p)
+	for wanted := slotsOfTags(p.tag(), p.tag()+1); more; {
+		r := rowOn(t.memory, &w)
+		r.verify(w.seed())
+		for _, s := range &r.slots {
+			if wanted.has(s) && !yield(s) {
+				return
+			}
+		}
+		more = w.stepBeyond(r)
+	}
+	for _, s := range t.chunks[p.chunk()].spilledBetween(p.tag(), p.tag()+1) {
+		if !yield(s) {
+			return
+		}
+	}
+}
