@@ -1,0 +1,141 @@
+package workload
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
+	saving "github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// BenchmarkCleanup saves what BenchmarkReplay's commands change, from one checkpoint to the next, with the default bounds.
+// It reports the processor's time and the bytes written for each command, and the time that a peer's catch-up
+// takes for each key. Run it with -benchtime 1x.
+func BenchmarkCleanup(b *testing.B) {
+	for _, name := range []string{"metered", "norrland", "calls"} {
+		b.Run(name, func(b *testing.B) {
+			s := newSaver(b, name)
+			for b.Loop() {
+				s.cycle()
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+type saver struct {
+	*replay
+	plan    bounds.Bounds
+	store   *saving.Store
+	manager *saving.Manager
+	cuts    uint64
+	clock   time.Duration
+	worked  time.Duration
+}
+
+func newSaver(b *testing.B, name string) *saver {
+	s := &saver{replay: newReplay(b, name), cuts: 1}
+	b.Cleanup(s.executor.Close)
+	s.plan, _ = bounds.Plan(4<<30, 4<<30, proposers)
+	s.store = s.newStore()
+	m := s.executor.Borrow()
+	m.Barrier(s.now)
+	m.Recycle(m.TakeChanges())
+	s.must(s.store.Restore(saving.Cut{ID: s.cuts, Moment: m.Moment(), Size: m.SavedBytes(), Digester: m.Digester()}, func(chunk int) (entries []byte) {
+		for copier, done := m.Copy(chunk), false; !done; {
+			entries, done = copier.Step(entries)
+		}
+		return entries
+	}))
+	s.manager = saving.NewManager(saving.Config{
+		ChangesBytes: s.plan.ChangesBytes, DeltaLogBytes: 1, LeastCheckpointBytes: 1, BytesPerSecond: s.plan.CleanupBytesPerSecond, ScrubPeriod: 1e6 * time.Hour,
+		Go: func(_ bool, work func() error, done func()) {
+			s.worked += timed(func() { s.must(work()) })
+			done()
+		},
+		Saved: func(*saving.View) {}, Log: slog.Default(), Totals: new(saving.Totals),
+	}, s.store, s.executor, 0)
+	return s
+}
+
+func (s *saver) must(err error) {
+	if err != nil {
+		s.b.Fatal(err)
+	}
+}
+
+func (s *saver) newStore() *saving.Store {
+	folder, err := disk.OpenOS(s.b.TempDir())
+	s.must(err)
+	store, err := saving.Open(folder, s.plan.StoreOptions())
+	s.must(err)
+	s.b.Cleanup(func() { store.Close(); folder.Close() })
+	return store
+}
+
+// cycle has as many deltas as come between two checkpoints of a full store.
+func (s *saver) cycle() {
+	commands, deltas := 0, int(50**replayScale)
+	perCommand := func(part string, work func()) {
+		written := s.store.WrittenBytes()
+		s.worked = 0
+		work()
+		s.b.ReportMetric(float64(s.worked)/float64(commands), part+"-ns")
+		s.b.ReportMetric(float64(s.store.WrittenBytes()-written)/float64(commands), part+"-B")
+	}
+	perCommand("delta", func() {
+		for i := range deltas {
+			for ; s.executor.ChangedBytes() < s.plan.ChangesBytes/3; commands += roundCommands {
+				s.round()
+			}
+			s.cut(i == deltas-1)
+		}
+	})
+	s.catchUp()
+	perCommand("merge", func() { s.advanceWhile(func() bool { return s.manager.Status().Active }) })
+}
+
+func (s *saver) cut(isCheckpoint bool) {
+	s.cuts++
+	s.executor.Barrier(s.now)
+	s.manager.Cut(s.cuts, nil, isCheckpoint, 0, 1)
+	s.advanceWhile(s.manager.Saving)
+}
+
+func (s *saver) advanceWhile(unfinished func() bool) {
+	for s.executor.Flush(); unfinished(); s.executor.Flush() {
+		s.clock += time.Millisecond
+		s.manager.Advance(s.clock, saving.LogState{End: 1, Durable: 1}, false)
+	}
+}
+
+// catchUp fills another store and a machine, when the deltas are at their largest.
+func (s *saver) catchUp() {
+	peer := s.newStore()
+	giver, taker := s.store.NewReader(), peer.NewReader()
+	var giving, taking time.Duration
+	for want := (saving.Want{End: peer.Chunks, Until: s.cuts}); want.First < want.End; {
+		var bundle []byte
+		var err error
+		giving += timed(func() { bundle, want.First, err = giver.Bundle(want, 8*s.plan.PieceBytes) })
+		s.must(err)
+		taking += timed(func() { s.must(taker.Receive(bundle)) })
+	}
+	s.must(peer.Install(0))
+	m := quota.NewMachine(s.plan.Machine)
+	defer m.Close()
+	loading := timed(func() {
+		s.must(peer.Load(m, func(n int, work func(int) error) (err error) {
+			for i := 0; i < n && err == nil; i++ {
+				err = work(i)
+			}
+			return err
+		}))
+	})
+	for unit, total := range map[string]time.Duration{"give": giving, "take": taking, "load": loading} {
+		s.b.ReportMetric(float64(total)/float64(m.Keys()), unit+"-ns/key")
+	}
+}
