@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -26,6 +27,7 @@ type Bands struct {
 	// met finds some of the changes that have been dealt, by their hashes.
 	met    []metChange
 	inHand []changeInBlock
+	burst  prefetch.Burst
 }
 
 // metChange has a hash that includes its chunk. Its place is one more than a block of that chunk's tape, and then an offset.
@@ -61,7 +63,8 @@ func (b *Bands) Deal(aboutBytes int64) (readBytes, replacedBytes int64, intact b
 			return readBytes, replacedBytes, false
 		}
 		block := b.from.Blocks[b.undealt-1]
-		readBytes, replacedBytes = readBytes+int64(len(block)), replacedBytes+b.dealBlock(block)
+		next := b.from.Blocks[max(b.undealt-2, 0)]
+		readBytes, replacedBytes = readBytes+int64(len(block)), replacedBytes+b.dealBlock(block, next)
 		b.from.Blocks[b.undealt-1] = nil
 		b.pool.keepSpare(block)
 	}
@@ -74,14 +77,36 @@ func (b *Bands) Deal(aboutBytes int64) (readBytes, replacedBytes int64, intact b
 	return readBytes, replacedBytes, true
 }
 
-func (b *Bands) dealBlock(block []byte) (replacedBytes int64) {
-	inHand := b.inHand[:0]
-	for at := 0; at < len(block); {
+// list notes a block's changes. Meanwhile it asks for the next block, which another core wrote long ago.
+func (b *Bands) list(block, next []byte) []changeInBlock {
+	b.inHand = b.inHand[:0]
+	for at, fetched := 0, 0; at < len(block); {
+		const fetchBytes = 512
+		if at >= fetched && fetched < len(next) {
+			prefetch.Slice(next[fetched:min(fetched+fetchBytes, len(next))])
+			fetched += fetchBytes
+		}
 		chunk, name, _, rest := Cut(block[at:])
-		inHand = append(inHand, changeInBlock{uint32(at), uint32(len(block) - len(rest)), uint32(chunk)<<16 | table.CheckOfBytes(name)>>16})
+		b.inHand = append(b.inHand, changeInBlock{uint32(at), uint32(len(block) - len(rest)), uint32(chunk)<<16 | table.CheckOfBytes(name)>>16})
 		at = len(block) - len(rest)
 	}
-	b.inHand = inHand
+	return b.inHand
+}
+
+// fetchMet asks for the later changes that these will be compared with.
+func (b *Bands) fetchMet(inHand []changeInBlock) {
+	for _, c := range inHand {
+		if met := b.met[int(c.hash)&(len(b.met)-1)]; met.hash == c.hash && met.place != 0 {
+			later := b.Tapes[c.hash>>16>>b.shift].from(met.place - 1)
+			b.burst.AddBytes(later[:min(len(later), int(c.end-c.start))])
+		}
+	}
+	b.burst.Fetch()
+}
+
+func (b *Bands) dealBlock(block, next []byte) (replacedBytes int64) {
+	inHand := b.list(block, next)
+	b.fetchMet(inHand)
 	for i := len(inHand) - 1; i >= 0; i-- {
 		c := &inHand[i]
 		change, t, met := block[c.start:c.end], &b.Tapes[c.hash>>16>>b.shift], &b.met[int(c.hash)&(len(b.met)-1)]

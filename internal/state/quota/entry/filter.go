@@ -142,11 +142,13 @@ func (s *Filter) Append(dst, name, value []byte) []byte {
 	case len(value) == 0, s.kept.Lacks(table.Space(name[0]), name[1:]):
 	case table.Space(name[0]) == record.SpaceKeys && s.unchanged(value):
 		return append(append(command.AppendBytes(dst, name), byte(len(value))), value...)
+	case table.Space(name[0]) == record.SpaceKeys && s.losesOnlyItsTime(value):
+		return append(append(command.AppendBytes(dst, name), byte(len(value)-timeBytes), value[0]&^record.TagTime), value[1+timeBytes:]...)
 	case !s.entry.Decode(name, value):
 		s.malformed++
 		return command.AppendBytes(command.AppendBytes(dst, name), value)
 	case s.keeps(&s.entry):
-		if table.Space(name[0]) == record.SpaceHolds { // spares building its name again
+		if space := table.Space(name[0]); space == record.SpaceHolds || space == record.SpaceOnce { // no moment changes these
 			return command.AppendBytes(command.AppendBytes(dst, name), value)
 		}
 		return s.entry.Append(dst)
@@ -158,9 +160,20 @@ func (s *Filter) Append(dst, name, value []byte) []byte {
 }
 
 // unchanged is a short cut for the commonest values of keys.
-func (s *Filter) unchanged(value []byte) bool {
-	kind := record.Kind(value[0])
-	return kind == record.KindCounter || (kind == record.KindBucket || kind == record.KindWindow) && len(value) > 8 && command.Time(record.Le.Uint64(value[1:])) > s.at.Clock
+func (s *Filter) unchanged(value []byte) bool { return s.lasts(record.Kind(value[0]), value[1:]) }
+
+const timeBytes = 8
+
+// losesOnlyItsTime is the same short cut for a value that has just been written. A marked time is later than any clock.
+func (s *Filter) losesOnlyItsTime(value []byte) bool {
+	return value[0]&record.TagTime != 0 && len(value) > 1+timeBytes && record.Le.Uint64(value[1:]) <= uint64(s.at.Clock) &&
+		s.lasts(record.Kind(value[0]&^record.TagTime), value[1+timeBytes:])
+}
+
+// lasts takes a tag that may be no more than a kind, and what follows the time.
+func (s *Filter) lasts(kind record.Kind, rest []byte) bool {
+	return kind == record.KindCounter ||
+		(kind == record.KindBucket || kind == record.KindWindow) && len(rest) >= timeBytes && command.Time(record.Le.Uint64(rest)) > s.at.Clock
 }
 
 // keeps brings the entry to the filter's moment, and reports whether it still exists there.
