@@ -21,6 +21,9 @@ const (
 	// IdleLog is how long the log waits for another group, before it spends a sync on saying that
 	// the last is durable. A request that comes during that sync waits for it, so it must be rare.
 	IdleLog = 50 * time.Millisecond
+	// CleanupTurn is how long one replica has for its deltas and merges before the next. It is long beside a step
+	// of that work and the error in the cluster's time, and a round of five is short beside the time between two deltas.
+	CleanupTurn = 20 * time.Millisecond
 	// DefaultScrubPeriod finds rot long before a second replica is likely to have it too.
 	DefaultScrubPeriod = 6 * time.Hour
 	// RollCallEvery is how often a lone replica looks for its files. One that is deleted is lost by a kill within about twice that.

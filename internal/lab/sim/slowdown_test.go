@@ -52,11 +52,12 @@ func (s *story) storeNoise(keys int) {
 }
 
 // checkpointSlowdown returns p99 before a checkpoint and during it, on disks that take so many bytes a second.
-func checkpointSlowdown(t *testing.T, diskBytesPerSecond int64) (usual, during time.Duration) {
-	shape := plainShape(3)
-	shape.delay, shape.diskTime, shape.maxDiskBytes = 100*us, 500*us, 256<<20
+func checkpointSlowdown(t *testing.T, replicas int, diskBytesPerSecond int64) (usual, during time.Duration) {
+	shape := plainShape(replicas)
+	shape.maxDiskBytes = 256 << 20
 	s := newStory(shape)
 	s.play(t, func() {
+		s.delay, s.diskTime = 100*us, 500*us
 		s.storeNoise(20_000)
 		s.do("checkpoint 0", "wait 2s")
 		s.diskBytesPerSecond = diskBytesPerSecond
@@ -66,22 +67,25 @@ func checkpointSlowdown(t *testing.T, diskBytesPerSecond int64) (usual, during t
 		s.do("checkpoint 0")
 		during = s.p99(func() bool { return s.machines[0].status().CheckpointID == merged })
 	})
-	t.Logf("at %d MiB a second, p99 went from %v to %v", diskBytesPerSecond>>20, usual, during)
+	t.Logf("on %d disks of %d MiB a second, p99 went from %v to %v", replicas, diskBytesPerSecond>>20, usual, during)
 	return usual, during
 }
 
 func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	const fastDisk, commonVolume = 2000 << 20, 125 << 20
-	for _, speed := range []int64{fastDisk, commonVolume} {
-		if usual, during := checkpointSlowdown(t, speed); during > 2*usual {
+	const fastDisk, commonVolume, slowDisk = 2000 << 20, 125 << 20, 25 << 20
+	for _, speed := range []int64{fastDisk, commonVolume, slowDisk} {
+		if usual, during := checkpointSlowdown(t, 3, speed); during > 2*usual {
 			t.Errorf("at %d MiB a second, p99 more than doubled", speed>>20)
 		}
 	}
-	knownbug.Expect(t, "Cleanup can more than double p99.", `to \d\.\d+ms`, func() error {
-		const littleToSpare = 25 << 20
-		if usual, during := checkpointSlowdown(t, littleToSpare); during > 2*usual {
+	if usual, during := checkpointSlowdown(t, 5, slowDisk); during > usual*3/2 {
+		t.Error("four other disks did not hide one replica's writes")
+	}
+	knownbug.Expect(t, "Cleanup can more than double p99.", `to \d\d\.\d+ms`, func() error {
+		const littleToSpare = 8 << 20
+		if usual, during := checkpointSlowdown(t, 3, littleToSpare); during > 2*usual {
 			return fmt.Errorf("p99 went from %v to %v", usual, during)
 		}
 		return nil

@@ -282,17 +282,14 @@ func TestALongTransferFoldsWhatItHasFetched(t *testing.T) {
 	crowdedStory(t, 3, func(s *story, c *crowd) {
 		c.stopped = true
 		s.runFor(10 * ms)
-		(&crowd{world: s.world}).churnFor(4*ms, 5*time.Second)
+		writers := &crowd{world: s.world}
+		writers.churn(4 * ms)
 		s.thin = &thinWay{id: 2, bytesPerSecond: 128 << 10}
 		s.do("lag 2 <> * 16ms", "start 2", "wait 5s")
-		s.thin = nil
+		s.waitFor(func() bool { return s.reached["folded what it had fetched"] > 0 }) // that takes 4 to 6 s
+		s.thin, writers.stopped = nil, true
 		s.require("folded what it had fetched")
 	})
-}
-
-func (c *crowd) churnFor(gap, d time.Duration) {
-	c.churn(gap)
-	c.after(d, func() { c.stopped = true })
 }
 
 func TestDeltasWaitForAMergeRatherThanPassTheBound(t *testing.T) {

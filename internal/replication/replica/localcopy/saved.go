@@ -49,11 +49,20 @@ func (s *Saved) start() {
 		CheckpointBytes: s.shared.CheckpointBytes, LeastCheckpointBytes: min(b.DiskBytes/8, 512<<20),
 		BytesPerSecond: b.CleanupBytesPerSecond, ScrubPeriod: s.shared.ScrubPeriod,
 		OnlyCopy: func() bool { return s.shared.Lone() && s.shared.Standing == shared.Whole },
-		Go:       s.saveInBackground,
-		Saved:    s.noteSaved, Trace: s.shared.Trace, Log: s.shared.Log, Totals: &s.shared.Totals.Manager,
+		Seat:     s.seat, Go: s.saveInBackground,
+		Saved: s.noteSaved, Trace: s.shared.Trace, Log: s.shared.Log, Totals: &s.shared.Totals.Manager,
 	}, s.Store, s.executor, s.shared.Now)
 	s.noteSaved(s.Store.View())
 	s.noteSize(true)
+}
+
+// seat is none for a follower or a replay, which no command waits for.
+func (s *Saved) seat() checkpoint.Seat {
+	if s.shared.Standing != shared.Whole || !s.shared.Membership.Votes() {
+		return checkpoint.Seat{}
+	}
+	now := s.beacons.Time.Estimate(s.executor.Summary().Clock)
+	return checkpoint.Seat{Place: s.shared.Protocol.ID, Among: s.shared.Protocol.Replicas, Time: time.Duration(now)}
 }
 
 func (s *Saved) keysBytes() int64 { return s.executor.Summary().Footprint().SnapshotBytes }

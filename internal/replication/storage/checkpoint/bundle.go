@@ -220,17 +220,33 @@ func (r *Reader) unwrap(bundle []byte) (*segmentWriter, error) {
 	w := r.store.newWriter(readSpan(in, r.store.Chunks))
 	w.cut, w.incoming = readCut(in), true
 	in.Require(w.since < w.cut.ID)
-	for chunk := w.first; chunk < w.end; chunk++ {
-		if compressed := in.Bytes(); len(compressed) > 0 {
-			entries, err := Decompress(&r.decompressed, compressed)
-			in.Require(err == nil && r.wellFormed(entries))
-			w.addCompressed(chunk, compressed, len(entries))
-		}
+	var sections [][]byte
+	for range w.end - w.first {
+		sections = append(sections, in.Bytes())
 	}
 	if in.End() != nil {
 		return w, ErrBundle
 	}
-	return w, nil
+	// The replica has nothing else to do with its threads.
+	checked, err := r.foldRun(run{w.first, w.end}, nil, func(r *Reader, chunk int) folded { return r.checkSection(sections[chunk-w.first]) })
+	w.buffer = make([]byte, 0, len(bundle))
+	for i, f := range checked {
+		if err = cmp.Or(err, f.err); len(f.compressed) > 0 {
+			w.addCompressed(w.first+i, f.compressed, f.rawBytes)
+		}
+	}
+	return w, err
+}
+
+func (r *Reader) checkSection(compressed []byte) folded {
+	if len(compressed) == 0 {
+		return folded{}
+	}
+	entries, err := Decompress(&r.decompressed, compressed)
+	if err != nil || !r.wellFormed(entries) {
+		return folded{err: ErrBundle}
+	}
+	return folded{compressed: compressed, rawBytes: len(entries)}
 }
 
 // wellFormed checks what folding and loading assume: that each entry parses, and that no name

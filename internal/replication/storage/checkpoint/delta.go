@@ -8,8 +8,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 )
 
-// syncBytes is the least that is worth a sync of its own. See journal entry 15.
-const syncBytes = 64 << 10
+// requestBytes is the least that is worth a request of its own to the disk. See journal entry 15.
+const requestBytes = 64 << 10
 
 // delta turns the changes before a cut into a segment. It deals them out into bands, each
 // for a run of chunks. Then it makes two passes over each band: the first lists

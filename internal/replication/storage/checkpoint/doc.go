@@ -58,8 +58,8 @@
 // # Who does what
 //
 // A [Manager] runs on the replica's loop. It decides what is due, and hands the
-// [Store] to a worker for one short step at a time (manager.go). A step that is late uses several
-// threads (run.go). The Manager also goes slowly
+// [Store] to a worker for one short step at a time (manager.go). The replicas take turns at those
+// (turns.go), and a step that is late uses several threads (run.go). The Manager also goes slowly
 // round all chunks, compares the disk with memory, and rewrites from memory what
 // has rotted (scrub.go). The package starts no goroutine and reads no clock.
 package checkpoint

@@ -155,7 +155,8 @@ func (r *Reader) read(list layers, chunk int, since, until uint64, filter *entry
 		return nil, ErrGone
 	}
 	hiding := r.found[:len(r.found)-min(len(r.found), 1)]
-	r.fold.begin(filter, int(hiding.rawBytes(chunk)/typicalEntryBytes))
+	// Most names come in many deltas, and a chunk has about as many as the one before.
+	r.fold.begin(filter, min(int(hiding.rawBytes(chunk)/typicalEntryBytes), 2*r.fold.seen.count))
 	for i, s := range r.found {
 		entries, err := r.layer(s, chunk)
 		if err == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -30,6 +31,8 @@ type Config struct {
 	// ScrubPeriod is how long the scrub takes to go round.
 	ScrubPeriod time.Duration
 
+	// Seat, unless it is nil, has the replica take turns with others.
+	Seat func() Seat
 	// OnlyCopy, unless it is nil, reports that nobody else has the state, so that memory must not be given up.
 	OnlyCopy func() bool
 
@@ -74,6 +77,7 @@ type Manager struct {
 	store   *Store
 	machine Machine
 	now     time.Duration
+	clock   ownClock
 	log     LogState
 	// loggedAt is when the log last grew.
 	loggedAt time.Duration
@@ -121,11 +125,11 @@ const rereadEvery, rereadFor = time.Second, 30 * time.Second
 
 // pace is where things stood when a delta or a merge began. Its schedule is measured from there.
 type pace struct {
-	at          time.Duration
+	at          ownClock
 	log         uint64
 	inflowBytes int64
 	deltas      int
-	// Its last step began at this time, with so many bytes done.
+	// Its last step began at this time by the replica's own clock, with so many bytes done.
 	steppedAt        time.Duration
 	steppedFromBytes int64
 }
@@ -153,7 +157,7 @@ func (k *Manager) inflowBytes() int64 {
 // NewManager returns a Manager for a machine that is in the state of the store's head.
 func NewManager(config Config, store *Store, machine Machine, now time.Duration) *Manager {
 	v := store.View()
-	k := &Manager{Config: config, store: store, machine: machine, now: now, reader: store.NewReader(), listed: make(places, store.Chunks)}
+	k := &Manager{Config: config, store: store, machine: machine, now: now, clock: ownClock{now: now, real: now}, reader: store.NewReader(), listed: make(places, store.Chunks)}
 	k.lastCut, k.cutAtLog, k.mergeFromLog, k.inflow.log = v.Head.ID, v.LogStart, v.LogStart, v.LogStart
 	// Loading has just read everything.
 	k.scrub = scrub{dueAt: now + k.ScrubPeriod/16, endedAt: now}
@@ -247,7 +251,7 @@ func (k *Manager) MayCut() bool { return len(k.waiting) < 4 }
 // before it is then no longer needed.
 func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd uint64) {
 	cut := Cut{ID: id, Cover: cover, Checkpoint: checkpoint}
-	d := &waitingDelta{delta: delta{cut: cut, logStart: logStart}, pace: pace{at: k.now, log: logEnd}}
+	d := &waitingDelta{delta: delta{cut: cut, logStart: logStart}, pace: pace{at: k.clock, log: logEnd}}
 	k.waiting = append(k.waiting, d)
 	k.machine.Do(func(m *quota.Machine) {
 		d.cut.Moment, d.cut.Size, d.changes = m.Moment(), m.SavedBytes(), m.TakeChanges()
@@ -298,6 +302,7 @@ func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
 		k.loggedAt = now
 	}
 	k.now, k.log = now, log
+	k.clock.advance(now, k.seat())
 	k.Totals.PeakChangesBytes = max(k.Totals.PeakChangesBytes, k.machine.ChangedBytes()+k.waitingBytes)
 	k.advanceScrub()
 	if k.busy || k.trouble != nil {
@@ -318,6 +323,14 @@ func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
 	k.advanceMerge(blocked)
 }
 
+// seat is none unless there is work, and commands that could wait for it.
+func (k *Manager) seat() Seat {
+	if k.Seat == nil || !k.Saving() && !k.merging() || k.now-k.loggedAt >= timeouts.IdleLog {
+		return Seat{}
+	}
+	return k.Seat()
+}
+
 // fits reports whether a delta may be written now: the disk has room for it, or waiting for a
 // merge would not help.
 func (k *Manager) fits(d *waitingDelta) bool {
@@ -329,30 +342,34 @@ func (k *Manager) fits(d *waitingDelta) bool {
 	return d.writer != nil || k.store.mayAdd(u, bytes) && !k.store.tooMuchToFold(u.fullestChunkBytes/2)
 }
 
-// stepBytes returns how many bytes of a delta or a merge to do now, or zero if it is ahead of
-// its schedule. share is the part of it that should be done by now.
+// stepBytes returns how many bytes of a delta or a merge to do now, or zero if it should rest. share is
+// the part of it that the traffic has made due, and lag the part by which it may be behind. It uses half
+// of that at most to wait for this replica's turn. Beyond what is due it works only in that turn.
 //
 // Steps are short and evenly spread, so that commands never wait long for a core or for the
 // disk. They grow only when the work is behind. Work that somebody awaits is not behind: its
 // steps stay short, and only follow each other more closely.
-func (k *Manager) stepBytes(p *pace, share float64, doneBytes, totalBytes int64) int64 {
-	due := max(int64(share*float64(totalBytes)), k.leastBytesSince(p.at))
-	if share < 1 && due < doneBytes && !k.mayHurry(p, doneBytes) {
+func (k *Manager) stepBytes(p *pace, share, lag float64, doneBytes, totalBytes int64) int64 {
+	owedBytes := func(share float64) int64 { return int64(share*float64(totalBytes)) - doneBytes }
+	overdue, wanted := owedBytes(share-lag/2), k.leastBytesIn(k.clock.now-p.at.now)-doneBytes
+	due := share >= 1 || overdue >= 0 || owedBytes(share*k.clock.paceSince(p.at)) >= 0
+	if !due && !(k.clock.running && (wanted >= 0 || k.mayHurry(p, doneBytes))) {
 		return 0
 	}
-	p.steppedAt, p.steppedFromBytes = k.now, doneBytes
-	return min(max(due-doneBytes, min(k.stride.bytesAt(k.now), k.ChangesBytes/16)), mostStepBytes, k.ChangesBytes/4)
+	p.steppedAt, p.steppedFromBytes = k.clock.now, doneBytes
+	usual := min(k.stride.bytesAt(k.now), max(wanted, k.ChangesBytes/16))
+	return min(max(overdue, usual), mostStepBytes, k.ChangesBytes/4)
 }
 
-func (k *Manager) leastBytesSince(at time.Duration) int64 {
-	return int64((k.now - at).Seconds() * float64(k.BytesPerSecond))
+func (k *Manager) leastBytesIn(d time.Duration) int64 {
+	return int64(d.Seconds() * float64(k.BytesPerSecond))
 }
 
 // mayHurry lets awaited work run ahead of its schedule. While commands change the state, it goes
 // no faster than a full store's merges do anyway, and so costs those commands no more.
 func (k *Manager) mayHurry(p *pace, doneBytes int64) bool {
 	const timesTheLeastPace, lull = 4, 200 * time.Millisecond
-	rested := doneBytes-p.steppedFromBytes <= timesTheLeastPace*k.leastBytesSince(p.steppedAt)
+	rested := doneBytes-p.steppedFromBytes <= timesTheLeastPace*k.leastBytesIn(k.clock.now-p.steppedAt)
 	return k.isAwaited() && (rested || k.machine.ChangedBytes() == 0 || k.now-k.loggedAt >= lull)
 }
 
@@ -365,11 +382,14 @@ const allDue = 2
 // early enough to allow for that. A merge's lag counts twice: it frees room later, and the next has more to do.
 const deltaLag, mergeLag = 0.2, 0.1
 
-// late reports work that has not reached a share, because the cores are busy. Work that
-// somebody awaits must also keep the least pace, since nothing else would ever hurry it.
-func (k *Manager) late(p pace, share float64, doneBytes, totalBytes int64) bool {
-	return share > float64(doneBytes)/float64(max(totalBytes, 1)) ||
-		k.isAwaited() && k.leastBytesSince(p.at)-doneBytes > mostStepBytes
+// isLate reports work that has not reached a share, because the cores are busy.
+func isLate(share float64, doneBytes, totalBytes int64) bool {
+	return share > float64(doneBytes)/float64(max(totalBytes, 1))
+}
+
+// starves reports work that somebody awaits, and that is far from the least pace. Nothing else would ever hurry it.
+func (k *Manager) starves(p pace, doneBytes int64) bool {
+	return k.isAwaited() && k.leastBytesIn(k.now-p.at.real)-doneBytes > mostStepBytes
 }
 
 // advanceDelta aims to be done when the next cut is three quarters due. It gives way to a merge
@@ -380,13 +400,13 @@ func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 	if hurry || d.hurried || len(k.waiting) > 1 || k.Full() {
 		share = allDue
 	}
-	bytes := k.stepBytes(&d.pace, share, d.doneBytes(), d.totalBytes())
-	late := k.late(d.pace, share-deltaLag, d.doneBytes(), d.totalBytes())
+	bytes := k.stepBytes(&d.pace, share, deltaLag, d.doneBytes(), d.totalBytes())
+	late := isLate(share-deltaLag, d.doneBytes(), d.totalBytes())
 	if bytes == 0 || !late && k.mergeIsLate() {
 		return false
 	}
 	d.late = late
-	k.work(late, func() error { return d.step(k.reader, k.listed, bytes) }, func(err error) {
+	k.work(late || k.starves(d.pace, d.doneBytes()), func() error { return d.step(k.reader, k.listed, bytes) }, func(err error) {
 		if errors.Is(err, ErrMemoryDiffers) {
 			k.trouble = err
 		}
@@ -432,7 +452,7 @@ func (k *Manager) beginMerge(blocked bool) {
 	case cut == nil:
 		return
 	}
-	k.merge, k.mergePace = newMerge(v, *cut), pace{at: k.now, log: k.log.End, inflowBytes: k.inflowBytes(), deltas: v.deltas}
+	k.merge, k.mergePace = newMerge(v, *cut), pace{at: k.clock, log: k.log.End, inflowBytes: k.inflowBytes(), deltas: v.deltas}
 }
 
 // mergeShare is how much of the merge is due. All is, when the next checkpoint is three quarters
@@ -448,7 +468,7 @@ func (k *Manager) mergeShare() float64 {
 
 func (k *Manager) mergeIsLate() bool {
 	m := k.merge
-	return m != nil && k.late(k.mergePace, k.mergeShare()-mergeLag, m.doneBytes, m.totalBytes)
+	return m != nil && isLate(k.mergeShare()-mergeLag, m.doneBytes, m.totalBytes)
 }
 
 func (k *Manager) advanceMerge(blocked bool) {
@@ -464,15 +484,15 @@ func (k *Manager) advanceMerge(blocked bool) {
 	if blocked {
 		share = allDue
 	}
-	bytes := k.stepBytes(&k.mergePace, share, m.doneBytes, m.totalBytes)
+	bytes := k.stepBytes(&k.mergePace, share, mergeLag, m.doneBytes, m.totalBytes)
 	if bytes == 0 {
 		return
 	}
 	m.passesRot, m.rot = m.spoiled || blocked, nil
 	persists := blocked && k.OnlyCopy != nil && k.OnlyCopy()
 	var unread *Damage
-	m.late = k.late(p, share-mergeLag, m.doneBytes, m.totalBytes)
-	k.work(m.late, func() error {
+	m.late = isLate(share-mergeLag, m.doneBytes, m.totalBytes)
+	k.work(m.late || k.starves(p, m.doneBytes), func() error {
 		err := m.step(k.reader, bytes)
 		if persists && errors.As(err, &unread) {
 			return nil

@@ -201,7 +201,18 @@ func (f *syncCounter) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-func (f *syncCounter) Sync() error {
+func (f *syncCounter) WriteBack() error {
 	f.mostBytes, f.unsyncedBytes = max(f.mostBytes, f.unsyncedBytes), 0
-	return f.File.Sync()
+	return f.File.WriteBack()
+}
+
+// The shared time stands still here, in another replica's turn.
+func TestWorkGoesOnThoughItsTurnNeverComes(t *testing.T) {
+	t.Parallel()
+	n := newLargeNode(t)
+	n.manager.Seat = func() Seat { return Seat{Place: 1, Among: 5} }
+	pressure, _ := n.traffic(100, func() {})
+	if n.verify(); pressure >= alonePressure || len(n.reached) > 0 || n.manager.Saving() {
+		t.Errorf("deltas took %.2f of their room: %v", pressure, n.reached)
+	}
 }

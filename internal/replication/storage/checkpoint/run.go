@@ -56,7 +56,7 @@ func (r *Reader) foldRun(chunks run, w *segmentWriter, fold func(r *Reader, chun
 		case part < threads:
 			return foldPart(part)
 		case w != nil:
-			return w.flush(syncBytes)
+			return w.flush(requestBytes)
 		}
 		return nil
 	})

@@ -225,6 +225,9 @@ func (r *Reader) checkSegments(first, end int) (repairs int, err error) {
 			if err := s.write(each.extents, each.encodeIndex(), each.offset(each.end)); err != nil {
 				return repairs, err
 			}
+			if err := s.file.Sync(); err != nil {
+				return repairs, err
+			}
 			repairs++
 		}
 	}

@@ -295,7 +295,7 @@ type segmentWriter struct {
 	// buffer holds the bytes that follow written.
 	buffer  []byte
 	written int64
-	// pieceBytes, unless it is zero, is the most that is written for one sync.
+	// pieceBytes, unless it is zero, is the most that the disk is given at once.
 	pieceBytes int
 }
 
@@ -330,7 +330,7 @@ func (w *segmentWriter) addRotten(chunk int) {
 	w.end = chunk + 1
 }
 
-// flush makes the buffer durable once it has the given size.
+// flush sends the buffer to the disk once it has the given size.
 func (w *segmentWriter) flush(atBytes int) error {
 	if len(w.buffer) < max(atBytes, 1) {
 		return nil
@@ -357,7 +357,9 @@ func (w *segmentWriter) flush(atBytes int) error {
 func (w *segmentWriter) finish() (*segment, error) {
 	index := w.encodeIndex()
 	w.indexBytes, w.indexSum, w.buffer = int64(len(index)), xxh3.Hash(index), append(w.buffer, index...)
-	err := w.flush(0)
+	if err := w.flush(0); err != nil {
+		return nil, err
+	}
 	finished := w.segment
-	return &finished, err
+	return &finished, w.store.file.Sync()
 }

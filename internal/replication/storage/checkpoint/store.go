@@ -301,7 +301,7 @@ func (s *Store) takeBlock() (extent, error) {
 	return s.free.take(s.blockBytes()), nil
 }
 
-// write makes bytes of a segment durable.
+// write sends bytes of a segment to the disk. They are durable only once the file is synced.
 func (s *Store) write(to extents, p []byte, offset int64) error {
 	if !s.saved { // so that a lost catalog cannot pass for a store that never began
 		if err := s.commit(func(*View) {}); err != nil {
@@ -316,5 +316,5 @@ func (s *Store) write(to extents, p []byte, offset int64) error {
 		return nil
 	})
 	s.writtenBytes.Add(int64(len(p)))
-	return s.file.Sync()
+	return s.file.WriteBack()
 }

@@ -79,8 +79,8 @@ func (s *stride) set(bytes int64) {
 	s.shortenedBytes = usualStepBytes - min(max(bytes, leastStepBytes), usualStepBytes)
 }
 
-// suit makes the writer's syncs fit a step of so many bytes. On a disk that is too slow the work falls behind, and so they grow.
+// suit makes the writer's pieces fit a step of so many bytes. On a disk that is too slow the work falls behind, and so they grow.
 func (w *segmentWriter) suit(stepBytes int64) { w.pieceBytes = int(max(stepBytes/2, leastStepBytes)) }
 
-// flushPieces makes the buffer durable, if it is worth a sync of its own. See journal entry 15.
-func (w *segmentWriter) flushPieces() error { return w.flush(min(w.pieceBytes/2, syncBytes)) }
+// flushPieces sends the buffer to the disk, if it is worth a request of its own. See journal entry 15.
+func (w *segmentWriter) flushPieces() error { return w.flush(min(w.pieceBytes/2, requestBytes)) }

@@ -35,6 +35,9 @@ type File interface {
 	// may stay readable, even by the next process, and yet never reach the disk.
 	// A later Sync then succeeds. Only writing the bytes again makes them durable.
 	Sync() error
+	// WriteBack sends what has been written to the disk and waits for that, so that a later Sync has little to do.
+	// It makes nothing durable, and so spares the file system's journal and the drive's cache. It can fail as Sync does.
+	WriteBack() error
 	// Reload syncs, and has later reads come from the disk, without what a failed Sync has left readable.
 	Reload() error
 	Size() (int64, error)

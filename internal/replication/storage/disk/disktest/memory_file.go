@@ -131,7 +131,12 @@ func (f *memoryFile) Truncate(size int64) error {
 	return f.mutate(func() { f.node.truncate(int(size)) })
 }
 
-func (f *memoryFile) Sync() error {
+func (f *memoryFile) Sync() error { return f.flush(f.node.sync) }
+
+func (f *memoryFile) WriteBack() error { return f.flush(func() {}) }
+
+// flush may lose what has been written, if it fails.
+func (f *memoryFile) flush(succeed func()) error {
 	f.folder.mu.Lock()
 	defer f.folder.mu.Unlock()
 	if err := f.usable(); err != nil {
@@ -143,7 +148,7 @@ func (f *memoryFile) Sync() error {
 		}
 		return err
 	}
-	f.node.sync()
+	succeed()
 	return nil
 }
 
