@@ -164,10 +164,13 @@ func (s *Filter) unchanged(value []byte) bool { return s.lasts(record.Kind(value
 
 const timeBytes = 8
 
-// losesOnlyItsTime is the same short cut for a value that has just been written. A marked time is later than any clock.
+// losesOnlyItsTime is the same short cut for a value that has just been written.
 func (s *Filter) losesOnlyItsTime(value []byte) bool {
-	return value[0]&record.TagTime != 0 && len(value) > 1+timeBytes && record.Le.Uint64(value[1:]) <= uint64(s.at.Clock) &&
-		s.lasts(record.Kind(value[0]&^record.TagTime), value[1+timeBytes:])
+	if value[0]&record.TagTime == 0 || len(value) <= 1+timeBytes {
+		return false
+	}
+	word := record.Le.Uint64(value[1:])
+	return word&timeMarked == 0 && command.Time(word) <= s.at.Clock && s.lasts(record.Kind(value[0]&^record.TagTime), value[1+timeBytes:])
 }
 
 // lasts takes a tag that may be no more than a kind, and what follows the time.

@@ -25,7 +25,7 @@ func TestTheFiltersShortCutsChangeNothing(t *testing.T) {
 		{Kind: record.KindOnce, Deadline: ends, Fingerprint: 8, Reply: command.AppendInt(nil, 1)},
 	} {
 		e.Key, e.Time = []byte("k"), written
-		for _, clock := range []command.Time{written - 1, written, written + 1, ends - 1, ends, ends + record.IdGrace} {
+		for _, clock := range []command.Time{-1, written - 1, written, written + 1, ends - 1, ends, ends + record.IdGrace} {
 			var want []byte
 			if brought := e; brought.bringTo(Moment{Clock: clock}) {
 				want = brought.Append(nil)
