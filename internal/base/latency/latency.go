@@ -18,14 +18,17 @@ type Histogram struct {
 }
 
 // Observe counts one wait.
-func (h *Histogram) Observe(wait time.Duration) {
+func (h *Histogram) Observe(wait time.Duration) { h.ObserveMany(wait, 1) }
+
+// ObserveMany counts several of one length.
+func (h *Histogram) ObserveMany(wait time.Duration, count int) {
 	wait = max(wait, 0)
 	bucket := 0
 	for bucket < len(BoundsMicros) && wait > bound(bucket) {
 		bucket++
 	}
-	h.Counts[bucket]++
-	h.SumMicros += uint64(wait.Microseconds())
+	h.Counts[bucket] += uint64(count)
+	h.SumMicros += uint64(count) * uint64(wait.Microseconds())
 }
 
 func bound(bucket int) time.Duration { return time.Duration(BoundsMicros[bucket]) * time.Microsecond }

@@ -48,8 +48,9 @@ type conn struct {
 	submit func(submit.Pack)
 	broken bool
 	// direct is nil for a connection through an edge.
-	direct   *machine
-	chaining chaining
+	direct *machine
+	// straight means that it leaves all its order to its edge, even that of calls. Others send through their gates.
+	straight bool
 }
 
 // dial connects straight to a machine's process. It returns nil if there is none.
@@ -75,14 +76,16 @@ func (c *conn) send(args []string, cmd command.Command) *request {
 	tag := uint64(len(w.requests))
 	w.requests = append(w.requests, r)
 	w.tracef("request %d on connection %d: %v", tag, c.number, args)
-	c.chaining.backlog = append(c.chaining.backlog, tag)
-	r.asked = cmd
+	if r.asked = cmd; c.straight {
+		c.gate.Pass(tag, cmd)
+	} else {
+		c.gate.Admit(tag, cmd)
+	}
 	c.release()
 	return r
 }
 
 func (c *conn) release() {
-	c.admitBacklog()
 	for t := c.gate.Release(); t != nil; t = c.gate.Release() {
 		tag := t.Tags()[0]
 		leader := c.w.requests[tag]
@@ -114,13 +117,12 @@ func (c *conn) hear(replies submit.Pack) {
 			w.failf("request %d was answered twice: %v and %v", tag, first.reply, command.Reply(reply))
 			return
 		}
-		if c.breaksChain(tag, reply) || c.learn(tag, reply) {
+		if c.learn(tag, reply) {
 			continue
 		}
 		for tag, reply := range first.ticket.Replies(reply) {
 			r := w.requests[tag]
 			r.reply, r.answeredAt = bytes.Clone(reply), w.now
-			c.chaining.admitted--
 			w.tracef("reply %d: %v", tag, r.reply)
 		}
 		if first.reply.Code() == command.CodeSessionExpired {

@@ -129,14 +129,12 @@ func (e *edge) travel(l *edgeLink, arrive func()) {
 
 func (e *edge) dial() *conn {
 	e.w.scheduled++
-	c := &conn{w: e.w, number: e.w.scheduled}
-	c.chaining = e.newChaining(c.number)
-	source, terms := &session.Source{Owner: c.hear}, submit.Terms{}
+	c := &conn{w: e.w, number: e.w.scheduled, straight: e.w.scheduled%4 != 0}
+	source, terms := &session.Source{Owner: c.hear}, submit.Terms{Ordered: true}
 	if e.w.scripted { // so users come to have sessions of their own amid the faults
 		terms.User = fmt.Sprint("user", c.number%3)
 	}
 	c.submit = func(commands submit.Pack) {
-		terms.Chain = c.chaining.ID()
 		e.cluster.Submit(e.w.now, source, commands, terms)
 		e.wake(0)
 	}

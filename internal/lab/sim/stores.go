@@ -77,7 +77,7 @@ func (s *storeEdge) source(hear func(submit.Pack)) *route.Source {
 
 func (s *storeEdge) dial() *conn {
 	s.w.scheduled++
-	c := &conn{w: s.w, number: s.w.scheduled, chaining: s.ways[0].newChaining(s.w.scheduled)}
+	c := &conn{w: s.w, number: s.w.scheduled, straight: s.w.scheduled%4 != 0}
 	c.gate.Store = func() *slot.Store {
 		if m := s.router.View().Map; m != nil {
 			return &m.Store
@@ -86,7 +86,7 @@ func (s *storeEdge) dial() *conn {
 	}
 	source := s.source(c.hear)
 	c.submit = func(commands submit.Pack) {
-		s.router.Submit(s.w.now, source, commands, submit.Terms{Chain: c.chaining.ID()})
+		s.router.Submit(s.w.now, source, commands, submit.Terms{Ordered: true})
 		s.wake(0)
 	}
 	return c

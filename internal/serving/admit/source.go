@@ -13,8 +13,6 @@ import (
 type Source struct {
 	// Owner is for the caller, to find its way back from a Command or a reply.
 	Owner any
-	// Chain is for the queue's owner, if that takes a submit.Terms.Chain.
-	Chain any
 
 	// commands[taken:] are waiting, and arrivals[first:] say when they came.
 	commands     submit.Pack

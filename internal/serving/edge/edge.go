@@ -86,7 +86,6 @@ type Edge struct {
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason
 	format      atomic.Uint32
-	chains      atomic.Bool
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
 	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
 	// socket since before that, and be refused, so the edge does not yet say that it is ready.
@@ -103,6 +102,7 @@ type Edge struct {
 var (
 	_ submit.Backend = (*Edge)(nil)
 	_ submit.Browser = (*Edge)(nil)
+	_ submit.Orderer = (*Edge)(nil)
 )
 
 // New starts connecting to the replicas, and keeps at it until Close. Commands
@@ -163,8 +163,8 @@ func (e *Edge) now() time.Duration { return time.Since(e.start) }
 // OrdersWrites is false: a hedged command may overtake an earlier one.
 func (e *Edge) OrdersWrites() bool { return false }
 
-// Chains implements submit.Chainer.
-func (e *Edge) Chains() bool { return e.chains.Load() }
+// KeepsOrder makes it a submit.Orderer.
+func (e *Edge) KeepsOrder() {}
 
 // Ready reports whether some replica can serve, and the edge is not draining.
 func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() }

@@ -1,11 +1,11 @@
 // Package route makes the groups of a store look like one cluster. It is what an edge or a Go client
 // decides about them, with no I/O, clock or goroutine: commands, the groups' words and the time go in.
 //
-//	order.Gate ─▶ Router ─▶ a session.Client for each group ─▶ its replicas
+//	sources ─▶ Router ─▶ a session.Client for each group ─▶ its replicas
 //
 // The Router learns the map from the groups (words.go, map.go), sends each command to its slot's owner (here), or
 // to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
-// It follows a split (split.go), and keeps the groups' plans alike (plans.go, repair.go). With one cluster it only passes commands on.
+// It follows a split (split.go) without a change of order (crossing.go), and keeps the groups' plans alike (plans.go, repair.go). With one cluster it only passes commands on.
 package route
 
 import (
@@ -37,6 +37,9 @@ type Router struct {
 	// touched lists the groups that have a part of the pack in hand.
 	touched  []*Group
 	refusals submit.Pack
+
+	// crossers are the sources that wait to follow their keys to another group.
+	crossers []*Source
 
 	// sequels are those of the errands that have been answered.
 	sequels []sequel
@@ -78,9 +81,7 @@ type Source struct {
 	hurriedUntil     time.Duration
 	closed, isErrand bool
 	held             heldBack
-	// chainView is the view in which its latest chain began.
-	chain     uint32
-	chainView *View
+	crossing         crossing
 }
 
 // queue returns nil for a group that the source has not used.
@@ -107,18 +108,27 @@ func (s *Source) Overloaded(view *View, within time.Duration) bool {
 
 // Submit copies valid commands. Each gets exactly one reply under its tag, perhaps before Submit returns.
 func (r *Router) Submit(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
-	if r.view.Stage == Learning && !r.view.passesOn() {
+	switch {
+	case r.view.Stage == Learning && !r.view.passesOn():
 		r.early = append(r.early, submission{s, slices.Clone(commands), terms, now})
-		return
-	}
-	if terms.Chain != s.chain {
-		s.chain, s.chainView = terms.Chain, r.view
-	}
-	if r.view.passesOn() {
+	case r.view.passesOn() && s.crossing.waits():
+		r.awaitCrossing(now, s, commands, terms)
+	case r.view.passesOn():
+		s.crossing.view = r.view
 		r.pass(now, r.groups[0], s, commands, terms)
-	} else if !r.holdBack(now, s, commands, terms) {
+	case !r.holdBack(now, s, commands, terms):
 		r.divide(now, s, commands, terms)
 	}
+}
+
+// Lend is Submit for commands that stay where they are until the next Flush. For a lone cluster it copies nothing.
+func (r *Router) Lend(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
+	if r.view.Stage != Whole || s.crossing.waits() {
+		r.Submit(now, s, commands, terms)
+		return
+	}
+	s.crossing.view, s.first.Owner = r.view, s
+	r.groups[0].Input().Lend(now, &s.first, commands, terms)
 }
 
 func (r *Router) pass(now time.Duration, g *Group, s *Source, commands submit.Pack, terms submit.Terms) {
@@ -139,6 +149,9 @@ func (r *Router) pass(now time.Duration, g *Group, s *Source, commands submit.Pa
 }
 
 func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
+	if terms.Ordered && r.awaitCrossing(now, s, commands, terms) {
+		return
+	}
 	if terms.Timeout > 0 || !terms.Patient && !terms.MayBeLoader {
 		s.hurriedUntil = now + timeouts.GroupProbe
 	}
@@ -187,9 +200,6 @@ func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) 
 	}
 	if owner < 0 {
 		return command.GroupDown
-	}
-	if s.chain != 0 && s.chainView != r.view && s.chainView.owner(m.Of(cmd)) != owner {
-		return command.ChainBroken // its predecessors may be on their way to another group
 	}
 	g := r.groups[owner]
 	if !g.serves() && !g.keeps(s) {
@@ -245,6 +255,7 @@ func (r *Router) Flush(now time.Duration, perform func(group int, out *session.E
 		}
 	}
 	r.runSequels(now)
+	r.cross(now)
 	for _, g := range r.groups {
 		if next, hold = min(next, g.next), min(hold, g.hold); g.changed {
 			next = now
@@ -288,7 +299,7 @@ func blameGroup(replies submit.Pack) submit.Pack {
 
 // Idle reports whether every command submitted has been answered. A group that is gone owes only a probe.
 func (r *Router) Idle() bool {
-	return len(r.early)+len(r.sequels) == 0 && !slices.ContainsFunc(r.groups, func(g *Group) bool { return g.condition != gone && !g.client.Idle() })
+	return len(r.early)+len(r.sequels)+len(r.crossers) == 0 && !slices.ContainsFunc(r.groups, func(g *Group) bool { return g.condition != gone && !g.client.Idle() })
 }
 
 // Abandon answers every command at the next Flush, for a caller that is about to stop.

@@ -65,14 +65,20 @@ func TestACommandGoesToTheChildOnlyOnceTheParentHasRefusedIt(t *testing.T) {
 	s.expect(early, "2")
 }
 
-func TestAChainDoesNotOvertakeItselfByWayOfTheChild(t *testing.T) {
+func TestAConnectionDoesNotOvertakeItselfByWayOfTheChild(t *testing.T) {
 	s := newSplitting(t)
 	s.plan()
-	s.hold()
-	s.terms.Chain = 1
-	s.expect(s.incr(2), "")
+	release := s.hold()
+	s.terms.Ordered = true
+	first, second := s.incr(2), s.incr(2)
+	s.expect(first, "")
 	s.pass(slot.VerbCede)
-	s.connect(1).expect(s.incr(2), command.ChainBroken.String())
+	third := s.connect(1).incr(2)
+	s.expect(third, "")
+	release()
+	s.expect(first, "1")
+	s.expect(second, "2")
+	s.expect(third, "3")
 }
 
 func TestAnIDIsForgottenInAChildThatWasFoundedMeanwhile(t *testing.T) {

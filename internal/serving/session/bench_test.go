@@ -36,27 +36,36 @@ func mixedPacks(packs, commands int) (all []submit.Pack) {
 	return all
 }
 
-// BenchmarkBusyEdge has sixteen connections send 400,000 commands a second, which are answered 10 ms later.
+// BenchmarkBusyEdge has connections send 400,000 commands a second, which are answered 5 ms later.
 func BenchmarkBusyEdge(b *testing.B) {
-	const perRound, roundsInFlight, round = 128, 32, 320 * time.Microsecond
-	for name, chain := range map[string]uint32{"unordered": 0, "chained": 1} {
-		b.Run(name, func(b *testing.B) {
-			c, packs := New(Config{Replicas: 5}), mixedPacks(64, perRound)
+	const perRound, roundsInFlight, round = 128, 16, 320 * time.Microsecond
+	for _, load := range []struct {
+		name               string
+		sources, perSource int
+		ordered            bool
+	}{{"unordered", 16, perRound, false}, {"ordered", 16, perRound, true}, {"short runs", 16, 4, true}, {"lone", 40_000, 1, true}} {
+		b.Run(load.name, func(b *testing.B) {
+			c, packs := New(Config{Replicas: 5}), mixedPacks(8192/load.perSource, load.perSource)
 			for i := range 5 {
-				c.LinkUp(0, i, Pong{Clock: epoch, Ready: true, Format: format.Eight})
+				c.LinkUp(0, i, Pong{Clock: epoch, Ready: true, Format: format.Nine})
 			}
-			var sources [16]Source
+			sources, random := make([]*Source, load.sources), rand.New(rand.NewPCG(3, 4))
+			for i := range sources {
+				sources[i] = new(Source)
+			}
+			random.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 			var replies [roundsInFlight][5]submit.Pack
-			var pack submit.Pack
 			b.ReportAllocs()
-			for i, now := 0, time.Duration(0); b.Loop(); i, now = i+1, now+round {
+			for i, sent, now := 0, 0, time.Duration(0); b.Loop(); i, now = i+1, now+round {
 				due := &replies[i%roundsInFlight]
 				for replica := range due {
 					c.Receive(now, replica, due[replica])
 					due[replica] = due[replica][:0]
 				}
-				pack = append(pack[:0], packs[i%len(packs)]...)
-				c.Submit(now, &sources[i%len(sources)], pack, submit.Terms{Chain: chain})
+				for range perRound / load.perSource {
+					c.Lend(now, sources[sent%len(sources)], packs[sent%len(packs)], submit.Terms{Ordered: load.ordered})
+					sent++
+				}
 				out := c.Flush(now)
 				for _, send := range out.Sends {
 					for tag, _, rest, more := send.Commands.Next(); more; tag, _, rest, more = rest.Next() {
@@ -65,11 +74,11 @@ func BenchmarkBusyEdge(b *testing.B) {
 				}
 				for _, pinged := range [][]int{out.Questions, out.Pings} {
 					for _, replica := range pinged {
-						c.Pong(now, replica, Pong{Clock: epoch.Add(now), Ready: true, Format: format.Eight})
+						c.Pong(now, replica, Pong{Clock: epoch.Add(now), Ready: true, Format: format.Nine})
 					}
 				}
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(max(c.verdicts, 1)), "ns/command")
+			b.ReportMetric(float64(b.Elapsed())/float64(max(c.Verdicts(), 1)), "ns/command")
 		})
 	}
 }

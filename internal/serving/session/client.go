@@ -1,46 +1,10 @@
-// Package session gets commands to the cluster and their answers back, at
-// most once each, whichever replicas fail. It is all the logic of an edge and
-// of the Go client, with no I/O, clock or goroutine: commands, replies, link
-// events and the time go in, and [Client.Flush] returns what to send.
-//
-// A command passes through these stages, one to a file:
-//
-//   - queue.go: it waits in an [admit.Queue], which refuses it, before it costs
-//     a replica anything, if it cannot be answered in time.
-//   - send.go: when credit and the pace allow, it leaves in a pack. Each pack
-//     goes to one replica, the healthy ones in turn, and by distance.go the near
-//     ones if there are any. A script goes to its key's replica instead (home.go).
-//   - session.go: on its way out a write is given a number in a client session.
-//     The state machine runs each number once, so copies are harmless.
-//   - chain.go: if its source wants order, it names the commands that must run before it.
-//   - dates.go: a try with an id or a hold is dated too, by the cluster's time when it came.
-//   - guests.go: on an edge, a user who needs more than a little has sessions, and a part of the links, of its own.
-//   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
-//     goes to one of those, under a budget.
-//   - probation.go: such a replica gets only spare copies until it is prompt again.
-//   - reply.go, retry.go: the first outcome wins. A refusal is passed up only
-//     if no copy can have run or still run. Otherwise the client keeps trying
-//     until its deadline, and then says UNKNOWN.
-//   - withdraw.go: if the refusal would only be repeated, the client has the replicas settle whether a copy ran.
-//   - moved.go: a command whose slot has gone to another group is handed back.
-//   - cluster.go, copies.go: only the cluster that most of the addresses lead to is used at all.
-//   - ready.go: if writes do nothing but fail, the client says that it is not ready.
-//
-// Outside a chain the client does not order commands, not even those of one source: a copy may
-// overtake anything. A caller that needs two commands in order waits for the
-// first one's answer. After that no copy of it can run again.
-//
-// A link may lose, delay and reorder packs, and repeat replies. It must not
-// deliver a pack of commands twice: one delivery might be refused while the
-// other runs.
 package session
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
@@ -48,115 +12,32 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// Config tunes a client. Only Replicas and Seed are required.
-type Config struct {
-	Replicas int
-	// Addresses, if given, let clients agree on which replica is which, in whatever order they list them.
-	Addresses []string
-	// Seed drives jitter and the ids of client sessions. No two clients of a
-	// cluster may share one, or they would be given each other's replies.
-	Seed [32]byte
-
-	// Timeout is how long a command may wait for a replica that will take it,
-	// unless it was submitted with its own. The default is 1 s.
-	Timeout time.Duration
-	// Deadline is how long after it was first sent a command is given up as
-	// UNKNOWN. The default is 5 s, and the most 20 s.
-	Deadline time.Duration
-	// MinHedgeDelay is the least time a replica is given to answer before its
-	// commands go to another.
-	MinHedgeDelay time.Duration
-	// Pace is the least mean time between packs when busy. A long round trip
-	// stretches it.
-	Pace time.Duration
-	// MaxBytes bounds the memory of unanswered commands. The default is 32 MiB.
-	MaxBytes int
-	// SessionLife is how long an idle client session is still used. The default
-	// is half the state machine's horizon; tests of expired sessions set it beyond.
-	SessionLife time.Duration
-	// Cluster, if not zero, is the name of the only cluster to use, however few addresses lead to it.
-	Cluster uint64
-	// HasUsers says that commands come from users who must not be able to hurt each other.
-	HasUsers bool
-}
-
-// DefaultPace is used if Config.Pace is zero.
-const DefaultPace = 250 * time.Microsecond
-
-func (c Config) withDefaults() Config {
-	c.Timeout = positiveOr(c.Timeout, timeouts.DefaultDeadline)
-	c.Deadline = min(positiveOr(c.Deadline, timeouts.DefaultOutcome), timeouts.LongestOutcome)
-	c.MinHedgeDelay = min(max(positiveOr(c.MinHedgeDelay, timeouts.DefaultHedge), timeouts.LeastHedge), timeouts.LongestOutcome)
-	c.Pace = positiveOr(c.Pace, DefaultPace)
-	c.MaxBytes = positiveOr(c.MaxBytes, 32<<20)
-	c.SessionLife = positiveOr(c.SessionLife, defaultSessionLife)
-	return c
-}
-
-func positiveOr[T ~int | ~int64](value, fallback T) T {
-	if value > 0 {
-		return value
-	}
-	return fallback
-}
-
-// MaxReplicas is the most links that a client can have.
-const MaxReplicas = 64
+const (
+	never      time.Duration = math.MaxInt64
+	sweepEvery               = admit.SweepEvery
+)
 
 // Client is not safe for concurrent use. Every method takes now, the time
 // since any fixed moment on a clock that never goes back. Inputs take effect
 // at the next Flush.
 type Client struct {
-	leaving bool // see Leave
-
 	config Config
-	random *rand.Rand
+	queue  *admit.Queue
 
-	queue       *admit.Queue
-	flying      []ref // sent commands; some are answered already
-	heldBytes   int   // of those that are not
-	runnerBytes int   // of those among them that may wait in a runner
-	spare       *pending
-	longBytes   int // the capacity of all bodies beyond shortBody, spare or not
-	sweptAt     time.Duration
-	verdicts    uint64
-	givenBackAt time.Duration
+	links    links
+	cluster  cluster
+	clock    clock
+	accounts accounts
+	ledger   ledger
+	lines    lines
+	packer   packer
+	receiver receiver
+	strays   strays
+	retrier  retrier
+	settler  settler
+	hedger   hedger
 
-	// No command needs a look before reviewAt. flying is also tidied once it has reviewAtLength.
-	reviewAt       time.Duration
-	reviewAtLength int
-	// wayOpened means that a link has become ready since the last review. Commands that had nowhere to go need wait no longer.
-	wayOpened bool
-
-	pace      bucket
-	gathering gathering
-	budget    bucket
-	trip      roundTrip
-
-	links   []link
-	turn    int           // the link that wins a tie
-	readyAt time.Duration // when a link was last seen ready
-
-	// cluster is the one in use, and heardName means that some link has named one.
-	cluster   uint64
-	heardName bool
-	copies    []*storeCopy
-	// succeededAt is when another cluster last took the place of the first.
-	firstCluster uint64
-	succeededAt  time.Duration
-
-	failures failures
-	moves    moves
-
-	own         account
-	guests      guests
-	clockAtZero time.Time     // the cluster's time when now was 0
-	withheld    time.Duration // of the lead of the link that told it
-	clockSince  time.Duration // when that was first heard
-	readings    readings
-	skews       Skews
-	scratch     []byte
-	linking     linking
+	sweptAt, givenBackAt time.Duration
 
 	out   Effects
 	stats Stats
@@ -167,26 +48,26 @@ func New(config Config) *Client {
 	if config.Replicas < 1 || config.Replicas > MaxReplicas {
 		panic(fmt.Sprintf("session: %d replicas", config.Replicas))
 	}
-	config = config.withDefaults()
-	c := &Client{
-		config: config,
-		own:    account{owner: command.OwnerOf("")},
-		random: rand.New(rand.NewChaCha8(config.Seed)),
-		pace:   fullBucket(paceBurst, config.Pace),
-		budget: fullBucket(budgetMost, budgetRefillEvery),
-		trip:   roundTrip{mean: config.MinHedgeDelay / 5},
-		queue:  admit.New(admit.Config{Deadline: config.Timeout, Bytes: config.MaxBytes / 2, Turn: 1, StartingCredit: startingCredit}),
-		links:  make([]link, config.Replicas, min(config.Replicas+learnedLinks, MaxReplicas)),
+	c := &Client{config: config.withDefaults()}
+	random := dice{rand.New(rand.NewChaCha8(config.Seed))}
+	c.queue = admit.New(admit.Config{Deadline: c.config.Timeout, Bytes: c.config.MaxBytes / 2, Turn: turnCost, StartingCredit: startingCredit})
+	c.links = newLinks(&c.config, random)
+	c.clock = clock{links: &c.links, leapt: c.strays.noteLeap}
+	c.cluster = cluster{config: &c.config, links: &c.links, random: random, believe: c.believe, leave: c.leaveCluster}
+	c.accounts = accounts{config: &c.config, clock: &c.clock, queue: c.queue, random: random, stats: &c.stats, own: account{owner: command.OwnerOf("")}}
+	c.ledger = ledger{queue: c.queue, stats: &c.stats}
+	c.strays = strays{config: &c.config, links: &c.links, ledger: &c.ledger, lines: &c.lines, queue: c.queue}
+	c.retrier = retrier{
+		config: &c.config, links: &c.links, accounts: &c.accounts, ledger: &c.ledger, strays: &c.strays, queue: c.queue,
+		random: random, stats: &c.stats, budget: fullBucket(budgetMost, budgetRefillEvery),
 	}
-	for i := range c.links {
-		c.links[i].replica, c.links[i].name = i, uint64(i)
-		if i < len(config.Addresses) {
-			c.links[i].name = xxh3.HashString(config.Addresses[i])
-		}
-		c.links[i].outgoing.Replica, c.links[i].listed = i, true
+	c.settler = settler{links: &c.links, accounts: &c.accounts, ledger: &c.ledger, strays: &c.strays, retrier: &c.retrier, stats: &c.stats}
+	c.hedger = hedger{links: &c.links, strays: &c.strays, retrier: &c.retrier, queue: c.queue, stats: &c.stats}
+	c.receiver = receiver{links: &c.links, ledger: &c.ledger, lines: &c.lines, strays: &c.strays, settler: &c.settler, clock: &c.clock, queue: c.queue}
+	c.packer = packer{
+		config: &c.config, links: &c.links, cluster: &c.cluster, clock: &c.clock, accounts: &c.accounts, ledger: &c.ledger, lines: &c.lines,
+		hedger: &c.hedger, queue: c.queue, stats: &c.stats, pacer: newPacer(c.config.Pace),
 	}
-	c.gathering.takes = 2 * mostStretch * config.Pace // until it is known to be busy
-	c.turn = c.random.IntN(config.Replicas)
 	return c
 }
 
@@ -228,80 +109,107 @@ func (c *Client) Flush(now time.Duration) *Effects {
 	out.Questions, out.Sends, out.Pings, out.Answers = out.Questions[:0], out.Sends[:0], out.Pings[:0], out.Answers[:0]
 
 	c.tendQueue(now)
-	c.hedge(now)
+	c.hedger.hedge(now)
 	c.sweep(now)
-	out.Hold = c.dispatch(now)
-	out.Next = min(c.ping(now), c.nextDue(out.Hold))
+	c.retrier.mend(now)
+	out.Hold = c.packer.dispatch(now)
+	out.Next = min(c.links.ping(now, c.queue.Len() > 0, &out.Pings), c.nextDue(out.Hold))
 	c.queue.Resume() // only a reply makes room for what was passed over, so it needs no wake-up
-	c.collect(now)
-	out.Moved, c.moves.list = c.moves.list, nil
-	out.Runs, c.moves.runs = c.moves.runs, nil
+	c.queue.Keep()
+
+	c.links.collect(now, out)
+	c.stats.Packs += uint64(len(out.Sends))
+	c.queue.Deliver(func(queued *admit.Source, replies submit.Pack) {
+		out.Answers = append(out.Answers, Answer{sourceOf(queued), replies})
+	})
+	out.Moved, out.Runs = c.strays.moves.take()
 	return out
 }
 
 // nextDue is when something other than a ping next needs attention.
 func (c *Client) nextDue(hold time.Duration) time.Duration {
-	next := never
+	next := c.hedger.nextDue()
 	if !c.Idle() {
-		next = c.sweptAt + sweepEvery
+		next = min(next, c.sweptAt+sweepEvery)
 	}
 	if c.queue.Len() > 0 {
 		next = min(next, hold)
 	}
-	for i := range c.links {
-		if since, ok := c.links[i].waitingSince(); ok {
-			next = min(next, since+c.suspectAfter())
-		}
-		next = min(next, c.links[i].hedgeAt)
-	}
 	return next
 }
 
-// collect moves what has piled up in links and sources into the effects.
-func (c *Client) collect(now time.Duration) {
-	for i := range c.links {
-		l := &c.links[i]
-		if l.carriesID {
-			c.out.Questions = append(c.out.Questions, i)
-			l.distance.pinged(now)
-		}
-		if len(l.outgoing.Commands) > 0 {
-			c.out.Sends = append(c.out.Sends, l.outgoing)
-		}
-		c.out.Sends = append(c.out.Sends, l.named...)
-		l.emptyOutgoing()
+// sweep looks now and then for what is overdue, which is cheaper than timers when nearly all is answered before the next look.
+func (c *Client) sweep(now time.Duration) {
+	if now < c.sweptAt+sweepEvery {
+		return
 	}
-	c.stats.Packs += uint64(len(c.out.Sends))
-	c.queue.Deliver(func(source *Source, replies submit.Pack) {
-		c.out.Answers = append(c.out.Answers, Answer{source, replies})
-	})
+	c.sweptAt = now
+	c.packer.pacer.measure(now)
+	c.accounts.tend(now)
+	c.strays.takeOverdue(now)
+	c.retrier.reviewAll(now)
+	if now-c.givenBackAt >= timeouts.GiveBack {
+		c.givenBackAt = now
+		c.links.giveBack()
+		c.lines.giveBack()
+		c.strays.giveBack()
+		c.accounts.giveBack()
+	}
+}
+
+// Receive takes a replica's replies.
+func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
+	c.receiver.receive(now, &c.links.all[replica], replies)
 }
 
 // Ready reports whether some replica is connected and says that it can serve.
-func (c *Client) Ready() bool {
-	for i := range c.links {
-		if c.links[i].up && c.links[i].ready {
-			return true
-		}
-	}
-	return false
-}
+func (c *Client) Ready() bool { return c.links.anyReady() }
 
 // Verdicts counts the replies that only a working cluster gives: outcomes, and refusals for what a command names.
-func (c *Client) Verdicts() uint64 { return c.verdicts }
+func (c *Client) Verdicts() uint64 { return c.ledger.verdicts }
 
 // Idle reports whether every command submitted has been answered.
-func (c *Client) Idle() bool { return c.heldBytes == 0 && c.queue.Len() == 0 }
+func (c *Client) Idle() bool { return c.ledger.bytes == 0 && c.queue.Len() == 0 }
 
-// Clock is the cluster's time, or zero if no replica has been ready yet.
-func (c *Client) Clock(now time.Duration) time.Time {
-	if c.clockAtZero.IsZero() {
-		return time.Time{}
-	}
-	return c.clockAtZero.Add(now)
+// Leave says that the process is ending. From now on no command waits out an outage for longer than one that names no deadline.
+func (c *Client) Leave() { c.retrier.leaving = true }
+
+// GiveUp answers every command at the next Flush, with the truth about whether it may have run, for a caller that
+// cannot wait out an outage. Those that were never sent get the refusal. A persistent one that may have run goes on.
+func (c *Client) GiveUp(now time.Duration, refusal command.Reply) {
+	c.GiveUpUnless(now, func(*Source) bool { return false }, refusal)
 }
 
+// GiveUpUnless is GiveUp, but spares some sources.
+func (c *Client) GiveUpUnless(now time.Duration, spared func(*Source) bool, refusal command.Reply) {
+	for cmd := range c.strays.takeAll {
+		if !spared(cmd.source) && !(cmd.persistent && cmd.mayRun()) {
+			c.retrier.fail(now, cmd)
+		}
+	}
+	c.queue.RefuseUnless(func(queued *admit.Source) bool { return spared(sourceOf(queued)) }, refusal)
+}
+
+// Abandon answers every command at the next Flush, for a caller that is about
+// to stop. All links are taken to be down.
+func (c *Client) Abandon(now time.Duration) {
+	for cmd := range c.strays.takeAll {
+		c.retrier.fail(now, cmd)
+	}
+	for i := range c.links.all {
+		c.links.all[i].up = false
+	}
+	c.links.dropUnsent()
+	c.queue.RefuseAll(replyNoReplica)
+}
+
+// Outage is how long a deep pipeline waits while nothing at all is served.
+func (c *Client) Outage() time.Duration { return c.queue.Outage() }
+
+// dice make all that is random, so that one seed gives one run.
+type dice struct{ *rand.Rand }
+
 // jitter returns between one and one and a half times d.
-func (c *Client) jitter(d time.Duration) time.Duration {
-	return d + time.Duration(c.random.Int64N(int64(d/2)+1))
+func (r dice) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(r.Int64N(int64(d/2)+1))
 }

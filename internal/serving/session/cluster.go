@@ -15,14 +15,32 @@ import (
 // Half will not do. With two addresses, one down and one wrong looks just like one down and one
 // right. A client that must start then has to be told its cluster's name.
 
+// cluster chooses the one to use.
+type cluster struct {
+	config *Config
+	links  *links
+	random dice
+	// believe has the client act on a link's last pong again, and leave give up all that was sent to the cluster in use.
+	believe func(now time.Duration, l *link)
+	leave   func(now time.Duration)
+
+	// name is that of the one in use, and heardName means that some link has named one.
+	name      uint64
+	heardName bool
+	copies    []*storeCopy
+	// succeededAt is when another last took the place of the first.
+	first       uint64
+	succeededAt time.Duration
+}
+
 // Cluster returns the name of the cluster in use, or zero if there is none.
-func (c *Client) Cluster() uint64 { return c.cluster }
+func (c *Client) Cluster() uint64 { return c.cluster.name }
 
 // Format returns the newest format that any link of the cluster has told of.
 func (c *Client) Format() format.Number {
 	newest := format.First
-	for i := range c.links {
-		if l := &c.links[i]; l.said.Cluster == c.cluster {
+	for i := range c.links.all {
+		if l := &c.links.all[i]; l.said.Cluster == c.cluster.name {
 			newest = max(newest, l.said.Format)
 		}
 	}
@@ -31,99 +49,62 @@ func (c *Client) Format() format.Number {
 
 // Foreign reports whether a link is known to lead to another cluster than the one in use.
 func (c *Client) Foreign(replica int) bool {
-	theirs := c.links[replica].said.Cluster
-	return theirs != 0 && c.cluster != 0 && theirs != c.cluster
+	theirs := c.links.all[replica].said.Cluster
+	return theirs != 0 && c.cluster.name != 0 && theirs != c.cluster.name
 }
 
 // Outvoted reports that a link's replica is ready, and would be used if more links led to its cluster.
 func (c *Client) Outvoted(replica int) bool {
-	l := &c.links[replica]
-	return l.up && l.said.Ready && !c.usable(l)
+	l := &c.links.all[replica]
+	return l.up && l.said.Ready && !c.cluster.usable(l)
 }
 
 // usable reports whether a link's replica says that it is ready, and is of the cluster in use.
 // Servers that name no cluster are used only while no other does.
-func (c *Client) usable(l *link) bool {
-	return l.said.Ready && l.said.Cluster == c.cluster && (c.cluster != 0 || !c.heardName && c.config.Cluster == 0)
+func (c *cluster) usable(l *link) bool {
+	return l.said.Ready && l.said.Cluster == c.name && (c.name != 0 || !c.heardName && c.config.Cluster == 0)
 }
 
-// hearPong keeps the name that a link gave earlier, if it gives none now.
-func (c *Client) hearPong(now time.Duration, l *link, pong Pong) {
+// hear keeps the name that a link gave earlier, if it gives none now.
+func (c *cluster) hear(now time.Duration, l *link, pong Pong) {
 	before := l.said.Cluster
 	if l.said, l.saidAt = pong, now; pong.Cluster == 0 && before != 0 {
 		l.said.Cluster, l.said.Ready = before, false
 	}
 	if l.said.Cluster != before {
 		c.heardName = true
-		c.chooseCluster(now)
-	}
-	c.believe(now, l)
-}
-
-// believe acts on a link's last pong.
-func (c *Client) believe(now time.Duration, l *link) {
-	usable, was := c.usable(l), l.ready
-	if usable && !was {
-		usable = c.measureLead(now, l)
-	} else {
-		l.lead.isInDoubt = false
-	}
-	if c.setReady(now, l, usable); usable {
-		c.setClock(l) // only a replica in touch with a majority knows the time
-	}
-	if usable && !was {
-		c.wayOpened, c.sweptAt, c.reviewAt = true, now-sweepEvery, now
+		c.choose(now)
 	}
 }
 
-// setClock takes the time of a link's last pong, unless its delay explains why that is behind.
-// Otherwise a pong that a partition had held up would date new commands before they were sent.
-func (c *Client) setClock(l *link) {
-	said, mostDelay := l.said.Clock.Add(-l.saidAt), l.distance.mostDelay(l.saidAt)
-	c.letLeadIn(l, l.saidAt-l.latest.until)
-	c.takeSkews(l)
-	c.noteLeap(l, said, mostDelay)
-	if lag := l.clockAtZero.Sub(said); lag < 0 || lag > mostDelay {
-		l.clockAtZero = said
-	}
-	if behind := c.clockAtZero.Sub(said); behind < 0 || behind > mostDelay {
-		if c.clockAtZero.IsZero() {
-			c.clockSince = l.saidAt
-		} else {
-			c.readings.add(reading{c.clockAtZero, l.saidAt})
-		}
-		c.clockAtZero, c.withheld = said, l.lead.withheld
-	}
-}
-
-func (c *Client) chooseCluster(now time.Duration) {
-	chosen := c.commonCluster()
+func (c *cluster) choose(now time.Duration) {
+	chosen := c.commonName()
 	if given := c.config.Cluster; given != 0 && !c.isCopyOf(chosen, given) {
 		chosen = c.byNameAlone(given)
 	}
-	if chosen == c.cluster {
+	if chosen == c.name {
 		return
 	}
-	if c.cluster != 0 {
-		c.leaveCluster(now)
+	if c.name != 0 {
+		c.leave(now)
 	}
-	c.cluster, c.firstCluster = chosen, cmp.Or(c.firstCluster, chosen)
-	if chosen != c.firstCluster {
+	c.name, c.first = chosen, cmp.Or(c.first, chosen)
+	if chosen != c.first {
 		c.succeededAt = now + 1
 	}
-	for i := range c.links {
-		if l := &c.links[i]; l.up {
+	for i := range c.links.all {
+		if l := &c.links.all[i]; l.up {
 			c.believe(now, l)
 		}
 	}
 }
 
-// commonCluster returns the name that more than half of the listed links hold.
-func (c *Client) commonCluster() uint64 {
-	for i := range c.links {
-		name, lead := c.links[i].said.Cluster, 0
-		for j := range c.links {
-			if l := &c.links[j]; l.listed && l.said.Cluster == name {
+// commonName returns the name that more than half of the listed links hold.
+func (c *cluster) commonName() uint64 {
+	for i := range c.links.all {
+		name, lead := c.links.all[i].said.Cluster, 0
+		for j := range c.links.all {
+			if l := &c.links.all[j]; l.listed && l.said.Cluster == name {
 				lead++
 			} else if l.listed {
 				lead--
@@ -134,17 +115,4 @@ func (c *Client) commonCluster() uint64 {
 		}
 	}
 	return 0
-}
-
-// leaveCluster sends nothing to the next cluster that may have run in this one.
-func (c *Client) leaveCluster(now time.Duration) {
-	for i := range c.links {
-		c.links[i].emptyOutgoing()
-	}
-	for _, r := range c.flying {
-		if r.live() {
-			c.giveUp(now, r.command)
-		}
-	}
-	c.own.sessions, c.guests, c.failures = nil, guests{}, failures{}
 }

@@ -151,7 +151,7 @@ func (w *world) run(until time.Duration) {
 		}
 	}
 	if !w.Idle() || w.queue.InFlight() != 0 || w.queue.Len() != 0 {
-		w.Fatalf("left over: %d bytes, %d in flight, %d queued", w.heldBytes, w.queue.InFlight(), w.queue.Len())
+		w.Fatalf("left over: %d bytes, %d in flight, %d queued", w.ledger.bytes, w.queue.InFlight(), w.queue.Len())
 	}
 }
 

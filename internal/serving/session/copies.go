@@ -30,11 +30,15 @@ func (s *storeCopy) fits(pong Pong) bool {
 
 // NameOf returns what to put in place of a pong's Cluster, so that no two copies of a store have one name.
 func (c *Client) NameOf(now time.Duration, replica int, pong Pong) uint64 {
+	return c.cluster.nameOf(now, replica, pong)
+}
+
+func (c *cluster) nameOf(now time.Duration, replica int, pong Pong) uint64 {
 	if len(pong.Members) == 0 {
 		return pong.Cluster
 	}
 	known := slices.ContainsFunc(c.copies, func(s *storeCopy) bool { return s.fits(pong) })
-	if !known && c.links[replica].said.Cluster == c.cluster && c.isCopyOf(c.cluster, pong.Cluster) {
+	if !known && c.links.all[replica].said.Cluster == c.name && c.isCopyOf(c.name, pong.Cluster) {
 		c.followRestore(now, replica, pong)
 	}
 	return c.nameCopy(pong)
@@ -42,27 +46,27 @@ func (c *Client) NameOf(now time.Duration, replica int, pong Pong) uint64 {
 
 // followRestore is for an edge in use which tells that a group has been replaced. It keeps its name, and with that the
 // votes of the edges that are down, or too old to tell of groups. Those that still tell of the old group get another.
-func (c *Client) followRestore(now time.Duration, replica int, pong Pong) {
-	c.leaveCluster(now)
+func (c *cluster) followRestore(now time.Duration, replica int, pong Pong) {
+	c.leave(now)
 	for _, s := range c.copies {
-		if s.name == c.cluster {
+		if s.name == c.name {
 			clear(s.clusters)
 		}
 	}
 	c.nameCopy(pong)
-	for i := range c.links {
-		if l := &c.links[i]; i != replica && l.up && l.said.Cluster == c.cluster && len(l.said.Members) > 0 {
+	for i := range c.links.all {
+		if l := &c.links.all[i]; i != replica && l.up && l.said.Cluster == c.name && len(l.said.Members) > 0 {
 			l.said.Cluster = c.nameCopy(Pong{Cluster: pong.Cluster, Members: l.said.Members})
 			c.believe(now, l)
 		}
 	}
-	c.chooseCluster(now)
+	c.choose(now)
 }
 
-func (c *Client) nameCopy(pong Pong) uint64 {
+func (c *cluster) nameCopy(pong Pong) uint64 {
 	var found *storeCopy
 	for _, s := range c.copies {
-		if s.fits(pong) && (found == nil || s.name == c.cluster) {
+		if s.fits(pong) && (found == nil || s.name == c.name) {
 			found = s
 		}
 	}
@@ -79,25 +83,25 @@ func (c *Client) nameCopy(pong Pong) uint64 {
 	return found.name
 }
 
-func (c *Client) isCopyOf(name, borne uint64) bool {
+func (c *cluster) isCopyOf(name, borne uint64) bool {
 	return slices.ContainsFunc(c.copies, func(s *storeCopy) bool { return s.name == name && s.borne == borne })
 }
 
 // byNameAlone returns the name that the client was given, or zero if that may be a copy's. A store's copies all
 // bear it, so half of the addresses must lead to the one that was heard first, and none to another.
-func (c *Client) byNameAlone(given uint64) uint64 {
+func (c *cluster) byNameAlone(given uint64) uint64 {
 	if !c.isCopyOf(given, given) {
 		return given
 	}
 	votes := 0
-	for i := range c.links {
-		if name := c.links[i].said.Cluster; name == given {
+	for i := range c.links.all {
+		if name := c.links.all[i].said.Cluster; name == given {
 			votes++
 		} else if c.isCopyOf(name, given) {
 			return 0
 		}
 	}
-	if 2*votes < len(c.links) {
+	if 2*votes < len(c.links.all) {
 		return 0
 	}
 	return given

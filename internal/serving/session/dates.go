@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -48,21 +49,21 @@ func (r readings) indexAt(moment time.Duration) int {
 }
 
 // gainSince returns how far pongs have put the time forward since a moment.
-func (c *Client) gainSince(moment time.Duration) time.Duration {
+func (c *clock) gainSince(moment time.Duration) time.Duration {
 	if i := c.readings.indexAt(moment); i < len(c.readings) {
-		return max(0, c.clockAtZero.Sub(c.readings[i].clockAtZero))
+		return max(0, c.atZero.Sub(c.readings[i].clockAtZero))
 	}
 	return 0
 }
 
 // date gives a try the date that it would have had without its wait. After a leap it may also be as late as the
 // time is now known to have been, so the state machine refuses it if its id ended in between.
-func (c *Client) date(body command.Command, arrivedAt time.Duration) {
-	if !body.TakesArrival() || c.clockAtZero.IsZero() {
+func (c *clock) date(body command.Command, arrivedAt time.Duration) {
+	if !body.TakesArrival() || c.atZero.IsZero() {
 		return
 	}
 	for part := range body.Parts() {
-		latest, gain := c.Clock(arrivedAt), c.gainSince(arrivedAt-part.Lead())
+		latest, gain := c.at(arrivedAt), c.gainSince(arrivedAt-part.Lead())
 		if gain <= mostJitter {
 			latest, gain = latest.Add(-gain), 0
 		}
@@ -70,26 +71,24 @@ func (c *Client) date(body command.Command, arrivedAt time.Duration) {
 	}
 }
 
-// dateOfReserve returns zero for a command that cannot reserve. For one that may, ok is false if it is too late or cannot be dated.
-func (c *Client) dateOfReserve(now time.Duration, next admit.Command) (date command.Time, ok bool) {
-	if !command.Command(next.Body).MayReserve() {
-		return 0, true
+// dateOfReserve returns the date that a command of a run must carry if it reserves, and whether it is then too late or cannot be dated.
+func (c *clock) dateOfReserve(now time.Duration, r *admit.Run, cmd command.Command) (date command.Time, isLate bool) {
+	ahead := c.skews.aheadFor(cmd)
+	date = c.nanosAt(r.Earliest + ahead - c.gainSince(r.Earliest))
+	if r.Date != 0 {
+		date = min(date, r.Date)
 	}
-	if next.Date == 0 && next.Earliest < c.clockSince {
-		return 0, false
-	}
-	ahead := c.skews.aheadFor(next.Body)
-	next.DateBy(command.Time(c.Clock(next.Earliest).Add(ahead - c.gainSince(next.Earliest)).UnixNano()))
-	return next.Date - next.Date%reserveDateStep, !next.ReservesLate(command.Time(c.Clock(now).Add(ahead).UnixNano()))
+	isLate = r.Date == 0 && r.Earliest < c.since || time.Duration(c.nanosAt(now+ahead)-date) > timeouts.LateReserve
+	return max(date-date%reserveDateStep, 1), isLate
 }
 
 // cameBeforeTheTime reports a try that may have come before the first pong. None can date it, since a freeze until then leaves no trace.
-func (c *Client) cameBeforeTheTime(body command.Command, arrivedAt time.Duration) bool {
+func (c *clock) cameBeforeTheTime(body command.Command, arrivedAt time.Duration) bool {
 	if !body.TakesArrival() {
 		return false
 	}
 	for part := range body.Parts() {
-		if arrivedAt-part.Lead() < c.clockSince && part.MayHaveID() {
+		if arrivedAt-part.Lead() < c.since && part.MayHaveID() {
 			return true
 		}
 	}
@@ -98,29 +97,37 @@ func (c *Client) cameBeforeTheTime(body command.Command, arrivedAt time.Duration
 
 // noteLeap takes a pong's account of the cluster's time at zero, which its delay may have put behind. It is a leap
 // only if neither drift nor the last one's delay explains the gain. Replicas may differ, so each is compared with itself.
-func (c *Client) noteLeap(l *link, said time.Time, mostDelay time.Duration) {
+func (c *clock) noteLeap(l *link, said time.Time, mostDelay time.Duration) {
 	if last := l.latest; !last.clockAtZero.IsZero() && said.Sub(last.clockAtZero) > mostJitter+(l.saidAt-last.until)/driftPart {
-		for _, r := range c.flying {
-			if cmd := r.command; r.live() && cmd.hasID && said.Sub(cmd.datedBy) > mostJitter {
-				cmd.noteLeap(l)
-			}
-		}
+		c.leapt(l, func(_ command.Command, datedBy time.Time) bool { return said.Sub(datedBy) > mostJitter })
 	}
 	l.latest, l.timeAskedAt = reading{said.Add(mostDelay), l.saidAt}, l.saidAt-mostDelay
 }
 
-func (cmd *pending) noteLeap(l *link) {
-	cmd.sawLeap, cmd.misdated = true, cmd.misdated || cmd.awaitsTimeFrom(l)
+// noteLeap is clock.leapt.
+func (ss *strays) noteLeap(l *link, concerns func(try command.Command, datedBy time.Time) bool) {
+	for p := range ss.packs {
+		for i := range p.entries {
+			if e := &p.entries[i]; e.isKept() && e.marks&hasID != 0 && concerns(p.body(e), p.datedBy) {
+				ss.take(entryRef{p, i})
+			}
+		}
+	}
+	for _, cmd := range ss.all {
+		if !cmd.done && cmd.marks&hasID != 0 && concerns(cmd.body, cmd.datedBy) {
+			cmd.sawLeap, cmd.misdated = true, cmd.misdated || cmd.awaitsTimeFrom(l)
+		}
+	}
 }
 
 // awaitsTimeFrom reports whether a try has gone to a link, and no pong has yet borne out its date. One that left
 // before a freeze must get its reply: its caller may have been frozen too, and would retry after the id's end.
-func (cmd *pending) awaitsTimeFrom(l *link) bool {
-	return cmd.hasID && cmd.asked&l.bit() != 0 && cmd.first.timeAskedAt < cmd.sentAt
+func (cmd *stray) awaitsTimeFrom(l *link) bool {
+	return cmd.asked&l.bit() != 0 && cmd.first.timeAskedAt < cmd.sentAt
 }
 
 // mayBeMisdated reports whether a try's reply must be withheld. A link shows each leap only once,
 // and may have done so before it was given a copy of a try whose first link has stayed silent.
-func (cmd *pending) mayBeMisdated() bool {
+func (cmd *stray) mayBeMisdated() bool {
 	return cmd.misdated || cmd.sawLeap && cmd.awaitsTimeFrom(cmd.first)
 }

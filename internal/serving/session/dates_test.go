@@ -89,7 +89,7 @@ func TestJitterNeitherMovesADateNorCastsDoubtOnIt(t *testing.T) {
 	s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, try()), submit.Terms{})
 	for range 20 { // as from replicas whose clocks differ
 		s.hearOfGain(10 * ms)
-		s.links[0].distance.pinged(s.now)
+		s.links.all[0].distance.pinged(s.now)
 		s.hearOfGain(-10 * ms)
 	}
 	s.hearOfGain(20 * ms)
@@ -102,8 +102,8 @@ func TestOldReadingsAreForgotten(t *testing.T) {
 		s.now += time.Second
 		s.hearOfGain(ms)
 	}
-	if len(s.readings) > int(readingsKept/time.Second)+1 {
-		t.Errorf("%d are kept", len(s.readings))
+	if len(s.clock.readings) > int(readingsKept/time.Second)+1 {
+		t.Errorf("%d are kept", len(s.clock.readings))
 	}
 }
 
@@ -145,7 +145,7 @@ func TestAFreezeIsSeenOverALongAndBusyLink(t *testing.T) {
 	const gap, oneWay = 10 * ms, 25 * ms
 	s := newScript(t, Config{Replicas: 1})
 	s.frozen[0] = true // the test answers
-	l := &s.links[0]
+	l := &s.links.all[0]
 	for range 5 {
 		l.distance.pinged(s.now)
 		s.now += gap
@@ -165,7 +165,7 @@ func TestNeitherDriftNorReplicasThatDifferMakeALeap(t *testing.T) {
 	s := newScript(t, Config{Replicas: 2})
 	s.frozen[0], s.frozen[1] = true, true // the test answers
 	answer := func(replica int, ahead time.Duration) {
-		for l := &s.links[replica]; l.distance.unanswered.len() > 0; {
+		for l := &s.links.all[replica]; l.distance.unanswered.len() > 0; {
 			s.Pong(s.now, replica, Pong{Clock: epoch.Add(s.now + s.now/12 + ahead), Ready: true})
 		}
 	}
@@ -187,7 +187,7 @@ func TestEdgesThatTellDifferentSkewsMakeNoLeap(t *testing.T) {
 	answer := func(edge int, gain time.Duration) {
 		distance := time.Duration(1-edge) * 40 * ms
 		skews := Skews{&slot.Store{}, []Skew{{slot.SetOf(func(slot.Slot) bool { return true }), distance + gain}}}
-		for more := true; more; more = s.links[edge].distance.unanswered.len() > 0 {
+		for more := true; more; more = s.links.all[edge].distance.unanswered.len() > 0 {
 			s.Pong(s.now, edge, Pong{Clock: epoch.Add(s.now - distance), Skews: skews, Ready: true})
 		}
 	}
@@ -229,7 +229,7 @@ func TestATryThatLeftBeforeAFreezeGetsItsReply(t *testing.T) {
 		if s.Pong(s.now, 1-sent.replica, after); unread {
 			s.Pong(s.now, sent.replica, before)
 		}
-		s.links[sent.replica].distance.pinged(s.now)
+		s.links.all[sent.replica].distance.pinged(s.now)
 		s.Pong(s.now, sent.replica, after)
 		s.reply(sent, ok)
 		s.wantAnswer(tag, ok.Code())
@@ -256,7 +256,7 @@ func TestTheLatestClockDoesNotMoveBetweenReplicasThatDiffer(t *testing.T) {
 	hear := func(replica int, ahead, want time.Duration) {
 		t.Helper()
 		s.now += ms
-		s.links[replica].distance.pinged(s.now)
+		s.links.all[replica].distance.pinged(s.now)
 		s.Pong(s.now, replica, Pong{Clock: epoch.Add(s.now + ahead), Ready: true})
 		if got := s.LatestClock(s.now).Sub(epoch.Add(s.now)); got != want {
 			t.Fatalf("once replica %d is %v ahead, the latest clock is %v ahead; want %v", replica, ahead, got, want)

@@ -54,15 +54,15 @@ func (d *distance) answered(now time.Duration) {
 
 // compareDistances marks the replicas in other zones, where a command would
 // pay for one more crossing. They are used when no near one is as healthy.
-func (c *Client) compareDistances() {
+func (ls *links) compareDistances() {
 	nearest := never
-	for i := range c.links {
-		if l := &c.links[i]; l.up && l.ready && l.distance.trip > 0 {
+	for i := range ls.all {
+		if l := &ls.all[i]; l.up && l.ready && l.distance.trip > 0 {
 			nearest = min(nearest, l.distance.trip)
 		}
 	}
-	for i := range c.links {
-		d := &c.links[i].distance
+	for i := range ls.all {
+		d := &ls.all[i].distance
 		d.far = d.trip-nearest > max(farMargin, nearest)
 	}
 }

@@ -53,12 +53,12 @@ func TestNobodyNoticesALostReplica(t *testing.T) {
 			fault(w)
 			w.offer(0, 2200*ms, perSecond)
 			var sentBefore uint64
-			w.at(2*second, func() { sentBefore = w.links[2].sent })
+			w.at(2*second, func() { sentBefore = w.links.all[2].sent })
 			w.run(3 * second)
 			if got := w.tally(0, never, ""); got.missed > 0 || w.extraCopies() > 0.1 {
 				t.Errorf("%s, %d/s: %+v, %+v", name, perSecond, got, w.stats)
 			}
-			if w.links[2].sent == sentBefore {
+			if w.links.all[2].sent == sentBefore {
 				t.Errorf("%s, %d/s: the replica was never used again", name, perSecond)
 			}
 		}
@@ -105,8 +105,8 @@ func TestHedgeDelayFollowsASlowNetwork(t *testing.T) {
 	var early Stats
 	w.at(second, func() { early = w.stats })
 	w.run(4 * second)
-	if w.stats.Suspicions != early.Suspicions || w.hedgeDelay() > 100*ms {
-		t.Errorf("after 1 s %+v, at the end %+v, with a delay of %v", early, w.stats, w.hedgeDelay())
+	if w.stats.Suspicions != early.Suspicions || w.links.trip.hedgeDelay() > 100*ms {
+		t.Errorf("after 1 s %+v, at the end %+v, with a delay of %v", early, w.stats, w.links.trip.hedgeDelay())
 	}
 }
 

@@ -48,25 +48,37 @@ type guests struct {
 	tendedAt time.Duration
 }
 
-func (c *Client) makeGuest(cmd *pending) {
-	if c.config.HasUsers && cmd.holding.Guest == command.Nobody {
-		cmd.holding.Guest = command.OwnerOf(cmd.source.User())
+func (as *accounts) makeGuest(user *admit.Holding, s *Source) {
+	if as.config.HasUsers && user.Guest == command.Nobody {
+		user.Guest = command.OwnerOf(s.User())
 	}
 }
 
 // invite is makeGuest for a user who has only sent a call. That may be slow, but so far it has taken little room.
-func (c *Client) invite(cmd *pending) {
-	g := &c.guests
-	if len(g.all) < fewGuests || cmd.holding.Guest == command.Nobody && g.byOwner[command.OwnerOf(cmd.source.User())] != nil {
-		c.makeGuest(cmd)
+// It reports whether the user has become a guest by that.
+func (as *accounts) invite(user *admit.Holding, s *Source) bool {
+	if !as.config.HasUsers || user.Guest != command.Nobody {
+		return false
 	}
+	if g := &as.guests; len(g.all) < fewGuests || g.byOwner[command.OwnerOf(s.User())] != nil {
+		as.makeGuest(user, s)
+	}
+	return user.Guest != command.Nobody
 }
 
-// accountOf returns the account in whose sessions a write goes.
-func (c *Client) accountOf(now time.Duration, user *admit.Holding, source *Source) *account {
-	g, owner := &c.guests, user.Guest
+// sentFor returns the guest who is named with a read, or with a lodger's write.
+func sentFor(cmd command.Command, f form, user *admit.Holding, s *session) command.Owner {
+	if f == bare && user.Guest != command.Nobody && cmd.MayNeedRunner() || f.hasOurNumber() && s.account.isLodging {
+		return user.Guest
+	}
+	return command.Nobody
+}
+
+// of returns the account in whose sessions a write goes.
+func (as *accounts) of(now time.Duration, user *admit.Holding, source *Source) *account {
+	g, owner := &as.guests, user.Guest
 	if owner == command.Nobody {
-		return &c.own
+		return &as.own
 	}
 	a := g.byOwner[owner]
 	if a == nil {
@@ -81,40 +93,28 @@ func (c *Client) accountOf(now time.Duration, user *admit.Holding, source *Sourc
 	return a
 }
 
-func (cmd *pending) isGuests() bool { return cmd.session != nil && cmd.session.account.guest != "" }
+func (cmd *stray) isGuests() bool { return cmd.isOurs() && cmd.session.account.guest != "" }
 
 // isCrowdedGuest reports a failure that says nothing about the writes of other users.
-func (cmd *pending) isCrowdedGuest() bool {
-	return cmd.isGuests() && command.Reply(cmd.refusal).IsCrowded()
-}
+func (cmd *stray) isCrowdedGuest() bool { return cmd.isGuests() && cmd.refusal.IsCrowded() }
 
-// disowned handles the reply of a replica that does not know a guest, or does not let the edge
-// act for it. The guest is none the less the edge's user, and goes on as a lodger.
-func (c *Client) disowned(now time.Duration, cmd *pending) {
-	a := cmd.session.account
+// lodge makes a lodger of a guest, for as long as a session lives.
+func (as *accounts) lodge(now time.Duration, a *account) {
 	if a.lodging == nil {
-		a.lodging = &account{owner: c.own.owner, guest: a.guest, isLodging: true}
+		a.lodging = &account{owner: as.own.owner, guest: a.guest, isLodging: true}
 	}
-	a.refusedUntil, cmd.refusal = now+c.config.SessionLife, replyNoSession
-	if !cmd.mayRun() {
-		cmd.session.acknowledge(cmd.number)
-		c.number(now, cmd)
-		cmd.asked = 0
-	} else if cmd.open > 0 {
-		return // that copy's reply decides
-	}
-	c.reroute(now, cmd, cmd.last)
+	a.refusedUntil = now + as.config.SessionLife
 }
 
-func (c *Client) tendGuests(now time.Duration) {
-	g := &c.guests
+func (as *accounts) tendGuests(now time.Duration) {
+	g := &as.guests
 	if now < g.tendedAt+tendGuestsEvery {
 		return
 	}
 	g.tendedAt = now
 	g.all = slices.DeleteFunc(g.all, func(a *account) bool {
-		unused := c.tendAccount(now, a) && now >= a.refusedUntil
-		unused = (a.lodging == nil || c.tendAccount(now, a.lodging)) && unused
+		unused := as.tendAccount(now, a) && now >= a.refusedUntil
+		unused = (a.lodging == nil || as.tendAccount(now, a.lodging)) && unused
 		if unused {
 			delete(g.byOwner, a.owner)
 		}
@@ -122,23 +122,19 @@ func (c *Client) tendGuests(now time.Duration) {
 	})
 }
 
-func (c *Client) tendAccount(now time.Duration, a *account) (empty bool) {
-	c.tendSessions(now, a)
+func (as *accounts) tendAccount(now time.Duration, a *account) (empty bool) {
+	as.tendSessions(now, a)
 	for _, s := range a.sessions {
-		c.acknowledgeAlone(now, s)
+		as.acknowledgeAlone(now, s)
 	}
 	return len(a.sessions) == 0
 }
 
-// lodgerHasRoom reports whether a user may send a command. The replicas hold other guests to their
+// lodgerHasRoom reports whether a lodging takes a command. The replicas hold other guests to their
 // shares, but a lodger's replies are kept in the edge's, so the edge must limit them.
-func (c *Client) lodgerHasRoom(now time.Duration, user *admit.Holding, cmd command.Command, chained bool) bool {
-	a := c.guests.byOwner[user.Guest]
-	if a == nil || now >= a.refusedUntil || cmd.Kind() == command.KindNumbered || cmd.IsRead() && !chained {
-		return true
-	}
+func (a *account) lodgerHasRoom(cmd command.Command) bool {
 	all, long := 0, 0
-	for _, s := range a.lodging.sessions {
+	for _, s := range a.sessions {
 		for len(s.long) > 0 && s.long[0] <= s.finished.first {
 			s.long = s.long[1:]
 		}
@@ -159,14 +155,15 @@ func mayGetLongReply(cmd command.Command) bool {
 // acknowledgeAlone frees the last long replies of a guest who has fallen silent. They would
 // otherwise take room for as long as the session lasts, since no command carries the news.
 // An outage can swallow it, so it is repeated until it has run.
-func (c *Client) acknowledgeAlone(now time.Duration, s *session) {
+func (as *accounts) acknowledgeAlone(now time.Duration, s *session) {
 	if s.lastLong <= s.freed || s.finished.len() > 0 || now < s.acknowledgeAt {
 		return
 	}
 	s.acknowledgeAt = now + acknowledgeAgainAfter
-	nobodyWaits := &Source{Owner: s}
-	c.queue.Close(nobodyWaits)
-	c.queue.Submit(now, nobodyWaits, submit.Pack(nil).Append(0, command.Acknowledgement(s.id, s.finished.first)), submit.Terms{User: s.account.guest})
+	nobodyWaits := &Source{acknowledges: s}
+	nobodyWaits.queued.Owner = nobodyWaits
+	as.queue.Close(&nobodyWaits.queued)
+	as.queue.Submit(now, &nobodyWaits.queued, submit.Pack(nil).Append(0, command.Acknowledgement(s.id, s.finished.first)), submit.Terms{User: s.account.guest})
 }
 
 func (s *session) confirmAcknowledgement(cmd command.Command) {
@@ -174,18 +171,18 @@ func (s *session) confirmAcknowledgement(cmd command.Command) {
 	s.freed, s.acknowledgeAt = max(s.freed, n.Acked), 0
 }
 
-// linksHaveRoom reports whether a user may send one more command that can wait in a runner. All
+// haveRoom takes the bytes that a user, and all users, have in commands that can wait in a runner. It reports whether the user may send one more. All
 // may go to one replica, and some twice, so they get a quarter of the smallest link, and a user no
 // more than is left free of that. Beyond it there is another quarter for users who have none in flight.
-func (c *Client) linksHaveRoom(user *admit.Holding) bool {
+func (ls *links) haveRoom(own, all int) bool {
 	room := usualRoomBytes
-	for i := range c.links {
-		if l := &c.links[i]; l.up {
+	for i := range ls.all {
+		if l := &ls.all[i]; l.up {
 			room = min(room, cmp.Or(l.said.RoomBytes, room))
 		}
 	}
-	if user.RunnerBytes == 0 {
-		return c.runnerBytes < room/2
+	if own == 0 {
+		return all < room/2
 	}
-	return user.RunnerBytes+c.runnerBytes < room/4
+	return own+all < room/4
 }

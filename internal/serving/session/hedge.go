@@ -4,22 +4,17 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 )
 
-const (
-	// A hedge is not free: a write's duplicate conflicts with it, so both take
-	// the classic path. Hedges and retries together may add a tenth to the
-	// load. The savings cover all that one replica has in flight.
-	budgetShare       = 0.1
-	budgetMost        = 4096
-	budgetRefillEvery = 20 * time.Millisecond
-
-	// Three copies get past two frozen replicas, and five can lose no more.
-	mostHedgedCopies = 3
-)
+// mostHedgedCopies get past two frozen replicas, and five can lose no more.
+const mostHedgedCopies = 3
 
 // roundTrip smooths the time that replicas take to answer, as TCP does.
-type roundTrip struct{ mean, deviation time.Duration }
+type roundTrip struct {
+	mean, deviation time.Duration
+	leastHedge      time.Duration // Config.MinHedgeDelay
+}
 
 func (r *roundTrip) observe(sample time.Duration) {
 	r.deviation += ((sample - r.mean).Abs() - r.deviation) / 16
@@ -28,126 +23,190 @@ func (r *roundTrip) observe(sample time.Duration) {
 
 // suspectAfter is how long a replica may go without answering before it gets no
 // new commands. That costs nothing, so it is short, and often a false alarm.
-func (c *Client) suspectAfter() time.Duration {
-	usual := max(2*c.trip.mean, c.trip.mean+4*c.trip.deviation)
+func (r *roundTrip) suspectAfter() time.Duration {
+	usual := max(2*r.mean, r.mean+4*r.deviation)
 	// The cap gives way if it would make every replica late every time.
-	return max(c.config.MinHedgeDelay*2/5, min(usual, timeouts.LongestSuspicion), c.trip.mean*3/2)
+	return max(r.leastHedge*2/5, min(usual, timeouts.LongestSuspicion), r.mean*3/2)
 }
 
-// hedgeDelay is how long a command waits at such a replica before a copy goes
-// to another. By then most false alarms are over.
-func (c *Client) hedgeDelay() time.Duration {
-	suspect := c.suspectAfter()
-	return max(c.config.MinHedgeDelay, suspect+min(suspect*3/2, timeouts.LongestGrace))
+// hedgeDelay is how long a pack waits at such a replica before its commands go
+// to another too. By then most false alarms are over.
+func (r *roundTrip) hedgeDelay() time.Duration {
+	suspect := r.suspectAfter()
+	return max(r.leastHedge, suspect+min(suspect*3/2, timeouts.LongestGrace))
 }
 
 // pingTimeout is how long a replica that is suspected may ignore its ping. The
 // answer needs no disk and no other replica, so it is due long before a command's.
-func (c *Client) pingTimeout(l *link) time.Duration {
-	return max(c.config.MinHedgeDelay/4, 2*l.distance.trip)
+func (r *roundTrip) pingTimeout(l *link) time.Duration {
+	return max(r.leastHedge/4, 2*l.distance.trip)
 }
 
-// hedge judges replicas, not commands: only the copies at a replica that has
-// fallen behind are candidates.
-func (c *Client) hedge(now time.Duration) {
-	delay := c.suspectAfter()
+// hedger judges replicas, not commands: only the packs at a replica that has fallen behind are copied.
+type hedger struct {
+	queue   *admit.Queue
+	links   *links
+	strays  *strays
+	retrier *retrier
+	stats   *Stats
+}
+
+func (h *hedger) hedge(now time.Duration) {
+	delay := h.links.trip.suspectAfter()
 	// Every link is judged before any is chosen as a target, so that a stall
 	// of the whole cluster, or of this process, leaves no target at all.
-	for i := range c.links {
-		l := &c.links[i]
+	for i := range h.links.all {
+		l := &h.links.all[i]
 		if since, ok := l.waitingSince(); ok && now-since >= delay {
-			c.suspect(now, l)
+			h.suspect(now, l)
 		}
 	}
-	for i := range c.links {
-		l := &c.links[i]
-		c.hedgeLate(now, l)
+	for i := range h.links.all {
+		l := &h.links.all[i]
+		h.hedgeLate(now, l)
 		if l.silent && !l.failedOver {
-			c.failOver(now, l)
+			h.failOver(now, l)
 		}
-		l.trim()
 	}
 }
 
-func (c *Client) suspect(now time.Duration, l *link) {
-	c.stats.Suspicions++
-	l.judged = l.copies.end
+// nextDue is when a link must next be judged, or hedged.
+func (h *hedger) nextDue() time.Duration {
+	next, delay := never, h.links.trip.suspectAfter()
+	for i := range h.links.all {
+		l := &h.links.all[i]
+		if since, ok := l.waitingSince(); ok {
+			next = min(next, since+delay)
+		}
+		next = min(next, l.hedgeAt)
+	}
+	return next
+}
+
+func (h *hedger) suspect(now time.Duration, l *link) {
+	h.stats.Suspicions++
+	l.judged = l.packs.end
 	if !l.silent {
 		l.silent, l.suspectedAt, l.failOverAt = true, now, never
 		l.pingAt, l.pingGap = now, timeouts.FirstPing
 	}
 	l.failedOver = false
-	c.rest(now, l, Slow)
+	h.links.rest(now, l, Slow)
 	l.beginProbation()
 }
 
-// hedgeLate sends elsewhere the copies that made a link suspect, for as
-// long as there is a prompt replica to take them and budget to pay.
-func (c *Client) hedgeLate(now time.Duration, l *link) {
+// hedgeLate sends elsewhere the packs that made a link suspect, for as long as there is a prompt replica to take them
+// and budget to pay. Once the oldest is due they all go, since the others stand behind it.
+func (h *hedger) hedgeLate(now time.Duration, l *link) {
 	l.hedgeAt = never
-	for l.hedged = max(l.hedged, l.front, l.copies.first); l.hedged < l.judged; l.hedged++ {
-		sent := l.copies.at(l.hedged)
-		if !sent.reliedOn(l) || c.saturated() || sent.command.sends >= mostHedgedCopies {
+	var target *link
+	for l.hedged = max(l.hedged, l.front, l.packs.first); l.hedged < min(l.judged, l.unsent); l.hedged++ {
+		p := *l.packs.at(l.hedged)
+		if p == nil || !p.isWanted() || h.saturated() {
 			continue
 		}
-		if due := sent.sentAt + c.hedgeDelay(); now < due {
-			l.hedgeAt = due
+		if target == nil {
+			if due := p.sentAt + h.links.trip.hedgeDelay(); now < due {
+				l.hedgeAt = due
+				return
+			}
+			target = h.links.pick(now, l.bit()|h.stalling(now), Healthy)
+		}
+		if target == nil || !h.hedgePack(now, p, target) {
 			return
 		}
-		target := c.pick(now, l.bit()|c.stalling(now), Healthy)
-		if target == nil || !c.budget.take(now) {
-			return
-		}
-		c.stats.Hedges++
-		c.send(now, sent.command, target)
 	}
 }
 
+// hedgePack reports false if the budget has run out.
+func (h *hedger) hedgePack(now time.Duration, p *pack, target *link) bool {
+	for cmd := range h.strays.takePack(p) {
+		if !cmd.reliesOn(p.link) || cmd.sends >= mostHedgedCopies {
+			continue
+		}
+		if !h.retrier.budget.take(now) {
+			return false
+		}
+		h.stats.Hedges++
+		h.retrier.send(now, cmd, target)
+	}
+	return true
+}
+
+// reliesOn reports whether a copy on that link is the command's latest hope.
+func (cmd *stray) reliesOn(l *link) bool { return cmd.last == l && (!cmd.waits || cmd.withdrawing) }
+
 // saturated reports that a hedge would only take the place of a new command.
-func (c *Client) saturated() bool {
-	return c.queue.Len()+c.queue.InFlight() > c.queue.Limit()
+func (h *hedger) saturated() bool {
+	return h.queue.Len()+h.queue.InFlight() > h.queue.Limit()
 }
 
 // stalling names the links that are well on the way to being suspected themselves.
-func (c *Client) stalling(now time.Duration) (links uint64) {
-	for i := range c.links {
-		l := &c.links[i]
-		if since, ok := l.waitingSince(); ok && now-max(since, l.answeredAt) > c.suspectAfter()/2 {
+func (h *hedger) stalling(now time.Duration) (links uint64) {
+	for i := range h.links.all {
+		l := &h.links.all[i]
+		if since, ok := l.waitingSince(); ok && now-max(since, l.answeredAt) > h.links.trip.suspectAfter()/2 {
 			links |= l.bit()
 		}
 	}
 	return links
 }
 
-// failOver treats a replica as lost, and moves even its overtaken copies. It
+// failOver treats a replica as lost, and moves even its overtaken packs. It
 // is outside the budget, and cannot feed a storm: it needs a replica that
 // ignores pings while another answers, and happens once for each silence.
-func (c *Client) failOver(now time.Duration, l *link) {
+func (h *hedger) failOver(now time.Duration, l *link) {
 	var unheard uint64
-	for i := range c.links {
-		if c.links[i].heardAt <= l.suspectedAt {
-			unheard |= c.links[i].bit()
+	for i := range h.links.all {
+		if h.links.all[i].heardAt <= l.suspectedAt {
+			unheard |= h.links.all[i].bit()
 		}
 	}
-	target := c.pick(now, unheard, Slow)
+	target := h.links.pick(now, unheard, Slow)
 	if target == nil {
 		return
 	}
 	// The wait starts only now. After a stall of the whole cluster one replica
 	// is the first to be heard, and must not be given the backlog of all five.
-	if l.failOverAt = min(l.failOverAt, now+c.pingTimeout(l)); now < l.failOverAt {
+	if l.failOverAt = min(l.failOverAt, now+h.links.trip.pingTimeout(l)); now < l.failOverAt {
+		l.hedgeAt = min(l.hedgeAt, l.failOverAt)
 		return
 	}
 	l.failedOver = true
-	for tag := l.copies.first; tag < l.copies.end; tag++ {
-		if sent := l.copies.at(tag); sent.reliedOn(l) {
-			c.stats.Reroutes++
-			c.send(now, sent.command, target)
+	for position, end := l.packs.first, l.unsent; position < end; position++ {
+		if p := *l.packs.at(position); p != nil {
+			h.movePack(now, p, target)
 		}
 	}
 }
 
-// reliedOn reports whether this copy, on l, is its command's latest hope.
-func (s *sentCopy) reliedOn(l *link) bool {
-	return s.open && s.live() && s.command.last == l
+func (h *hedger) movePack(now time.Duration, p *pack, target *link) {
+	for cmd := range h.strays.takePack(p) {
+		if cmd.reliesOn(p.link) {
+			h.stats.Reroutes++
+			h.retrier.send(now, cmd, target)
+		}
+	}
+}
+
+// sent takes the news of so many first copies. Each link whose probe is due gets a spare copy of one, which has no predecessors.
+func (h *hedger) sent(now time.Duration, commands int, probe entryRef) {
+	if h.retrier.budget.earn(budgetShare * float64(commands)); probe.pack == nil {
+		return
+	}
+	var cmd *stray
+	for i := range h.links.all {
+		l := &h.links.all[i]
+		if !l.onProbation || now < l.restUntil || l.health(now) != Slow || l == probe.pack.link {
+			continue
+		}
+		if _, waiting := l.waitingSince(); !waiting {
+			if h.stats.Probes++; cmd == nil {
+				cmd = h.strays.take(probe)
+			}
+			h.retrier.writeCopy(now, cmd, l, nil)
+			// Whatever becomes of this copy, the next is not sent at once.
+			l.restUntil, l.restingAs = now+h.links.trip.suspectAfter(), Slow
+		}
+	}
 }

@@ -21,7 +21,7 @@ func (s *script) burst(n int) []wired {
 
 func TestHedgesAndRetriesStayWithinTheBudget(t *testing.T) {
 	s := newScript(t, Config{Replicas: 5})
-	s.budget = bucket{most: budgetMost, refillEvery: time.Hour}
+	s.retrier.budget = bucket{most: budgetMost, refillEvery: time.Hour}
 	s.burst(205)
 	s.wait(100 * ms)
 	if s.stats.Hedges != 20 {
@@ -34,7 +34,7 @@ func TestHedgesAndRetriesStayWithinTheBudget(t *testing.T) {
 
 func TestFrozenReplicaLosesEverythingEvenWithNoBudget(t *testing.T) {
 	s := newScript(t, Config{Replicas: 2})
-	s.budget = bucket{refillEvery: time.Hour}
+	s.retrier.budget = bucket{refillEvery: time.Hour}
 	sent := s.burst(10)
 	s.reply(sent[0], ok) // which overtakes the other nine
 	s.frozen[sent[0].replica] = true

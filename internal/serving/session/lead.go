@@ -29,10 +29,12 @@ type lead struct {
 
 // LatestClock is the cluster's time by the ready replica that is furthest ahead. It is what an edge tells its clients.
 // Clock moves to and fro between replicas that differ, and they would take each move forward for a leap.
-func (c *Client) LatestClock(now time.Duration) time.Time {
-	latest := c.Clock(now - c.withheld)
-	for i := range c.links {
-		if l := &c.links[i]; l.up && l.ready && l.clockAtZero.Add(now-l.lead.withheld).After(latest) {
+func (c *Client) LatestClock(now time.Duration) time.Time { return c.clock.latest(now) }
+
+func (c *clock) latest(now time.Duration) time.Time {
+	latest := c.at(now - c.withheld)
+	for i := range c.links.all {
+		if l := &c.links.all[i]; l.up && l.ready && l.clockAtZero.Add(now-l.lead.withheld).After(latest) {
 			latest = l.clockAtZero.Add(now - l.lead.withheld)
 		}
 	}
@@ -40,8 +42,8 @@ func (c *Client) LatestClock(now time.Duration) time.Time {
 }
 
 // measureLead is for a link that is about to become ready. It reports false if that must wait for its next pong.
-func (c *Client) measureLead(now time.Duration, l *link) bool {
-	ahead := l.said.Clock.Sub(c.LatestClock(l.saidAt))
+func (c *clock) measureLead(now time.Duration, l *link) bool {
+	ahead := l.said.Clock.Sub(c.latest(l.saidAt))
 	witness := c.witness(now)
 	switch {
 	case witness == nil || ahead <= mostJitter/2 || ahead > mostLead:
@@ -60,9 +62,9 @@ func (c *Client) measureLead(now time.Duration, l *link) bool {
 }
 
 // witness returns the link that has last told the time, of those that answer and whose time is told in full. It may be nil.
-func (c *Client) witness(now time.Duration) (witness *link) {
-	for i := range c.links {
-		if l := &c.links[i]; l.health(now) < Silent && l.lead.withheld == 0 && (witness == nil || l.timeAskedAt > witness.timeAskedAt) {
+func (c *clock) witness(now time.Duration) (witness *link) {
+	for i := range c.links.all {
+		if l := &c.links.all[i]; l.health(now) < Silent && l.lead.withheld == 0 && (witness == nil || l.timeAskedAt > witness.timeAskedAt) {
 			witness = l
 		}
 	}
@@ -70,7 +72,7 @@ func (c *Client) witness(now time.Duration) (witness *link) {
 }
 
 // letLeadIn follows a link's pong, which came so long after its last.
-func (c *Client) letLeadIn(l *link, after time.Duration) {
+func (c *clock) letLeadIn(l *link, after time.Duration) {
 	if l.lead.withheld > 0 && c.witness(l.saidAt) == nil {
 		l.lead.withheld = 0 // no replica keeps the earlier time any more
 	}

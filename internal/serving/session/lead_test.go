@@ -25,7 +25,7 @@ func (edge returning) pong() Pong {
 }
 
 func (edge returning) step() {
-	for edge.wait(5 * ms); edge.links[1].distance.unanswered.len() > 0; {
+	for edge.wait(5 * ms); edge.links.all[1].distance.unanswered.len() > 0; {
 		edge.Pong(edge.now, 1, edge.pong())
 	}
 }
@@ -40,7 +40,7 @@ func TestATryGetsItsReplyAsTheReplicaThatIsAheadReturnsToAnEdge(t *testing.T) {
 			tag := s.submit(try())
 			s.reply(s.waitForOne(), ok)
 			s.wantAnswer(tag, ok.Code())
-			if edge.step(); !edge.links[1].ready && s.now > 150*ms {
+			if edge.step(); !edge.links.all[1].ready && s.now > 150*ms {
 				t.Fatal("the replica is not used")
 			}
 		}
@@ -55,7 +55,7 @@ func TestAFreezeIsToldBeforeTheReplicaThatShowsItIsUsed(t *testing.T) {
 	for _, witnessIsSilent := range []bool{false, true} {
 		edge := newReturning(t, 80*ms, freeze)
 		edge.frozen[0] = witnessIsSilent
-		for end := edge.now + 2*witnessWait; !edge.links[1].ready; edge.step() {
+		for end := edge.now + 2*witnessWait; !edge.links.all[1].ready; edge.step() {
 			if edge.now > end {
 				t.Fatal("the replica is not used")
 			}

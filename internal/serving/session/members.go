@@ -13,37 +13,37 @@ import (
 const learnedLinks = 21
 
 // Room returns how many links the client can have.
-func (c *Client) Room() int { return cap(c.links) }
+func (c *Client) Room() int { return cap(c.links.all) }
 
 // Repoint gives a link that is down another address. The link may be one beyond the last, within the Room.
 func (c *Client) Repoint(replica int, address string) {
-	c.links = c.links[:max(len(c.links), replica+1)]
-	l := &c.links[replica]
-	l.replica, l.outgoing.Replica, l.name = replica, replica, xxh3.HashString(address)
-	l.said, l.sent, l.listed = Pong{Cluster: c.cluster}, 0, false
+	c.links.all = c.links.all[:max(len(c.links.all), replica+1)]
+	l := &c.links.all[replica]
+	l.replica, l.name = replica, xxh3.HashString(address)
+	l.said, l.sent, l.listed = Pong{Cluster: c.cluster.name}, 0, false
 }
 
 // List says which links lead to the voters. From then on only those have a say in which cluster
 // is used, since a machine that has been retired may be put to any use.
 // A voter that has given no name yet counts for the cluster that has listed it.
 func (c *Client) List(isVoter func(replica int) bool) {
-	for i := range c.links {
-		l := &c.links[i]
+	for i := range c.links.all {
+		l := &c.links.all[i]
 		if l.listed = isVoter(i); l.listed && l.said.Cluster == 0 {
-			l.said.Cluster, l.said.Ready = c.cluster, false
+			l.said.Cluster, l.said.Ready = c.cluster.name, false
 		}
 	}
 }
 
 // AskAgain has a link pinged at once, since its replica may have become a voter or ceased to be one.
 func (c *Client) AskAgain(now time.Duration, replica int) {
-	c.links[replica].pingAt, c.links[replica].pingGap = now, timeouts.NewGroupPing
-	c.moves.newbornUntil = now + timeouts.GroupProbe
+	c.links.all[replica].pingAt, c.links.all[replica].pingGap = now, timeouts.NewGroupPing
+	c.links.newbornUntil = now + timeouts.GroupProbe
 }
 
 // PingAll has every replica asked for a pong.
 func (c *Client) PingAll(now time.Duration) {
-	for i := range c.links {
-		c.links[i].pingAt = min(c.links[i].pingAt, now)
+	for i := range c.links.all {
+		c.links.all[i].pingAt = min(c.links.all[i].pingAt, now)
 	}
 }

@@ -34,11 +34,11 @@ func TestWhatABacklogTookIsGivenBack(t *testing.T) {
 		answerAll()
 		s.wait(time.Second)
 	}
-	spares := 0
-	for cmd := s.spare; cmd != nil; cmd = cmd.next {
-		spares++
+	room := 0
+	for _, p := range s.links.spare {
+		room += cap(p.entries)
 	}
-	if most := max(spares, cap(s.flying), len(s.links[0].copies.items)); most > 100 {
+	if most := max(room, cap(s.strays.all), len(s.links.all[0].packs.items)); most > 100 {
 		t.Errorf("after ten minutes of one command at a time, it keeps room for %d", most)
 	}
 }

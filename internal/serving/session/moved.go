@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -14,6 +13,7 @@ import (
 // or will. Only then may a command get a number in another group's session.
 
 // Moved is a command that its source must now send to another group. The client will not answer it.
+// Those of a source that wants order come in their order on each key.
 type Moved struct {
 	Source  *Source
 	Command submit.Pack
@@ -28,35 +28,38 @@ type Run struct {
 	Numbered command.Command
 }
 
-// moves is what the client knows of splits.
+// moves gathers both until the next Flush.
 type moves struct {
 	list []Moved
 	runs []Run
-	// newbornUntil is a moment after its own group got its slots.
-	newbornUntil time.Duration
 }
 
-func (c *Client) handBack(now time.Duration, cmd *pending) {
-	c.queue.Served(cmd.cost)
-	switch {
-	case cmd.chain != nil:
-		c.finish(cmd, command.ChainBroken)
-	case cmd.sawLeap: // the next client would not know that its date may be old
-		c.finish(cmd, command.HeldUp)
-	default:
-		terms := submit.Terms{User: cmd.source.User(), Age: now - cmd.arrivedAt, Date: cmd.date, Patient: cmd.unhurried, Persistent: cmd.persistent}
-		if !cmd.unhurried {
-			terms.Timeout = max(cmd.patientUntil, cmd.giveUpAt) - cmd.arrivedAt
-		}
-		c.moves.list = append(c.moves.list, Moved{cmd.source, submit.Pack(nil).Append(cmd.tag, cmd.body), terms})
-		c.queue.Disown(cmd.source)
-		c.forget(cmd)
+func (m *moves) take() (list []Moved, runs []Run) {
+	list, runs, *m = m.list, m.runs, moves{}
+	return list, runs
+}
+
+func (st *settler) handBack(now time.Duration, cmd *stray, reply command.Reply) {
+	if cmd.isMoved = !cmd.sawLeap; cmd.sawLeap { // the next client would not know that its date may be old
+		reply = command.HeldUp
 	}
+	st.passRefusal(now, cmd, reply)
 }
 
-func (m *moves) noteRun(cmd *pending) {
+func (m *moves) add(now time.Duration, cmd *stray) {
+	terms := submit.Terms{
+		User: cmd.source.User(), Age: now - cmd.arrivedAt, Date: cmd.date,
+		Patient: cmd.patient, Persistent: cmd.persistent, Ordered: cmd.source.ordered,
+	}
+	if !cmd.patient {
+		terms.Timeout = max(cmd.patientUntil, cmd.giveUpAt) - cmd.arrivedAt
+	}
+	m.list = append(m.list, Moved{cmd.source, submit.Pack(nil).Append(cmd.tag, cmd.body), terms})
+}
+
+func (m *moves) noteRun(cmd *stray) {
 	numbered := slices.Clone(cmd.body)
-	if s := cmd.session; s != nil {
+	if s := cmd.session; cmd.form.hasOurNumber() {
 		numbered = command.AppendNumbered(nil, cmd.body, s.id, cmd.number, s.finished.first)
 	}
 	m.runs = append(m.runs, Run{cmd.source, cmd.tag, numbered})
@@ -65,22 +68,9 @@ func (m *moves) noteRun(cmd *pending) {
 // Succeed is for the client of a group that has just got slots from the parent's. Tries that
 // come before its first pong are dated by the parent's time, with which the group begins.
 func (c *Client) Succeed(now time.Duration, parent *Client) {
-	if c.clockAtZero.IsZero() {
-		c.clockAtZero, c.readings = parent.clockAtZero, slices.Clone(parent.readings)
-		c.clockSince = parent.clockSince
-	} else if !parent.clockAtZero.IsZero() && c.clockAtZero.Sub(parent.clockAtZero) <= mostJitter && parent.gainSince(now-readingsKept) <= mostJitter {
-		c.clockSince = min(c.clockSince, parent.clockSince)
+	c.clock.succeed(now, &parent.clock)
+	c.links.readyAt = now
+	for replica := range c.links.all {
+		c.AskAgain(now, replica)
 	}
-	c.readyAt, c.moves.newbornUntil = now, now+timeouts.GroupProbe
-	for i := range c.links {
-		c.links[i].pingAt, c.links[i].pingGap = now, timeouts.NewGroupPing
-	}
-}
-
-// strandedPing is how often to ping while commands wait for any replica to be ready.
-func (m *moves) strandedPing(now time.Duration) time.Duration {
-	if now < m.newbornUntil {
-		return timeouts.NewGroupPing
-	}
-	return timeouts.FirstPing
 }

@@ -80,7 +80,7 @@ func TestTwoAddressesAreUsedOnlyWhileTheyAgree(t *testing.T) {
 		{func() { s.LinkDown(s.now, 1) }, true},
 	} {
 		if step.act(); s.Ready() != step.ready {
-			t.Fatalf("ready is %t with %+v and %+v", s.Ready(), s.links[0].said, s.links[1].said)
+			t.Fatalf("ready is %t with %+v and %+v", s.Ready(), s.links.all[0].said, s.links.all[1].said)
 		}
 	}
 }

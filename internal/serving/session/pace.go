@@ -13,21 +13,28 @@ const (
 	worthAPack = 100
 )
 
-// gathering measures how long it takes to gather that many.
-type gathering struct {
-	takes, since time.Duration
-	commands     int
+// pacer limits how often packs leave that are not full.
+type pacer struct {
+	bucket
+	least time.Duration
+	// gathering is how long it takes to gather worthAPack. So many commands have left since the last measurement.
+	gathering, since time.Duration
+	commands         int
 }
 
-func (c *Client) measureGathering(now time.Duration) {
-	g := &c.gathering
-	sample := (now - g.since) * worthAPack / time.Duration(max(g.commands, 1))
-	*g = gathering{takes: g.takes + (min(sample, 2*mostStretch*c.config.Pace)-g.takes)/4, since: now}
+func newPacer(least time.Duration) pacer {
+	return pacer{bucket: fullBucket(paceBurst, least), least: least, gathering: 2 * mostStretch * least} // until it is known to be busy
 }
 
-// PackInterval follows the round trip. A replica that is sent more packets than its network can take answers
+func (p *pacer) measure(now time.Duration) {
+	sample := (now - p.since) * worthAPack / time.Duration(max(p.commands, 1))
+	p.gathering += (min(sample, 2*mostStretch*p.least) - p.gathering) / 4
+	p.since, p.commands = now, 0
+}
+
+// follow sets the pace by the round trip. A replica that is sent more packets than its network can take answers
 // late, so all its edges then send fewer, without knowing of each other. The wait adds a sixth of a round trip
 // on average. Only small packs can be too many, so a client with many commands does not wait that long.
-func (c *Client) PackInterval() time.Duration {
-	return max(c.config.Pace, min(c.trip.mean/packsPerTrip, c.gathering.takes, mostStretch*c.config.Pace))
+func (p *pacer) follow(trip time.Duration) {
+	p.refillEvery = max(p.least, min(trip/packsPerTrip, p.gathering, mostStretch*p.least))
 }

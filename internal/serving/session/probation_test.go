@@ -51,15 +51,15 @@ func TestNobodyWaitsForAReplicaOnProbation(t *testing.T) {
 				t.Fatalf("it was tried %d times in three seconds", len(spare))
 			}
 			s.reply(spare[0], ok)
-			if s.links[first.replica].health(s.now+time.Second) == Healthy {
+			if s.links.all[first.replica].health(s.now+time.Second) == Healthy {
 				t.Fatal("a late answer ended its probation")
 			}
 
-			before := s.links[first.replica].sent
+			before := s.links.all[first.replica].sent
 			for range 2 * time.Second / ms {
 				s.ask(-1)
 			}
-			if sent := s.links[first.replica].sent - before; sent < 300 {
+			if sent := s.links.all[first.replica].sent - before; sent < 300 {
 				t.Fatalf("prompt again, it got %d of 2,000 commands", sent)
 			}
 		})

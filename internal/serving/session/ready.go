@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // failures is a run of writes that failed, with no success between them. Only
@@ -31,8 +30,8 @@ func (f *failures) over(now time.Duration) bool {
 	return f.reason == health.None || now-f.last > timeouts.Unready
 }
 
-func whyFailed(cmd *pending) health.Reason {
-	if bytes.Equal(cmd.refusal, replyNoSession) || command.Reply(cmd.refusal).IsCrowded() {
+func whyFailed(cmd *stray) health.Reason {
+	if bytes.Equal(cmd.refusal, replyNoSession) || cmd.refusal.IsCrowded() {
 		return health.SessionsRefused
 	}
 	return health.WritesFailing
@@ -40,7 +39,7 @@ func whyFailed(cmd *pending) health.Reason {
 
 // NotReady returns why ordinary writes cannot succeed now, or health.None.
 func (c *Client) NotReady(now time.Duration) health.Reason {
-	switch f := &c.failures; {
+	switch f := &c.ledger.failures; {
 	case !c.Ready():
 		return health.NoReplica
 	case !f.over(now) && f.last-f.first >= timeouts.Unready:

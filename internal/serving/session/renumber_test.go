@@ -42,7 +42,7 @@ func (f *fickleCluster) step() {
 	}
 	f.held = append(f.held, f.take()...)
 	if f.dice.IntN(100) == 0 {
-		f.breakLink(f.dice.IntN(len(f.links)))
+		f.breakLink(f.dice.IntN(len(f.links.all)))
 	}
 	if len(f.held) == 0 {
 		return

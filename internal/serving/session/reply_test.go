@@ -79,7 +79,7 @@ func TestLostReadIsSafeToRepeat(t *testing.T) {
 func TestRefusedCommandMovesAtOnceWithoutBudget(t *testing.T) {
 	for _, code := range []command.Code{command.CodeLoading, command.CodeClusterDown, command.CodeTryAgain} {
 		s := newScript(t, Config{Replicas: 2})
-		s.budget = bucket{refillEvery: time.Hour}
+		s.retrier.budget = bucket{refillEvery: time.Hour}
 		s.submit(add("k"))
 		first := s.takeOne()
 		s.reply(first, failure(code))

@@ -19,11 +19,11 @@ func TestHeavySourceDoesNotDelayALightOne(t *testing.T) {
 	s.Submit(0, &heavy, flood, submit.Terms{})
 	light := s.submit(get("light"))
 	s.wantNoAnswer(light)
-	if op, _ := s.wire[1].command.Op(); string(op.Key) != "light" {
-		t.Errorf("the second command sent is %v", s.wire[1].command)
+	if op, _ := s.wire[turnCost].command.Op(); string(op.Key) != "light" {
+		t.Errorf("after one turn comes %v", s.wire[turnCost].command)
 	}
-	if s.heldBytes+s.queue.Bytes() > 4<<20 || len(s.answers) == 0 {
-		t.Errorf("%d bytes are held, and %d commands were refused", s.heldBytes, len(s.answers))
+	if s.ledger.bytes+s.queue.Bytes() > 4<<20 || len(s.answers) == 0 {
+		t.Errorf("%d bytes are held, and %d commands were refused", s.ledger.bytes, len(s.answers))
 	}
 }
 
@@ -83,21 +83,14 @@ func TestLongCommandsDoNotQueueBehindThePace(t *testing.T) {
 	}
 }
 
-func TestLongBodiesAreReusedWithinABound(t *testing.T) {
-	c := New(Config{Replicas: 1, MaxBytes: 1 << 20})
-	var source Source
-	for range 1000 {
-		c.Submit(0, &source, submit.Pack(nil).Append(0, get(strings.Repeat("k", 700))), submit.Terms{})
+func TestALatePackDoesNotKeepTheBytesOfItsAnsweredCommands(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	for _, w := range s.burst(500)[1:] {
+		s.reply(w, ok)
 	}
-	c.LinkUp(0, 0, Pong{Clock: epoch, Ready: true})
-	c.Flush(0)
-	c.Abandon(0)
-	kept := 0
-	for cmd := c.spare; cmd != nil; cmd = cmd.next {
-		kept += max(0, cap(cmd.body)-shortBody)
-	}
-	if bound := c.config.MaxBytes / longShare; kept < bound/2 || kept > bound {
-		t.Errorf("spare commands keep %d bytes, with a bound of %d", kept, bound)
+	s.wait(time.Second)
+	if p := s.links.all[0].sentPack(0); cap(p.Commands) > 0 || len(s.strays.all) != 1 {
+		t.Errorf("it keeps %d bytes, and %d strays", cap(p.Commands), len(s.strays.all))
 	}
 }
 

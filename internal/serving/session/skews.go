@@ -37,15 +37,15 @@ func (all Skews) aheadFor(body command.Command) time.Duration {
 
 // takeSkews takes those of a link's last pong. One that has grown is a leap for the tries that are on their way to that group.
 // Each edge counts from a median of its own, so a link is compared only with itself.
-func (c *Client) takeSkews(l *link) {
+func (c *clock) takeSkews(l *link) {
 	before := l.skews
 	c.skews, l.skews = l.said.Skews, l.said.Skews
 	if l.latest.clockAtZero.IsZero() || len(before.Groups)+len(l.skews.Groups) == 0 {
 		return
 	}
-	for _, r := range c.flying {
-		if cmd := r.command; r.live() && cmd.hasID && l.skews.aheadFor(cmd.body)-before.aheadFor(cmd.body) > mostJitter {
-			cmd.noteLeap(l)
-		}
-	}
+	c.leapt(l, func(try command.Command, _ time.Time) bool {
+		return l.skews.aheadFor(try)-before.aheadFor(try) > mostJitter
+	})
 }
+
+func (c *clock) hasSkews() bool { return len(c.skews.Groups) > 0 }

@@ -143,12 +143,12 @@ func (s *script) refuseWhileItsUserIsServed(refusal command.Reply, until time.Du
 func TestADeepPipelineHearsAtOnceThatACommandWasHeldUp(t *testing.T) {
 	s := newScript(t, Config{Replicas: 3})
 	s.submitCalls(1)
-	if copies := s.refuseWhileItsUserIsServed(command.HeldUp, time.Minute); copies > len(s.links) {
+	if copies := s.refuseWhileItsUserIsServed(command.HeldUp, time.Minute); copies > len(s.links.all) {
 		t.Errorf("it was sent %d times", copies)
 	}
 	s.wantAnswer(0, command.CodeTryAgain)
-	for i := range s.links {
-		if s.links[i].health(s.now) == Shedding {
+	for i := range s.links.all {
+		if s.links.all[i].health(s.now) == Shedding {
 			t.Errorf("replica %d is blamed", i)
 		}
 	}

@@ -22,7 +22,7 @@ type Stats struct {
 	Suspicions uint64 // times that a replica was found slow
 
 	Withdrawals uint64 // commands that were refused while a copy was in doubt
-	// Chained counts the commands that were sent in chains, and ChainsBroken those chains that ended for a refusal or a failure.
+	// Chained counts the commands that named predecessors, and ChainsBroken the copies that came back because they could not keep their place.
 	Chained, ChainsBroken uint64
 
 	// Waits is the time from arrival to outcome of each submitted command that got one.
@@ -49,9 +49,9 @@ func (c *Client) Stats(now time.Duration) Stats {
 	stats.Commands, stats.Shed = c.queue.Offered(), stats.Shed+c.queue.Refused()
 	stats.Queued, stats.InFlight = c.queue.Len(), c.queue.InFlight()
 	stats.Limit, stats.Overloaded = c.queue.Limit(), c.queue.Overloaded()
-	stats.RoundTrip = c.trip.mean
-	for i := range c.links {
-		stats.Links = append(stats.Links, LinkStats{c.links[i].health(now), c.links[i].sent})
+	stats.RoundTrip = c.links.trip.mean
+	for i := range c.links.all {
+		stats.Links = append(stats.Links, LinkStats{c.links.all[i].health(now), c.links.all[i].sent})
 	}
 	return stats
 }

@@ -4,14 +4,13 @@ import (
 	"testing"
 )
 
-// age makes the client as it would be after so many commands on each link and in its session.
+// age makes the client as it would be after so many packs on each link, and commands in its session.
 func (w *world) age(commands uint64) *session {
-	for i := range w.links {
-		l := &w.links[i]
-		l.copies.first, l.copies.end, l.sent = commands, commands, commands
-		l.front, l.inFlightFrom, l.judged, l.hedged, l.suspectedBefore = commands, commands, commands, commands, commands
+	for i := range w.links.all {
+		l := &w.links.all[i]
+		l.packs.first, l.packs.end, l.unsent, l.sent = commands, commands, commands, commands
 	}
-	s := w.sessionWithRoom(w.now, &w.own, false)
+	s := w.accounts.sessionWithRoom(w.now, &w.accounts.own, false, nil)
 	s.finished.first, s.finished.end = commands, commands
 	return s
 }
@@ -30,9 +29,9 @@ func TestEveryAnswerIsTrueAfterBillionsOfCommands(t *testing.T) {
 		if got := w.tally(0, never, ""); got.failed > got.offered/10 || s.finished.first < threshold {
 			t.Errorf("around %d: %+v, and %d are acknowledged", threshold, got, s.finished.first)
 		}
-		for _, l := range w.links {
-			if l.copies.first < threshold {
-				t.Errorf("the tags of replica %d stopped at %d, short of %d", l.replica, l.copies.first, threshold)
+		for _, l := range w.links.all {
+			if l.packs.first < threshold {
+				t.Errorf("the tags of replica %d stopped at %d, short of %d", l.replica, l.packs.first, threshold)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 )
 
 // A chained command is a numbered one that names its predecessors: earlier numbers of its session, which must
@@ -58,9 +59,32 @@ func (p Predecessors) Distances(yield func(distance uint64) bool) {
 
 // AppendChained is AppendNumbered for a command that MayBeChained.
 func AppendChained(dst []byte, cmd Command, n Numbering, after Predecessors) Command {
-	dst = AppendBytes(appendNumbering(dst, cmd[0]&strictBit|flagsBit, n.Session, n.Number, n.Acked), after)
-	return append(append(dst, cmd[0]&^strictBit), cmd[1:]...)
+	n.Chained = true
+	return n.AppendWith(dst, after, cmd)
 }
+
+// AppendWith appends a command under a numbering, which names predecessors only if it is Chained.
+func (n *Numbering) AppendWith(dst []byte, after Predecessors, cmd Command) Command {
+	if n.Chained {
+		dst = AppendBytes(appendNumbering(dst, cmd[0]&strictBit|flagsBit, n.Session, n.Number, n.Acked), after)
+	} else {
+		dst = appendNumbering(dst, cmd[0]&strictBit, n.Session, n.Number, n.Acked)
+	}
+	dst = append(dst, cmd...)
+	dst[len(dst)-len(cmd)] &^= strictBit
+	return dst
+}
+
+// HeadBytes is how much AppendWith adds to a command.
+func (n *Numbering) HeadBytes(after Predecessors) int {
+	size := 1 + len(n.Session) + uvarintBytes(n.Number) + uvarintBytes(n.Number-n.Acked)
+	if n.Chained {
+		size += uvarintBytes(uint64(len(after))) + len(after)
+	}
+	return size
+}
+
+func uvarintBytes(x uint64) int { return (bits.Len64(x|1) + 6) / 7 }
 
 // IsChained reports whether c came from AppendChained or AppendWithdrawal.
 func (c Command) IsChained() bool {
