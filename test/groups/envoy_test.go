@@ -101,3 +101,45 @@ func TestAnEdgeThatMayOnlySpendCarriesCountsOverARestart(t *testing.T) {
 	expect(6, "OK")
 	expect(1, "OVER_LIMIT")
 }
+
+// A record is written again each day and at a new limit, so that must need no room.
+func TestARuleWithARecordGoesOnInAFullShareOrStore(t *testing.T) {
+	t.Parallel()
+	for name, tenants := range map[string]string{"share": `[{name: shop, prefixes: ['shop:'], share: 16KiB}]`, "store": "[]"} {
+		t.Run(name, func(t *testing.T) {
+			const secret = "one secret for everybody"
+			config, dir := oneCluster(1), t.TempDir()
+			config.Rules = t.TempDir()
+			secretFile, users := filepath.Join(dir, "secret"), filepath.Join(dir, "users.yaml")
+			must(t, os.WriteFile(secretFile, []byte(secret), 0o600))
+			must(t, os.WriteFile(users, fmt.Appendf(nil, `{tenants: %s, users: [{name: ops, role: admin, secret_file: secret},
+				{name: edge, role: spend, prefixes: ['shop:'], secret_file: secret}]}`, tenants), 0o600))
+			writeRule := func(years, limit int) {
+				must(t, os.WriteFile(filepath.Join(config.Rules, "shop.yaml"), fmt.Appendf(nil, `{domain: shop, descriptors: [{key: account, descriptors: [
+					{key: tier, rate_limit: {unit: year, unit_multiplier: %d, requests_per_unit: %d}}]}]}`, years, limit), 0o600))
+			}
+			config.ServeFlags = append(config.ServeFlags, "--users", users, "--max-disk", "16MiB")
+			config.EdgeFlags = []string{"--user", "edge", "--secret-file", secretFile}
+			writeRule(90, 1)
+			c := localtest.Start(t, config)
+			expectUnder := func(years, limit int, want string) {
+				t.Helper()
+				must(t, c.Edges[0].Stop())
+				writeRule(years, limit)
+				must(t, c.Edges[0].Start())
+				must(t, c.Edges[0].WaitReady(localtest.Context(t)))
+				if got := askEnvoysService(t, c.Edges[0], "ann", "free", 1); !strings.HasPrefix(got, want) {
+					t.Errorf("under %d in %d years: got %s, want %s", limit, years, got, want)
+				}
+			}
+			expectUnder(90, 1, "OK")
+			ops, serial := connectAs(t, c.Replicas[0], "ops", secret), 0
+			for _, bytes := range []int{30_000, 1000, 1} {
+				for serial++; !strings.HasPrefix(ops.ask(fmt.Sprint("SET shop:", serial, " ", strings.Repeat("1", bytes))), "OOM"); serial++ {
+				}
+			}
+			expectUnder(90, 1000, "OK")
+			expectUnder(99, 1000, "OVER_LIMIT UNKNOWN the edge keeps the usage, and will charge it later; its first try got: OOM")
+		})
+	}
+}

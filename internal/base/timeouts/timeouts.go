@@ -260,8 +260,9 @@ const (
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
 	CopyOfUsageRetry = 10 * time.Second
 	// RuleRecord is how often an edge reads the store's record of a rate limit that is in use, which an edge with other rules
-	// may have written. If its own write has failed, as in a full store, it tries again after RuleRecordAgain.
-	RuleRecord, RuleRecordAgain = time.Minute, time.Second
+	// may have written. A rule counts for RuleRecordTrusted after the last success; then its calls wait for another.
+	// A record in use is written again each RuleRecordRenewal, and outlasts its rule's counts by twice that.
+	RuleRecord, RuleRecordTrusted, RuleRecordRenewal = time.Minute, time.Hour, 24 * time.Hour
 	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.
 	// It is longer than the wait for a group that is down. After it the cause is an outage, whose reports the edge must keep.
 	EnvoyPort = time.Second

@@ -132,13 +132,13 @@ const (
 // room for the key, and sets its rate. It is refused, and that is not counted as a verdict.
 const Probe = 1<<63 - 1
 
-// NumberLimit is the limit of a window of the longest period that only keeps a number, as a spender can do in no other
+// NumberLimit is the limit of a sliding window that only keeps a number, as a spender can do in no other
 // way. In a TH.ALL, charging it is not counted as a request for quota.
 const NumberLimit = 1 << 50
 
 // KeepsNumber reports whether the op is on such a window.
 func (op *Op) KeepsNumber() bool {
-	return op.Limit == NumberLimit && op.PeriodMs == MaxPeriodMs && op.Kind == KindWindow
+	return op.Limit == NumberLimit && op.Kind == KindSlide
 }
 
 // SlidingSteps is how many steps the period of a sliding window has. A grant counts until a period after the end of its step.

@@ -18,9 +18,9 @@ type carry struct {
 	from []rules.Former
 }
 
-// carryCounts goes on to next whatever happens. What stops it here is then likely to fail the charge too.
-func (c *charging) carryCounts(clock func() time.Time, next func()) {
-	carries := carriesOf(c.checks, clock)
+// carryCounts withholds the checks whose counts it cannot carry, and then goes on to next.
+func (c *charging) carryCounts(now time.Time, next func()) {
+	carries := c.carries(now)
 	if len(carries) == 0 {
 		next()
 		return
@@ -29,26 +29,48 @@ func (c *charging) carryCounts(clock func() time.Time, next func()) {
 	for _, one := range carries {
 		looks = one.appendLooks(looks)
 	}
-	c.askAside(looks, func(replies []command.Reply) {
+	c.askFirst(looks, func(replies []command.Reply) {
+		var raised []*check
 		var raises []command.Command
 		for _, one := range carries {
-			if len(replies) > 0 {
-				raises, replies = one.appendRaise(raises, replies, clock()), replies[1+len(one.from):]
+			if raise, err := one.raise(replies, now); err != nil {
+				c.withhold(one.check, err)
+			} else if raise != nil {
+				raised, raises = append(raised, one.check), append(raises, raise)
 			}
+			replies = replies[1+len(one.from):]
 		}
-		c.askAside(raises, func([]command.Reply) { next() })
+		c.askFirst(raises, func(replies []command.Reply) {
+			for i, reply := range replies {
+				if err := ask.Failure(reply); err != nil {
+					c.withhold(raised[i], err)
+				}
+			}
+			next()
+		})
 	})
 }
 
-func carriesOf(checks []*check, clock func() time.Time) (carries []carry) {
-	for _, c := range checks {
-		one := carry{check: c}
-		for _, former := range c.Formers {
-			if c.limited() && !c.barred && clock().Before(former.Until) {
+// askFirst is a trip that comes before the call's charges.
+func (c *charging) askFirst(commands []command.Command, done func([]command.Reply)) {
+	if len(commands) > 0 {
+		c.progress.Asked(time.Now())
+	}
+	c.askAs(c.asEdge(), commands, func(replies []command.Reply) {
+		c.caller = c.caller.FromNow()
+		done(replies)
+	})
+}
+
+func (c *charging) carries(now time.Time) (carries []carry) {
+	for _, candidate := range c.checks {
+		one := carry{check: candidate}
+		for _, former := range one.Formers {
+			if one.limited() && one.err == nil && now.Before(former.Until) {
 				one.from = append(one.from, former)
 			}
 		}
-		if one.from != nil {
+		if one.from != nil && c.mayRun(one.check) {
 			carries = append(carries, one)
 		}
 	}
@@ -64,22 +86,27 @@ func (c carry) appendLooks(looks []command.Command) []command.Command {
 	return looks
 }
 
-// appendRaise takes the replies to the looks.
-func (c carry) appendRaise(raises []command.Command, replies []command.Reply, now time.Time) []command.Command {
+// raise takes the replies to the looks. It returns nil if the new count is high enough.
+func (c carry) raise(replies []command.Reply, now time.Time) (command.Command, error) {
 	var due int64
 	for i, former := range c.from {
-		due = max(due, min(usedOf(former.Before, replies[1+i]), c.Rule.Capacity())-c.refilledIn(now.Sub(former.At)))
+		used, err := usedOf(former.Before, replies[1+i])
+		if err != nil {
+			return nil, err
+		}
+		due = max(due, min(used, c.Rule.Capacity())-c.refilledIn(now.Sub(former.At)))
 	}
-	raise := plainOp(c.Rule, c.Key, due-usedOf(c.Rule, replies[0]))
-	if raise.N <= 0 {
-		return raises
+	used, err := usedOf(c.Rule, replies[0])
+	if err != nil || used >= due {
+		return nil, err
 	}
+	raise := plainOp(c.Rule, c.Key, due-used)
 	if c.Rule.Algorithm == rules.Bucket {
 		raise.Burst = due
 	} else {
 		raise.Limit = due
 	}
-	return append(raises, raise.Append(nil))
+	return raise.Append(nil), nil
 }
 
 // refilledIn is what a bucket would have regained, had it been raised at the edit.
@@ -90,11 +117,11 @@ func (c carry) refilledIn(sinceEdit time.Duration) int64 {
 	return int64(max(sinceEdit, 0).Seconds() * float64(c.Rule.Limit) / c.Rule.Period.Seconds())
 }
 
-// usedOf takes the reply to a look. It is zero for an error.
-func usedOf(rule *rules.Rule, look command.Reply) int64 {
-	verdict, err := ask.ReadVerdict(look)
-	if err != nil {
-		return 0
+// usedOf takes the reply to a look. A key of another type has no count.
+func usedOf(rule *rules.Rule, look command.Reply) (int64, error) {
+	if look.Code() == command.CodeWrongType {
+		return 0, nil
 	}
-	return rule.Capacity() - verdict.Left
+	verdict, err := ask.ReadVerdict(look)
+	return rule.Capacity() - verdict.Left, err
 }

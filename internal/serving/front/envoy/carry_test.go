@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -163,25 +162,99 @@ func TestAnEdgeThatStartsInAnOutageCarriesCountsAfterIt(t *testing.T) {
 	e.expect("after it", 6)
 }
 
-func TestARecordThatFoundNoRoomIsWrittenLater(t *testing.T) {
+func TestARuleCountsOnlyOnceItsRecordIsStored(t *testing.T) {
 	t.Parallel()
-	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
-	name := old.recordName()
-	old.backend.change(func(b *faulty) { b.new = []string{name + "0"} })
-	if admitted := old.admits(3); admitted != 3 {
-		t.Errorf("without room for the record, %d of 3 are admitted", admitted)
+	for cause, fault := range map[string]func(b *faulty, key string){
+		"OOM":    func(b *faulty, key string) { b.new = []string{key} },
+		"NOPERM": func(b *faulty, key string) { b.broken[key] = command.CodeNoPerm },
+	} {
+		old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+		old.backend.change(func(b *faulty) { fault(b, old.recordName()+"0") })
+		if got := callAs(dial(t, old.listen(t), nil), "", "shop", "user=ann"); !strings.HasPrefix(got, "OVER_LIMIT") { // Envoy would admit a call that failed
+			t.Errorf("after %s the answer is %s", cause, got)
+		}
+		if keys, _ := old.backend.Keys(t.Context()); keys != 0 || !strings.Contains(old.log.String(), cause) {
+			t.Errorf("after %s there are %d keys, and the log has %q", cause, keys, &old.log)
+		}
+		old.backend.change((*faulty).mend)
+		old.admits(4)
+		if keys, _ := old.backend.Keys(t.Context()); keys != 5 {
+			t.Errorf("there are %d keys, and not Ann's and four of the record", keys)
+		}
+		old.another(limitOnUser("unit: week, requests_per_unit: 10")).expect("after a restart", 6)
+		old.backend.change(func(b *faulty) { fault(b, old.recordName()+"0") })
+		old.clock.Add(int64(30 * 24 * time.Hour))
+		old.expect("once the record has ended, after "+cause, 0)
 	}
-	old.backend.change(func(b *faulty) { b.new = nil })
-	old.clock.Add(int64(timeouts.RuleRecordAgain))
-	old.admits(1)
-	eventually(t, "the record is written", func() bool {
-		stored, _ := readRecord(old.backend.Do(lookAtRecord(name)))
-		return stored != record{}
-	})
-	if keys, _ := old.backend.Keys(t.Context()); keys != 3 {
-		t.Errorf("there are %d keys, and not Ann's and two of the record", keys)
+}
+
+// Only one step fails, so the charge itself would have run.
+func TestNoCallGetsPastACarryThatFailed(t *testing.T) {
+	t.Parallel()
+	const oldKey, newKey = "shop:user=ann#w86400000", "shop:user=ann#w604800000"
+	for step, fault := range map[string]func(e edited, b *faulty){
+		"the record is shed":       func(e edited, b *faulty) { b.shed = []string{e.recordName() + "0"} },
+		"the record is in doubt":   func(e edited, b *faulty) { b.broken[e.recordName()+"0"] = command.CodeUnknown },
+		"the edit finds no room":   func(e edited, b *faulty) { b.new = []string{e.recordName() + "5"} },
+		"the old key is shed":      func(_ edited, b *faulty) { b.shed = []string{oldKey} },
+		"the old key is in doubt":  func(_ edited, b *faulty) { b.broken[oldKey] = command.CodeUnknown },
+		"the raise is turned away": func(_ edited, b *faulty) { b.refusesAmount = 4 },
+	} {
+		old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+		old.admits(4)
+		e := old.another(limitOnUser("unit: week, requests_per_unit: 10"))
+		e.backend.change(func(b *faulty) { fault(e, b) })
+		e.expect("while "+step, 0)
+		if e.backend.Do(command.Op{Kind: command.KindExists, Key: []byte(newKey)}.Append(nil)).String() != "0" {
+			t.Errorf("while %s, hits were counted", step)
+		}
+		e.backend.change((*faulty).mend)
+		e.expect("after "+step, 6)
 	}
-	old.another(limitOnUser("unit: week, requests_per_unit: 10")).expect("after a restart", 6)
+}
+
+func TestALimitThatIsWithheldLetsNoOtherBeCharged(t *testing.T) {
+	t.Parallel()
+	e := startEdited(t, start(t, `{domain: shop, descriptors: [{key: user, rate_limit: {unit: day, requests_per_unit: 10}},
+		{key: team, rate_limit: {unit: day, requests_per_unit: 1, charge: admitted}}]}`, Config{}))
+	conn := dial(t, e.listen(t), nil)
+	e.backend.change(func(b *faulty) { b.broken[e.recordName()+"0"] = command.CodeUnknown })
+	if got := callAs(conn, "", "shop", "user=ann", "team=red"); strings.HasPrefix(got, "OK") {
+		t.Errorf("the answer is %s", got)
+	}
+	if got := callAs(conn, "", "shop", "team=red"); !strings.HasPrefix(got, "OK") {
+		t.Errorf("the team's only request gets %s", got)
+	}
+}
+
+func TestAReportIsKeptWhileItsRulesRecordIsInDoubt(t *testing.T) {
+	t.Parallel()
+	e := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10, charge: always"), Config{}))
+	e.backend.change(func(b *faulty) { b.broken[e.recordName()+"0"] = command.CodeUnknown })
+	callAs(dial(t, e.listen(t), nil), "", "shop", "user=ann hits=7")
+	e.backend.change((*faulty).mend)
+	e.awaitReports(t)
+	e.expect("after the report", 3)
+}
+
+func TestARecordLastsAsLongAsItsRulesCountsAndThenEnds(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	for _, idle := range []time.Duration{timeouts.RuleRecordTrusted / 2, 7 * day} { // read again in the background, or waited for
+		old := startEdited(t, start(t, limitOnUser("algorithm: sliding, unit: day, requests_per_unit: 10"), Config{}))
+		conn := dial(t, old.listen(t), nil)
+		for range 4*day/idle + 1 { // to when the first write ends
+			callAs(conn, "", "shop", "user=bob")
+			old.clock.Add(int64(idle))
+		}
+		old.admits(4)
+		old.clock.Add(int64(day - time.Minute))
+		old.another(limitOnUser("unit: year, requests_per_unit: 10")).expect(fmt.Sprint("with a call each ", idle), 6)
+		old.clock.Add(int64(3 * 365 * day))
+		if stored, err := readRecord(old.backend.Do(lookAtRecord(old.recordName()))); stored != (rules.Record{}) || err != nil {
+			t.Errorf("years later the record is %v, %v", stored, err)
+		}
+	}
 }
 
 func TestARecordThatIsWrittenOverDoesNoHarm(t *testing.T) {
@@ -189,34 +262,44 @@ func TestARecordThatIsWrittenOverDoesNoHarm(t *testing.T) {
 	daily := limitOnUser("unit: day, requests_per_unit: 10")
 	for _, n := range []int64{1, 2, 5, 4001, 4002, 1 << 45, command.NumberLimit - 1} {
 		e := startEdited(t, start(t, daily, Config{}))
-		e.backend.Do(record{n, 0, n, n, n, n, n, n}.write(e.recordName()))
+		for place := range 2 * numbersOfUse {
+			e.backend.Do(numberOp(e.recordName(), place, n*int64(min(place^1, 1)), command.FlagForce, command.MaxPeriodMs).Append(nil))
+		}
 		e.expect(fmt.Sprint("with ", n), 10)
 	}
 }
 
-func TestACountIsCarriedOnceThoughTheRecordCannotBeWritten(t *testing.T) {
+func TestEdgesWithOldAndNewRulesCarryBothWaysAndOnlyOnce(t *testing.T) {
 	t.Parallel()
-	e := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
-	e.admits(10)
-	e.backend.change(func(b *faulty) { b.new = []string{e.recordName() + "4"} })
-	e.load(limitOnUser("unit: minute, requests_per_unit: 3"))
-	e.expect("at once", 0)
-	e.clock.Add(int64(time.Minute))
-	if admitted := e.admits(1) + e.admits(1) + e.admits(1); admitted != 3 { // the first has the record read again
-		t.Errorf("a minute later, %d are admitted, and not 3", admitted)
+	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+	old.admits(2)
+	e := old.another(limitOnUser("algorithm: sliding, unit: hour, requests_per_unit: 6"))
+	e.expect("at the new edge", 4)
+	readAgain := func(e edited, after time.Duration) {
+		old.clock.Add(int64(after))
+		callAs(dial(t, e.listen(t), nil), "", "shop", "user=bob")
 	}
+	readAgain(old, timeouts.RuleRecordTrusted-time.Second)
+	eventually(t, "the old edge knows of the edit", func() bool {
+		match, _ := old.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: "user", Value: "ann"}})
+		match.FindFormers()
+		return match.Formers != nil
+	})
+	old.expect("at the old edge", 4)
+	readAgain(old, 2*time.Hour)
+	e.expect("hours later, at the new edge", 6)
 }
 
-func TestCountsOutlastAnEditWithoutARecord(t *testing.T) {
-	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 4"), Config{}))
-	old.backend.change(func(b *faulty) { b.new = []string{old.recordName() + "0"} })
-	old.admits(4)
-	knownbug.Expect(t, "An Envoy rule whose record was never stored carries no counts over an edit.", "^4 more", func() error {
-		if admitted := old.another(limitOnUser("unit: week, requests_per_unit: 4")).admits(4); admitted > 0 {
-			return fmt.Errorf("%d more are admitted", admitted)
-		}
-		return nil
-	})
+func TestALateWriteOfARecordUndoesNoEdit(t *testing.T) {
+	t.Parallel()
+	e := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
+	match, _ := e.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: "user", Value: "ann"}})
+	late := writeRecord(e.recordName(), rules.Record{}, match.History.Learn(rules.Record{}, e.server.config.Now()), time.Hour)
+	e.admits(1)
+	e.load(limitOnUser("unit: week, requests_per_unit: 10"))
+	e.admits(3)
+	e.backend.Do(late)
+	e.another(limitOnUser("unit: year, requests_per_unit: 10")).expect("after another edit", 6)
 }
 
 func (e edited) recordName() string {

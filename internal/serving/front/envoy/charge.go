@@ -23,6 +23,7 @@ type round struct {
 
 // charging is one call's way through its rounds.
 type charging struct {
+	server   *Server
 	line     *ask.Line
 	dater    *dater // nil unless the call has reports
 	progress *progress
@@ -51,7 +52,7 @@ func (c *charging) start() {
 		c.done(err)
 		return
 	}
-	if !slices.ContainsFunc(all.apart, (*check).binding) && !refused(c.checks) {
+	if !slices.ContainsFunc(all.apart, (*check).binding) && !refused(c.checks) && !slices.ContainsFunc(c.checks, (*check).inDoubt) {
 		c.run(all, func() { c.salvage(all.together) })
 		return
 	}
@@ -256,7 +257,7 @@ func plan(checks []*check) (r round) {
 	r.apart = make([]*check, 0, len(checks))
 	for _, c := range checks {
 		switch {
-		case c.barred:
+		case c.err != nil: // barred or withheld
 		case allOrNothing && c.fitsInAll():
 			r.together = append(r.together, c)
 		case c.limited():

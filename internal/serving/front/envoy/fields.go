@@ -82,6 +82,12 @@ func (s *Server) noteRefusedRefunds(domain *rules.Domain, checks []*check) {
 	}
 }
 
+// noteMissingRecord tells the operator of an error that will not pass by itself.
+func (s *Server) noteMissingRecord(history *rules.History, cause error) {
+	const message = "a rule's record cannot be stored, so its calls are refused; give the edge's user room for these keys, and the right to them"
+	s.missingRecords.once(s.config.Log.With("error", cause), message, "prefix", history.Names[0])
+}
+
 // Clients choose the names in notices, so only this many are logged, and this much of each.
 const maxNotices, maxNoticeBytes = 100, 200
 

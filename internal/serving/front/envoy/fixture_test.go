@@ -3,7 +3,6 @@ package envoy
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,7 +79,7 @@ func (f *fixture) knowUnedited(keys ...string) {
 	for _, key := range keys {
 		match, _ := f.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: key}})
 		match.History.Learn(rules.Record{}, time.Time{})
-		match.History.Due.Store(math.MaxInt64)
+		match.History.Confirm(time.Now().AddDate(100, 0, 0))
 	}
 }
 
@@ -101,6 +100,8 @@ type faulty struct {
 	refusesDates command.Reply
 	// noRoom, if set, is the refusal of a new key in place of OOM.
 	noRoom command.Reply
+	// refusesAmount, if set, has the commands that ask for just so much refused as in a flood.
+	refusesAmount int64
 	// refusesAll, if set, is the reply to every command.
 	refusesAll command.Reply
 	// longestIDLife, if set, is the cluster's --max-id-life.
@@ -122,7 +123,7 @@ func (b *faulty) mend() {
 	for _, run := range b.resume {
 		run()
 	}
-	b.broken, b.new, b.shed, b.stalled, b.resume = map[string]command.Code{}, nil, nil, nil, nil
+	b.broken, b.new, b.shed, b.stalled, b.resume, b.refusesAmount = map[string]command.Code{}, nil, nil, nil, nil, 0
 }
 
 func (b *faulty) awaitStall(t *testing.T) {
@@ -154,7 +155,7 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 		var code command.Code
 		var shed, stalled bool
 		for op := range command.Command(cmd).Ops() {
-			shed = shed || slices.Contains(p.backend.shed, string(op.Key))
+			shed = shed || slices.Contains(p.backend.shed, string(op.Key)) || op.N > 0 && op.N == p.backend.refusesAmount
 			stalled = stalled || op.N > 0 && slices.Contains(p.backend.stalled, string(op.Key))
 			code = max(code, p.backend.broken[string(op.Key)])
 			if op.N > 0 && slices.Contains(p.backend.new, string(op.Key)) {

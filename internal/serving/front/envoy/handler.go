@@ -119,7 +119,8 @@ func (h *handler) Handle(call *rpc.Call, message []byte) {
 // A reset does not stop the charge. Envoy has then admitted the request, and usage
 // that it reports has happened already. Either way the hits are real.
 func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byte) {
-	domain, checks, err := h.read(call, message)
+	now := h.server.config.Now()
+	domain, checks, err := h.read(call, message, now)
 	switch {
 	case call.Shed && err == nil:
 		h.shed(call, user, domain, checks)
@@ -155,7 +156,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.countReporting(reports)
 	}
 	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout, Persistent: hasReports}
-	c := &charging{line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
+	c := &charging{server: h.server, line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
 	if hasReports {
 		c.dater = &h.server.reports.dater
 	}
@@ -181,7 +182,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		response, err := answer(domain, checks)
 		h.finish(call, response, err)
 	}
-	c.recall(h.server.config.Now, func() { c.carryCounts(h.server.config.Now, c.start) })
+	c.recall(now, func() { c.carryCounts(h.server.config.Now(), c.start) })
 }
 
 // shed answers a call of which no check will be run, by what its rules make of that.
@@ -272,7 +273,7 @@ func readShed(call *rpc.Call) (*rules.Domain, []*check, error) {
 }
 
 // read turns a request into checks. The domain is nil if it has no rules.
-func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
+func (h *handler) read(call *rpc.Call, message []byte, now time.Time) (*rules.Domain, []*check, error) {
 	if call.Shed {
 		return readShed(call)
 	}
@@ -291,6 +292,11 @@ func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check,
 	}
 	domain := h.server.config.Rules.Rules().Domain(request.Domain)
 	checks, err := makeChecks(domain, &request)
+	for _, c := range checks {
+		if c.AwaitsHistory() && c.History.IsKnown(now) {
+			c.FindFormers()
+		}
+	}
 	h.server.noteUnknown(&request, domain != nil)
 	switch {
 	case err == errQuotaMode:

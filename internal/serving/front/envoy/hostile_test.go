@@ -95,8 +95,13 @@ func TestABurstOfCallsLeavesNothingUncharged(t *testing.T) {
 	}
 	var clients []rawClient
 	var gates []*gate
-	for range connections {
+	for i := range connections {
 		f := start(t, shopAndBank, Config{Buffers: pool})
+		if i%2 == 0 { // either way no call writes the rule's record, of which the store would keep each change
+			f.knowUnedited("user")
+		} else {
+			f.backend.new = []string{edited{fixture: f}.recordName() + "0"}
+		}
 		gates = append(gates, f.shutGate())
 		clients = append(clients, dialRaw(t, f, http2.Setting{ID: http2.SettingInitialWindowSize}))
 	}

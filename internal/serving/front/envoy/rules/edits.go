@@ -1,11 +1,14 @@
 package rules
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 // A rate limit's key names its algorithm and its period. So the store has a record of what each rule is, and of what
@@ -21,17 +24,16 @@ type Shape struct {
 	Limit, Burst uint32
 }
 
-// Edit is a change of a rate limit's algorithm or period.
-type Edit struct {
-	Before Shape
-	At     time.Time
+// Use says that a rate limit has had a shape. Its times are Unix milliseconds.
+type Use struct {
+	Shape
+	SinceMs int64
+	// RenewedMs is the day on which an edge last went by it, so that the store's copy is written anew each day.
+	RenewedMs int64
 }
 
-// Record is what the store knows of a rate limit.
-type Record struct {
-	Shape Shape
-	Edits []Edit // the oldest first
-}
+// Record is what the store knows of a rate limit. Each use keeps its place until it ends, or is the oldest and has to make room.
+type Record [1 + MaxEdits]Use
 
 // Former is where one descriptor was counted before an edit.
 type Former struct {
@@ -45,53 +47,88 @@ type Former struct {
 type History struct {
 	// Names are those of the rule's record, and then of the records of wider rules, under which its descriptors may have come.
 	Names []string
-	// Due is the Unix time in nanoseconds at which the record is to be read again.
-	Due atomic.Int64
 
 	rule    *Rule
-	formers atomic.Pointer[[]Former] // without keys; nil until the first Learn
-	noticed atomic.Pointer[Edit]
+	formers atomic.Pointer[[]Former] // without keys
+	// confirmed is when the record was last known to be up to date, and asked when an edge last set out to see.
+	confirmed, asked atomic.Pointer[time.Time]
 }
 
-// IsKnown reports whether Learn has been called.
-func (h *History) IsKnown() bool { return h.formers.Load() != nil }
-
-func (h *History) mayHaveFormers() bool {
-	formers := h.formers.Load()
-	return formers == nil || len(*formers) > 0
+// Confirm says that the store had what Learn returned, at some time since now.
+func (h *History) Confirm(now time.Time) {
+	h.asked.Store(&now)
+	h.confirmed.Store(&now)
 }
 
-// Learn takes a stored record, which is zero if there is none, and returns what it should be.
-// If that has another shape, the rule counts as edited now.
-func (h *History) Learn(stored Record, now time.Time) Record {
-	record := Record{Shape: h.rule.shape()}
-	var formers []Former
-	edits := slices.Concat(stored.Edits, []Edit{h.date(stored.Shape, now)})
-	for _, edit := range slices.Backward(edits) {
-		isRepeat := edit.Before.sharesKeys(record.Shape) || slices.ContainsFunc(record.Edits, func(e Edit) bool { return edit.Before.sharesKeys(e.Before) })
-		if isRepeat || !edit.Before.isValid() || len(formers) == MaxEdits {
-			continue
-		}
-		before := edit.Before.rule()
-		until := slices.MinFunc([]time.Time{before.forgetsAt(edit.At), h.rule.forgetsAt(edit.At)}, time.Time.Compare)
-		if until.After(now) {
-			record.Edits = slices.Insert(record.Edits, 0, edit)
-			formers = append(formers, Former{Before: before, At: edit.At, Until: until})
-		}
+// IsKnown reports whether the rule may count.
+func (h *History) IsKnown(now time.Time) bool {
+	confirmed := h.confirmed.Load()
+	return confirmed != nil && now.Sub(*confirmed) < timeouts.RuleRecordTrusted
+}
+
+// TakeTurn is true for one caller each time that a record which is known should be read again.
+func (h *History) TakeTurn(now time.Time) bool {
+	asked := h.asked.Load()
+	return now.Sub(*asked) >= timeouts.RuleRecord && h.asked.CompareAndSwap(asked, new(now))
+}
+
+// RecordLife outlasts every count that is made before the record is written again. So that of a rule which is gone ends by itself.
+func (h *History) RecordLife() time.Duration {
+	periods := 2.0 // a sliding window counts for a little over one
+	if h.rule.Algorithm == Bucket {
+		periods = float64(h.rule.Burst) / float64(h.rule.Limit)
 	}
-	h.formers.Store(&formers)
+	return time.Duration(min(periods*float64(h.rule.Period)+float64(2*timeouts.RuleRecordRenewal), float64(maxMultiplied)))
+}
+
+// Learn takes a stored record, which is zero if there is none, and returns what it should be. If the rule's shape is new to
+// that, the rule counts as edited now. So it does if a newer shape is there when the rule is loaded: an edit has been undone.
+func (h *History) Learn(record Record, now time.Time) Record {
+	shape := h.rule.shape()
+	place, isThere := record.placeFor(shape)
+	sinceMs, newestMs := record[place].SinceMs, slices.MaxFunc(record[:], byAge).since()
+	if !isThere || sinceMs < newestMs && h.confirmed.Load() == nil {
+		sinceMs = max(now.UnixMilli(), newestMs+1)
+	}
+	record[place] = Use{shape, sinceMs, now.Truncate(timeouts.RuleRecordRenewal).UnixMilli()}
+	h.formers.Store(new(h.formersIn(record, sinceMs, now)))
 	return record
 }
 
-// date keeps the time at which a shape was first found in the record, since that may be impossible to write.
-func (h *History) date(stored Shape, now time.Time) Edit {
-	edit := h.noticed.Load()
-	if edit == nil || edit.Before != stored {
-		edit = &Edit{stored, now}
-		h.noticed.Store(edit)
+// formersIn takes an older use to have ended when the next began. A newer one is that of edges which have other rules.
+func (h *History) formersIn(record Record, sinceMs int64, now time.Time) (formers []Former) {
+	slices.SortFunc(record[:], byAge)
+	for i, use := range record {
+		if !use.isValid() || use.sharesKeys(h.rule.shape()) {
+			continue
+		}
+		before, at := use.rule(), time.UnixMilli(use.SinceMs)
+		if use.SinceMs < sinceMs {
+			at = time.UnixMilli(min(record[i+1].SinceMs, now.UnixMilli()))
+		}
+		if until := slices.MinFunc([]time.Time{before.forgetsAt(at), h.rule.forgetsAt(at)}, time.Time.Compare); until.After(now) {
+			formers = append(formers, Former{Before: before, At: at, Until: until})
+		}
 	}
-	return *edit
+	return formers
 }
+
+// placeFor returns the place of a shape's keys, or else a free one, or else the oldest.
+func (r *Record) placeFor(shape Shape) (place int, isThere bool) {
+	if place = slices.IndexFunc(r[:], func(u Use) bool { return u.isValid() && u.sharesKeys(shape) }); place >= 0 {
+		return place, true
+	}
+	return slices.Index(r[:], slices.MinFunc(r[:], byAge)), false
+}
+
+func (u Use) since() int64 {
+	if !u.isValid() {
+		return -1
+	}
+	return u.SinceMs
+}
+
+func byAge(a, b Use) int { return cmp.Compare(a.since(), b.since()) }
 
 func (r *Rule) shape() Shape { return Shape{r.Algorithm, r.Period, r.Limit, r.Burst} }
 
@@ -103,7 +140,7 @@ func (s Shape) sharesKeys(other Shape) bool {
 	return s.Algorithm == other.Algorithm && s.Period == other.Period
 }
 
-// isValid is false for a missing record, and for one that has been written over.
+// isValid is false for a free place, and for one that has been written over.
 func (s Shape) isValid() bool {
 	isWindow := s.Algorithm == Window || s.Algorithm == Sliding
 	return s.Period >= time.Millisecond && s.Period <= maxMultiplied && (isWindow || s.Algorithm == Bucket && s.Limit > 0)
@@ -148,18 +185,13 @@ func recordName(domain string, path []Entry) string {
 	return string(shorten(fmt.Appendf(KeyPrefix(domain), "#rule{%x}", sum[:8]), maxKeyBytes-len("00")))
 }
 
-// FindFormers is for a match whose rule's history was not known when it was made. It does nothing otherwise.
+// FindFormers is for a match that awaits its history, once that has been confirmed.
 func (m *Match) FindFormers() {
-	if m.stem == nil {
-		return
+	for _, former := range *m.History.formers.Load() {
+		former.Key = keyOf(slices.Clone(m.stem), former.Before)
+		m.Formers = append(m.Formers, former)
 	}
-	if formers := m.History.formers.Load(); formers != nil {
-		for _, former := range *formers {
-			former.Key = keyOf(slices.Clone(m.stem), former.Before)
-			m.Formers = append(m.Formers, former)
-		}
-		m.stem = nil
-	}
+	m.stem = nil
 }
 
 // AwaitsHistory reports that the match lacks its Formers, if it has any.

@@ -18,7 +18,7 @@ type Match struct {
 	Sources []command.Source
 	// History is nil unless the rule is a rate limit of a file.
 	History *History
-	// Formers may still have counts from before the rule was edited.
+	// Formers may still have counts from before the rule was edited. See FindFormers.
 	Formers []Former
 	stem    []byte // kept for as long as it is not known whether there are any
 	// Label names the rule in metrics. Detail is the same with those of the
@@ -41,11 +41,11 @@ func (d *Domain) Match(entries []Entry) (Match, bool) {
 	if at.rule == nil {
 		return Match{}, false
 	}
-	match := Match{Rule: at.rule, History: at.history, Key: makeKey(d.Name, entries, path, at.rule)}
+	stem := makeStem(d.Name, entries, path, at.rule)
+	match := Match{Rule: at.rule, History: at.history, Key: keyOf(stem, at.rule)}
 	match.Sources = at.rule.sourcesFor(match.Key, entries)
-	if history := at.history; history != nil && history.mayHaveFormers() {
-		match.stem = makeStem(d.Name, entries, path, at.rule)
-		match.FindFormers()
+	if at.history != nil {
+		match.stem = stem
 	}
 	match.Label, match.Detail = labels(entries, path)
 	return match, true
