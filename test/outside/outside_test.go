@@ -92,6 +92,16 @@ func TestAShortRound(t *testing.T) {
 	}
 }
 
+func TestPipelinesKeepTheirOrderThroughHedges(t *testing.T) {
+	r, l := shortRound(t, false, "^overtaken-copies$"), ledger.New(t.Output())
+	if err := r.play(keptOnFailure(t), l); err != nil {
+		t.Fatal(err)
+	}
+	if len(l.Broken()) > 0 || l.Counted("replies of deep pipelines judged") < 1000 {
+		t.Error(report(l))
+	}
+}
+
 func TestARoundThatUpgradesThePreviousRelease(t *testing.T) {
 	r, l := shortRound(t, false, "^(kill-all|cut|wipe)$"), ledger.New(t.Output())
 	r.cluster.OtherRelease = r.cluster.Binary

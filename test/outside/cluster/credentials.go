@@ -103,8 +103,11 @@ descriptors:
 
 func (c *Cluster) writeRules() {
 	check(os.Mkdir(c.Path("rules"), 0o700))
-	replaceFile(c.Path("rules/shop.yaml"), rules)
+	c.WriteRules("")
 }
+
+// WriteRules replaces the edges' rules with the usual ones, followed by some more descriptors.
+func (c *Cluster) WriteRules(more string) { replaceFile(c.Path("rules/shop.yaml"), rules+more) }
 
 // ForeignCredentials makes a replica's certificate and key from another authority. It returns
 // their path without its ending, and a file that trusts both authorities.

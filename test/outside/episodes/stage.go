@@ -21,7 +21,7 @@ type Episode struct {
 
 // All returns the episodes that suit a cluster.
 func All(secure bool) []Episode {
-	all := slices.Concat(crashes, cuts, delays, disks, clocks, mistakes, mixups, pairs, junk, callers, changes)
+	all := slices.Concat(crashes, cuts, delays, hedges, disks, clocks, mistakes, mixups, pairs, junk, callers, changes)
 	if secure {
 		all = append(all, intruders...)
 	}

@@ -111,6 +111,12 @@ func (f *fronts) send(r *history.Request, patience time.Duration) {
 // askEnvoyService asks about one descriptor, whose entries are given as names and values in turn.
 // It replies 1 for OK, and 0 for OVER_LIMIT.
 func (f *fronts) askEnvoyService(e talk.Endpoint, hits int, entries ...string) (reply, complaint string) {
+	reply, complaint, _ = f.askEnvoysRule(e, hits, entries...)
+	return reply, complaint
+}
+
+// askEnvoysRule also says by the name of which rule the verdict was given.
+func (f *fronts) askEnvoysRule(e talk.Endpoint, hits int, entries ...string) (reply, complaint, rule string) {
 	descriptor := &descriptors.RateLimitDescriptor{}
 	for entry := range slices.Chunk(entries, 2) {
 		descriptor.Entries = append(descriptor.Entries, &descriptors.RateLimitDescriptor_Entry{Key: entry[0], Value: entry[1]})
@@ -123,6 +129,14 @@ func (f *fronts) askEnvoyService(e talk.Endpoint, hits int, entries ...string) (
 	var trailer metadata.MD
 	request := &ratelimit.RateLimitRequest{Domain: "shop", HitsAddend: uint32(hits), Descriptors: []*descriptors.RateLimitDescriptor{descriptor}}
 	response, err := ratelimit.NewRateLimitServiceClient(f.channels[e.Process]).ShouldRateLimit(ctx, request, grpc.Trailer(&trailer))
+	if statuses := response.GetStatuses(); len(statuses) > 0 {
+		rule = statuses[0].GetCurrentLimit().GetName()
+	}
+	reply, complaint = replyOfEnvoyService(response, trailer, err)
+	return reply, complaint, rule
+}
+
+func replyOfEnvoyService(response *ratelimit.RateLimitResponse, trailer metadata.MD, err error) (reply, complaint string) {
 	if reason, ok := response.GetDynamicMetadata().GetFields()["uncounted"]; ok {
 		return "-TRYAGAIN", reason.GetStringValue() // it was turned away, and not by its limit
 	}

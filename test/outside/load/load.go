@@ -3,6 +3,7 @@
 //   - Groups of a few keys get every kind of request, and go to package history.
 //   - Tallies are many counters that only rise, so arithmetic can judge them.
 //   - Long logs are one large collection of each kind, which all clients move on together.
+//   - Pipeliners send deep pipelines to keys of their own, so each reply has only one right value.
 //   - Probes ask each process for the same hot keys, and so also show who is answering.
 //   - Trials are requests that are aimed at one weak spot each.
 //   - A filler makes keys until the store is full. With users, others keep two tenants at their limits.
@@ -77,6 +78,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 		ld.clients.Go(func() { ld.repeat(ctx, id, 150*time.Millisecond, ld.moveALog) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, time.Second, ld.readLongReplies) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, 40*time.Millisecond, ld.fill) })
+		ld.clients.Go(func() { ld.sendPipelines(ctx, id, 150*config.Rest, ld.lull.Load) })
 		if c.Secure {
 			ld.clients.Go(func() { ld.repeat(ctx, id, 40*time.Millisecond, ld.floodShare) })
 			ld.clients.Go(func() { ld.repeat(ctx, id, 10*time.Millisecond, ld.crowdShare) })

@@ -44,6 +44,7 @@ func (ld *Load) trials() []trial {
 		{"limits", 300 * time.Millisecond, atAndBeyondALimit},
 		{"forged-descriptor", 200 * time.Millisecond, forgedDescriptor},
 		{"envoy-limit", 500 * time.Millisecond, envoyLimit},
+		{"edited-rule", 200 * time.Millisecond, new(editedRule).try},
 		{"new-key-in-a-full-room", 20 * time.Millisecond, newKeyInAFullRoom},
 		{"huge-sum", 500 * time.Millisecond, hugeSum},
 		{"metered-call", 10 * time.Millisecond, meteredCall},
@@ -53,6 +54,7 @@ func (ld *Load) trials() []trial {
 		{"fresh-listing", 2 * time.Second, freshListing},
 		{"events", 3 * time.Second, followEvents},
 		{"credits-in-order", 3 * time.Second, creditsInOrder},
+		{"refunded-spend", 300 * time.Millisecond, refundedSpend},
 		{"top-up-in-a-call", 2 * time.Second, topUpInACall},
 		{"books-that-close", 5 * time.Second, booksThatClose},
 	}
