@@ -37,6 +37,14 @@ func newBroadWorld(seed uint64, newest format.Number, t *tools) *world {
 			w.ids, w.holds = append(w.ids, fmt.Append(nil, "x", i)), append(w.holds, fmt.Append(nil, "h", i))
 		}
 	}
+	if w.IntN(8) == 0 {
+		w.keys[0] = slices.Concat(command.DatabasePrefix(7), w.keys[0][:min(len(w.keys[0]), 400)])
+	}
+	if w.IntN(5) < 2 {
+		for number := range 1 + w.IntN(2) {
+			w.customers = append(w.customers, w.newCustomer(number))
+		}
+	}
 	w.original = w.newMachine(w.config, w.inForce)
 	return w
 }

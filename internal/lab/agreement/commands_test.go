@@ -165,6 +165,8 @@ func (w *world) valid() command.Command {
 		build := w.bare
 		if w.broad && w.IntN(8) == 0 {
 			build = w.rare
+		} else if w.customers != nil && w.IntN(8) > 0 {
+			build = w.metered
 		}
 		if c := build(); c.Validate() == nil {
 			return c

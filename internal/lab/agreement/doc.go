@@ -20,6 +20,7 @@
 // events, listings, totals of room and saved states must be equal.
 //
 //	broad_test.go      what its histories have besides: calendars, crowds of names, exact prices
+//	calls_test.go      and customers, whose holds mostly succeed
 //	engines_test.go    the chores between commands, and the comparison
 //	version03_test.go  the commands over which replicas of version 0.3 could differ, which are left out
 //	player/            plays a history in either source

@@ -45,6 +45,9 @@ type world struct {
 	broad  bool
 	crowd  int // so many times the usual number of commands, in the same time
 	avoids func(command.Command) bool
+	// See calls_test.go.
+	customers []*customer
+	serial    int
 
 	depth    int
 	clients  [2]client
