@@ -57,6 +57,7 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 		}
 	}
 	m.runGroup(batches)
+	m.sweeper.KeepPaceOfSessions()
 }
 
 // fetchCommands asks for the bytes of some commands, from the i-th of the first batch on. Another core read them last.
@@ -95,7 +96,6 @@ func (m *Machine) runGroup(batches []Batch) {
 			batch.Reply(j.index, m.txn.Out)
 		}
 	}
-	m.sessions.EndSequence()
 	m.jobs = m.jobs[:0]
 	m.store.Lookahead.Reset()
 	m.sweeper.KeepPace()

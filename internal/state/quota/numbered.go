@@ -2,7 +2,6 @@ package quota
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
 )
 
@@ -13,7 +12,7 @@ func (m *Machine) withdraw(s *replies.Session, number uint64) {
 		return
 	}
 	if m.txn.Out = append(m.txn.Out, command.Withdrawn...); p.Find(number, replies.Withdrawn) == nil {
-		m.sessions.Sequence.Add(entry.Outcome{Number: number, Fingerprint: replies.Withdrawn, Reply: m.txn.Out})
+		m.sessions.Sequence.Add(number, replies.Withdrawn, m.txn.Out)
 	}
 }
 
@@ -43,7 +42,7 @@ func (m *Machine) runNumbered(j *job) {
 
 func (m *Machine) runOnce(s *replies.Session, j *job) {
 	number, fingerprint := j.Numbering.Number, m.store.IdentityUnder(&j.Numbering, j.Body())
-	if first := m.sessions.PageFor(s, number).Find(number, fingerprint); first != nil {
+	if first := m.sessions.FirstReply(s, number, fingerprint); first != nil {
 		m.txn.Out = append(m.txn.Out, first...)
 		return
 	}
@@ -63,6 +62,6 @@ func (m *Machine) runOnce(s *replies.Session, j *job) {
 	if m.txn.Out.NeedsRunner() && j.Numbering.Chained {
 		m.txn.Out = append(m.txn.Out[:0], command.ChainBroken...)
 	} else if !m.txn.Out.NeedsRunner() && !m.txn.Out.IsAgain() {
-		m.sessions.Sequence.Add(entry.Outcome{Number: number, Fingerprint: fingerprint, Reply: m.txn.Out})
+		m.sessions.Sequence.Add(number, fingerprint, m.txn.Out)
 	}
 }

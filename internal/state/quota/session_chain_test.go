@@ -118,3 +118,28 @@ func TestMalformedChainsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAPredecessorMustHaveRunWhereverItLies(t *testing.T) {
+	const follower = 400
+	for _, gaps := range []uint64{1, 7, 40} {
+		for missing := uint64(1); missing < follower; missing += gaps {
+			m, n := NewMachine(capacity.Config{Chunks: 1}), command.Numbering{Session: command.NewSessionID(epoch, 1)}
+			chained := func(number uint64, after command.Predecessors) command.Command {
+				n.Number = number
+				return command.AppendChained(nil, parse("add k 1"), n, after)
+			}
+			var commands []command.Command
+			for number := uint64(1); number < follower; number += gaps {
+				if number != missing {
+					commands = append(commands, chained(number, nil))
+				}
+			}
+			next := chained(follower, command.Predecessors{}.Append(follower-missing))
+			m.Apply(append(commands, next, chained(missing, nil), next), epoch, func(i int, r command.Reply) {
+				if r.IsChainBroken() != (i == len(commands)) {
+					t.Fatalf("with %d missing, command %d of %d gets %v", missing, i, len(commands), r)
+				}
+			})
+		}
+	}
+}

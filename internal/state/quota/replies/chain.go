@@ -1,8 +1,11 @@
 package replies
 
 import (
+	"encoding/binary"
+
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
@@ -11,10 +14,22 @@ import (
 // Both depend on whether some number has run. That is the same on every replica, because they conflict
 // with every command of that number, and because only a barrier makes a session forget one.
 
-// HasRunAll reports whether a command's predecessors are known to have run.
+// HasRunAll reports whether a command's predecessors are known to have run. The sequence must be at its page.
 func (k *sequence) HasRunAll(follower uint64, after command.Predecessors) bool {
-	for distance := range after.Distances {
-		if number := follower - distance; number <= k.session.Floor || !k.hasRun(number) {
+	return len(after) == 0 || k.hasRunEach(follower, after)
+}
+
+func (k *sequence) hasRunEach(follower uint64, after command.Predecessors) bool {
+	for len(after) > 0 {
+		distance, size := uint64(after[0]), 1
+		if distance >= 0x80 {
+			distance, size = binary.Uvarint(after)
+		}
+		number, ran := follower-distance, k.ran|k.page.ran
+		if index := number / price.PageNumbers; index != k.page.Index {
+			ran = k.ranIn(index)
+		}
+		if after = after[size:]; number <= k.session.Floor || ran&BitOf(number) == 0 {
 			return false
 		}
 	}

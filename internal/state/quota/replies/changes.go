@@ -94,6 +94,7 @@ func (all *Sessions) AppendSessionEntry(dst []byte, s *Session) []byte {
 
 // Sweep removes the sessions of one chunk that have ended, and frees the replies that idle ones have acknowledged.
 func (all *Sessions) Sweep(chunk int, clock command.Time) (visited int) {
+	all.EndSequence()
 	list := all.ByChunk[chunk]
 	for i, session := range slices.Backward(list) {
 		if all.RefreshSession(session); all.Ended(session.LastActive, clock) {

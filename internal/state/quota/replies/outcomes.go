@@ -43,25 +43,33 @@ type addition struct {
 	chunkBytes, liveBytes int32
 }
 
-func (a *addition) Add(o entry.Outcome) {
-	log := a.log
-	if place := byte(o.Number % price.PageNumbers); o.Fingerprint == 0 {
-		log = append(log, place)
+// Add takes the outcome of a number of the page.
+func (a *addition) Add(number, fingerprint uint64, reply command.Reply) {
+	if place := byte(number % price.PageNumbers); fingerprint == 0 && len(reply) < longReplyBytes {
+		a.log = append(a.log, place, byte(len(reply)))
+		a.log = append(a.log, reply...)
 	} else {
-		log = record.Le.AppendUint64(append(log, place|fingerprintBit), o.Fingerprint)
+		a.addInFull(place, fingerprint, reply)
 	}
-	if log = binary.AppendUvarint(log, uint64(len(o.Reply))); len(o.Reply) >= longReplyBytes {
-		log = record.Le.AppendUint32(log, table.CheckOfBytes(o.Reply))
-		a.logCheck, a.checkedBytes = crc32.Update(a.logCheck, changes.Castagnoli, log[a.checkedBytes:]), len(log)+len(o.Reply)
+	o := entry.Outcome{Reply: reply}
+	if a.seen, a.count = a.seen|BitOf(number), a.count+1; o.HasRun() {
+		a.ran |= BitOf(number)
 	}
-	a.log = append(log, o.Reply...)
-	a.count++
-	if a.seen |= BitOf(o.Number); o.HasRun() {
-		a.ran |= BitOf(o.Number)
-	}
-	if a.chunkBytes += o.ChunkBytes(); o.Number > a.session.Acked {
+	if a.chunkBytes += o.ChunkBytes(); number > a.session.Acked {
 		a.liveBytes += o.ChunkBytes()
 	}
+}
+
+func (a *addition) addInFull(place byte, fingerprint uint64, reply command.Reply) {
+	log := append(a.log, place)
+	if fingerprint != 0 {
+		log = record.Le.AppendUint64(append(a.log, place|fingerprintBit), fingerprint)
+	}
+	if log = binary.AppendUvarint(log, uint64(len(reply))); len(reply) >= longReplyBytes {
+		log = record.Le.AppendUint32(log, table.CheckOfBytes(reply))
+		a.logCheck, a.checkedBytes = crc32.Update(a.logCheck, changes.Castagnoli, log[a.checkedBytes:]), len(log)+len(reply)
+	}
+	a.log = append(log, reply...)
 }
 
 // begin empties the addition, and aims it at a page that has been verified.
@@ -70,12 +78,9 @@ func (a *addition) begin(s *Session, p *Page) {
 	a.seen, a.ran, a.count, a.checkedBytes, a.chunkBytes, a.liveBytes = 0, 0, 0, 0, 0, 0
 }
 
-// moveToPage leaves the totals of sessions to the caller.
+// moveToPage is for a page that has room. It leaves the totals of sessions to the caller.
 func (a *addition) moveToPage() {
 	p := a.page
-	if len(p.Log)+len(a.log) > cap(p.Log) {
-		p.Log = append(make([]byte, 0, len(p.Log)+price.WithSlack(len(a.log))), p.Log...)
-	}
 	p.Log, p.logCheck = append(p.Log, a.log...), crc32.Update(a.logCheck, changes.Castagnoli, a.log[a.checkedBytes:])
 	p.Seen, p.ran, p.Count, p.liveBytes = p.Seen|a.seen, p.ran|a.ran, p.Count+a.count, p.liveBytes+a.liveBytes
 	p.seal()

@@ -34,10 +34,23 @@ func (all *Sessions) SessionFor(n *command.Numbering, stamp, clock command.Time)
 func (all *Sessions) PageFor(s *Session, number uint64) *Page {
 	k := &all.Sequence
 	if k.page == nil || k.page.Index != number/price.PageNumbers || k.seen&BitOf(number) != 0 {
-		all.leavePage()
-		k.begin(s, all.page(s, number))
+		all.turnPage(s, number)
 	}
 	return k.page
+}
+
+// FirstReply makes a number's page that of the sequence, and returns the reply of a command that has run, or nil.
+func (all *Sessions) FirstReply(s *Session, number, fingerprint uint64) command.Reply {
+	k := &all.Sequence
+	if p := k.page; p != nil && p.Index == number/price.PageNumbers && (k.seen|p.Seen)&BitOf(number) == 0 {
+		return nil
+	}
+	return all.PageFor(s, number).Find(number, fingerprint)
+}
+
+func (all *Sessions) turnPage(s *Session, number uint64) {
+	all.leavePage()
+	all.Sequence.begin(s, all.page(s, number))
 }
 
 func (all *Sessions) leavePage() {
@@ -59,14 +72,17 @@ func (all *Sessions) EndSequence() {
 	}
 }
 
-// hasRun may be asked only in a sequence of that session, with a page.
-func (k *sequence) hasRun(number uint64) bool {
-	if k.page.Index == number/price.PageNumbers {
-		return (k.ran|k.page.ran)&BitOf(number) != 0
-	}
+// ranIn has a bit for each number of another page whose command has run. That is seldom far from the sequence's.
+func (k *sequence) ranIn(index uint64) uint16 {
 	s := k.session
+	if i := s.recentPage - int(k.page.Index-index); uint(i) < uint(len(s.Pages)) && s.Pages[i].Index == index {
+		s.Pages[i].verify()
+		return s.Pages[i].ran
+	}
 	recent := s.recentPage
-	p := s.PageOf(number)
-	s.recentPage = recent
-	return p != nil && p.ran&BitOf(number) != 0
+	p := s.PageOf(index * price.PageNumbers)
+	if s.recentPage = recent; p == nil {
+		return 0
+	}
+	return p.ran
 }

@@ -196,8 +196,15 @@ func (s *Session) unacked() []Page {
 	return s.Pages[i:]
 }
 
-// acknowledge raises acked, and returns how many bytes are no longer live.
+// hasUpTo reports whether the page has an outcome of that number, or of a lower one.
+func (p *Page) hasUpTo(number uint64) bool {
+	return p.Seen != 0 && p.Index*price.PageNumbers+uint64(bits.TrailingZeros16(p.Seen)) <= number
+}
+
+// acknowledge raises acked, and returns how many bytes are no longer live. To find those of a page that it ends in would
+// miss the cache. So in a busy session, a few short replies stay live until their whole page is acknowledged, or trimmed.
 func (s *Session) acknowledge(acked uint64) (freed int64) {
+	const busyPages, shortLogBytes = 4, 4 * price.PageLogBytes
 	pages := s.unacked()
 	s.Acked = acked
 	s.Seal()
@@ -205,6 +212,9 @@ func (s *Session) acknowledge(acked uint64) (freed int64) {
 		p := &pages[i]
 		var live int32
 		if p.Index == acked/price.PageNumbers && p.Seen>>(acked%price.PageNumbers+1) != 0 {
+			if len(pages)-i > busyPages && len(p.Log) <= shortLogBytes {
+				break
+			}
 			live = p.liveBytesBeyond(acked)
 		}
 		freed, p.liveBytes = freed+int64(p.liveBytes-live), live

@@ -3,7 +3,6 @@ package replies
 import (
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
@@ -35,8 +34,7 @@ type Sessions struct {
 	unlisted      []*Session
 	UnlistedBytes int64
 
-	spareLogs    [][]byte
-	maxSpareLogs int
+	spare spareLogs
 }
 
 // places says in which chunks sessions and their outcomes are saved.
@@ -47,15 +45,15 @@ type places interface {
 
 // New returns none. They will list their changes in that log.
 func New(config capacity.Config, in places, log *changes.Log) *Sessions {
-	const mostSpareLogs = 1 << 17 // two million numbers between barriers
+	const mostSpareBytes = 1 << 17 * price.PageLogBytes // two million numbers between barriers
 	return &Sessions{
-		places:       in,
-		changes:      log,
-		ByOwner:      make(map[command.Owner]*price.Footprint),
-		Horizon:      command.Time(config.SessionHorizon),
-		ByID:         make(map[command.SessionID]*Session),
-		ByChunk:      make([][]*Session, config.Chunks),
-		maxSpareLogs: int(min(mostSpareLogs, config.Limits().SpareLogsBytes/price.PageLogBytes)),
+		places:  in,
+		changes: log,
+		ByOwner: make(map[command.Owner]*price.Footprint),
+		Horizon: command.Time(config.SessionHorizon),
+		ByID:    make(map[command.SessionID]*Session),
+		ByChunk: make([][]*Session, config.Chunks),
+		spare:   spareLogs{mostBytes: min(mostSpareBytes, config.Limits().SpareLogsBytes)},
 	}
 }
 
@@ -153,7 +151,7 @@ func (all *Sessions) RefreshSession(s *Session) {
 // trimFirstPage frees the replies that the floor has passed in a page that stays.
 // Most sessions are idle or slow, and keep only their last reply.
 func (all *Sessions) trimFirstPage(s *Session) {
-	if len(s.Pages) == 0 || s.AckedBytes == 0 {
+	if len(s.Pages) == 0 || s.AckedBytes == 0 && !s.Pages[0].hasUpTo(s.Floor) {
 		return
 	}
 	all.listOutcomes(s, &s.Pages[0], s.Floor)
@@ -164,13 +162,15 @@ func (all *Sessions) trimFirstPage(s *Session) {
 	a.begin(s, &kept)
 	for o := range old.Outcomes {
 		if o.Number > s.Floor {
-			a.Add(o.Verified())
+			a.Add(o.Number, o.Fingerprint, o.Verified().Reply)
 		}
 	}
 	a.moveToPage()
 	s.Pages[0] = kept
 	all.OverfullPages += kept.overfull() - old.overfull()
-	all.grow(s, price.Footprint{MemoryBytes: int64(cap(kept.Log) - cap(old.Log))})
+	late := int64(old.liveBytes - kept.liveBytes) // see acknowledge
+	s.LiveBytes -= late
+	all.grow(s, price.Footprint{MemoryBytes: int64(cap(kept.Log) - cap(old.Log)), SnapshotBytes: -late})
 }
 
 // acknowledge frees nothing yet: until a barrier, a copy must still find its reply.
@@ -200,21 +200,37 @@ func (all *Sessions) removeSession(chunk, i int) {
 
 // page returns the number's page, making it if need be.
 func (all *Sessions) page(s *Session, number uint64) *Page {
-	if p := s.PageOf(number); p != nil {
-		return p
-	}
 	index := number / price.PageNumbers
-	if index >= s.Acked/price.PageNumbers { // so MaxUnacked limits the pages that must move
-		p := newPage(index, nil)
-		if len(s.Pages) > 1 { // it has filled a page since the last barrier, so may well fill this
-			p.Log = all.newLog()
-		}
-		all.grow(s, price.Footprint{MemoryBytes: price.PageBytes + int64(cap(p.Log))})
-		i, _ := s.search(number)
-		s.Pages, s.recentPage = slices.Insert(s.Pages, i, p), i
-		s.Seal()
+	i, found := s.search(number)
+	switch {
+	case found:
+		s.recentPage = i
 		return &s.Pages[i]
+	case index >= s.Acked/price.PageNumbers: // so MaxUnacked limits the pages that must move
+		return all.insertPage(s, i, index)
+	case s.late != nil:
+		if p := s.late.find(index); p != nil {
+			return p
+		}
 	}
+	return all.addLatePage(s, index)
+}
+
+func (all *Sessions) insertPage(s *Session, i int, index uint64) *Page {
+	var log []byte
+	if len(s.Pages) > 1 { // it has filled a page since the last barrier, so may well fill this
+		log = all.spare.take(0)
+	}
+	all.grow(s, price.Footprint{MemoryBytes: price.PageBytes + int64(cap(log))})
+	if s.Pages, s.recentPage = append(s.Pages, Page{}), i; i < len(s.Pages)-1 {
+		copy(s.Pages[i+1:], s.Pages[i:])
+	}
+	s.Pages[i] = newPage(index, log)
+	s.Seal()
+	return &s.Pages[i]
+}
+
+func (all *Sessions) addLatePage(s *Session, index uint64) *Page {
 	// A late page starts without a log. What is counted for that pays for the maps.
 	all.grow(s, price.EmptyPage)
 	if s.late == nil {
@@ -238,28 +254,15 @@ func (all *Sessions) dropLatePages(s *Session) {
 	s.late = nil
 }
 
-func (all *Sessions) newLog() []byte {
-	last := len(all.spareLogs) - 1
-	if last < 0 {
-		return make([]byte, 0, price.PageLogBytes)
-	}
-	log := all.spareLogs[last]
-	all.spareLogs = all.spareLogs[:last]
-	return log
-}
-
-// ExpectLogs asks for those that so many commands are likely to begin.
-func (all *Sessions) ExpectLogs(b *prefetch.Burst, commands int) {
-	for _, log := range all.spareLogs[max(len(all.spareLogs)-1-commands/price.PageNumbers, 0):] {
-		b.AddBytes(log[:price.PageLogBytes])
-		b.AddBytes(log[price.PageLogBytes/3 : price.PageLogBytes])
-	}
-}
-
 // record gives a page what has been gathered for it.
 func (all *Sessions) record(a *addition) {
 	s, p := a.session, a.page
 	before, overfull := cap(p.Log), p.overfull()
+	if len(p.Log)+len(a.log) > cap(p.Log) {
+		p.Log = all.spare.grown(p.Log, len(a.log), p.Index < s.Acked/price.PageNumbers)
+	} else if cap(p.Log) == price.PageLogBytes && p.Count+a.count == price.PageNumbers {
+		all.spare.recent = 0
+	}
 	a.moveToPage()
 	all.OverfullPages += p.overfull() - overfull
 	all.grow(s, price.Footprint{MemoryBytes: int64(cap(p.Log) - before), SnapshotBytes: int64(a.chunkBytes)})
@@ -271,19 +274,19 @@ func (all *Sessions) record(a *addition) {
 func (all *Sessions) Restore(s *Session, o entry.Outcome) {
 	var a addition
 	a.begin(s, all.page(s, o.Number))
-	a.Add(o)
+	a.Add(o.Number, o.Fingerprint, o.Reply)
 	all.record(&a)
 }
 
 // dropPages frees a session's first n pages.
 func (all *Sessions) dropPages(s *Session, n int) {
-	for _, p := range s.Pages[:n] {
-		all.grow(s, price.Footprint{MemoryBytes: -price.PageBytes - int64(cap(p.Log))})
-		all.OverfullPages -= p.overfull()
-		if cap(p.Log) == price.PageLogBytes && len(all.spareLogs) < all.maxSpareLogs {
-			all.spareLogs = append(all.spareLogs, p.Log[:0])
-		}
+	freed := int64(n) * price.PageBytes
+	for i := range s.Pages[:n] {
+		p := &s.Pages[i]
+		freed, all.OverfullPages = freed+int64(cap(p.Log)), all.OverfullPages-p.overfull()
+		all.spare.keep(p.Log)
 	}
+	all.grow(s, price.Footprint{MemoryBytes: -freed})
 	wasBusy := len(s.Pages) >= cap(s.Pages)/8
 	if s.Pages = slices.Delete(s.Pages, 0, n); !wasBusy {
 		s.Pages = append([]Page(nil), s.Pages...)

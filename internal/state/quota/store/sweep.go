@@ -43,6 +43,12 @@ func (s *Sweeper) KeepPace() {
 		s.Records.sweepDropped(1 + int(grown.MemoryBytes/collection.PageBytes))
 		s.sweepIfOutrun()
 	}
+	s.SweepWhatIsOwed()
+}
+
+// KeepPaceOfSessions is KeepPace for those. It ends their sequence.
+func (s *Sweeper) KeepPaceOfSessions() {
+	s.sessions.EndSequence()
 	s.sessionsPace.charge(s.sessions.Footprint, s.store.Limits.Sessions)
 	s.SweepWhatIsOwed()
 }
