@@ -3,7 +3,6 @@ package paxos
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
@@ -56,13 +55,10 @@ type Batch struct {
 	// encoded is the batch as it travels and as it is logged.
 	encoded []byte
 	sum     uint32
-	spans   []span
-	uses    []use
-	numbers numberUses
+	description
+	// described, if not nil, travels before it (description.go).
+	described []byte
 }
-
-// span locates a command in Batch.encoded.
-type span struct{ from, to, weight uint32 }
 
 // Len returns the number of commands. A barrier has none.
 func (b *Batch) Len() int { return len(b.spans) }
@@ -90,6 +86,9 @@ func (b *Batch) logBytes() int { return len(b.encoded) + 128 }
 type BatchBuilder struct {
 	count    int
 	commands wire.Writer
+	// keys has the uses of the commands that came described.
+	keys    Keys
+	scratch wire.Writer
 	// Perishable is for the batch. It is false again once that is made.
 	Perishable bool
 }
@@ -98,6 +97,16 @@ type BatchBuilder struct {
 func (d *BatchBuilder) Add(c []byte) {
 	d.count++
 	d.commands.Bytes(c)
+}
+
+// Keys is told what the next command uses, before that goes to AddDescribed. The Node must have begun the batch.
+func (d *BatchBuilder) Keys() *Keys { return &d.keys }
+
+// AddDescribed is Add for a valid command that the caller has described, as Commands.Describe would.
+// If all of a batch's commands come so, nobody reads them again until they are applied.
+func (d *BatchBuilder) AddDescribed(c []byte, weight int) {
+	d.Add(c)
+	d.keys.endCommand(len(d.commands)-len(c), len(d.commands), weight)
 }
 
 // Len returns the number of commands so far.
@@ -139,21 +148,38 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 	}
 	h.writeStop(&w)
 	h.writeAmendment(&w)
-	w = append(w, d.commands...)
-	*d = BatchBuilder{commands: d.commands[:0]}
+	b := d.describe(append(w, d.commands...), decoder)
+	if decoder.isCommon && !b.barrier() {
+		b.described = b.encodeDescription(&d.scratch)
+	}
+	d.keys.Reset()
+	*d = BatchBuilder{commands: d.commands[:0], keys: d.keys, scratch: d.scratch}
+	return b
+}
 
-	// Reading it back as a peer will means that nothing is ever proposed that
-	// the other replicas would refuse.
-	r := wire.NewReader(w)
-	b := decoder.readBatch(r)
-	assert(r.End() == nil, "proposed an invalid batch in lane %v", h.Lane)
+// describe reads the commands back as a peer would, unless all came described.
+func (d *BatchBuilder) describe(encoded []byte, decoder *Decoder) *Batch {
+	r := wire.NewReader(encoded)
+	if len(d.keys.spans) < d.count || d.keys.hash != decoder.hash() {
+		b := decoder.readBatch(r)
+		assert(r.End() == nil, "proposed an invalid batch in lane %v", b.Lane)
+		return b
+	}
+	b, _ := readBatchHeader(r)
+	b.description = d.keys.description()
+	header := uint32(len(encoded) - len(d.commands))
+	for i := range b.spans {
+		b.spans[i].from += header
+		b.spans[i].to += header
+	}
 	return b
 }
 
 func (b *Batch) write(w *wire.Writer) { *w = append(*w, b.encoded...) }
 
-func (d *Decoder) readBatch(r *wire.Reader) *Batch {
-	b := &Batch{encoded: r.Rest(), Lane: readLaneID(r), Position: r.Uint()}
+// readBatchHeader reads as far as the commands.
+func readBatchHeader(r *wire.Reader) (b *Batch, commands int) {
+	b = &Batch{encoded: r.Rest(), Lane: readLaneID(r), Position: r.Uint()}
 	b.sum = checksum(b.encoded)
 	kind := r.Byte()
 	b.Kind, b.Perishable, b.Stamp = BatchKind(kind&^(perishableBit|distanceBit)), kind&perishableBit != 0, int64(r.Fixed())
@@ -170,22 +196,23 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 		b.readStop(r)
 		b.readAmendment(r)
 	}
-	if d.keys == nil {
-		d.keys = NewKeys(d.HashKey)
-	}
+	return b, count
+}
+
+// readBatch checks and describes each command.
+func (d *Decoder) readBatch(r *wire.Reader) *Batch {
+	b, count := readBatchHeader(r)
+	d.hash()
 	d.keys.Reset()
-	b.spans = make([]span, count)
-	for i := range b.spans {
-		c, first := r.Bytes(), len(d.keys.uses)
-		weight, err := d.Commands.Describe(c, d.keys)
+	for range count {
+		c := r.Bytes()
+		weight, err := d.Commands.Describe(c, &d.keys)
 		if r.Require(err == nil); r.Err() != nil {
 			break
 		}
 		end := len(b.encoded) - len(r.Rest())
-		b.spans[i] = span{uint32(end - len(c)), uint32(end), uint32(weight)}
-		d.keys.endCommand(first)
+		d.keys.endCommand(end-len(c), end, weight)
 	}
-	b.uses = slices.Clone(d.keys.uses)
-	b.numbers = numberUses{slices.Clone(d.keys.numbers.runs), slices.Clone(d.keys.numbers.uses)}
+	b.description = d.keys.description()
 	return b
 }

@@ -9,6 +9,8 @@ func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
 	switch k {
 	case kindBatch:
 		return d.readBatch(r)
+	case kindDescribedBatch:
+		return readDescribedBatch(r)
 	case kindFetchBatches:
 		return &fetchBatches{readLaneID(r), r.Uint(), r.Uint()}
 	case kindVotes:

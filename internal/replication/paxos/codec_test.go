@@ -13,6 +13,9 @@ import (
 func encode(messages ...message) []byte {
 	var w wire.Writer
 	for _, m := range messages {
+		if b, isBatch := m.(*Batch); isBatch {
+			m = b.forPeers()
+		}
 		appendMessage(&w, m)
 	}
 	return w
@@ -35,6 +38,7 @@ func everyMessage() []message {
 	v := vote{lane, 14, 15, firstBits(70), false, 0}
 	return []message{
 		batchOf(Ordinary, commandOn(command.KindAdd, "a"), commandOn(command.KindGet, "b")),
+		describedBy(&Decoder{isCommon: true}, [][]byte{{byte(Write), 0, 7, 0}, {byte(Read), 1, 8, 1}}),
 		&fetchBatches{lane, 16, 17},
 		&votes{member: true, start: 1, base: 2, first: 3, durable: 4, votes: []vote{v, {lane, 15, 16, Bits{}, true, 0}}},
 		&votes{start: 5, base: 6, first: 7, durable: 8, votes: []vote{v}, time: 1 << 60},
@@ -66,7 +70,8 @@ func everyMessage() []message {
 func TestEveryKindOfMessageRoundTrips(t *testing.T) {
 	tested := map[kind]bool{}
 	for _, m := range everyMessage() {
-		tested[m.kind()] = true
+		k, _ := readEnvelope(wire.NewReader(encode(m)))
+		tested[k] = true
 		got, err := newDecoder().readMessages(wire.NewReader(encode(m)))
 		if err != nil || !reflect.DeepEqual(got, []message{m}) {
 			t.Errorf("%T %+v came back as %+v, %v", m, m, got, err)

@@ -1,6 +1,9 @@
 package paxos
 
-import "github.com/tallyhouse/tallyhouse/internal/base/keyed"
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+)
 
 // Commands is all that the protocol knows of commands, which to it are only bytes. Two
 // conflict if they use one key in modes that do not commute. Replicas apply commands that
@@ -26,23 +29,37 @@ const (
 
 // Keys gathers the keys that the commands of one batch use.
 type Keys struct {
-	hash *keyed.Universal
+	hash *hash
 	uses []use
-	// commands counts those that are complete.
-	commands int
+	// spans are of the commands that are complete.
+	spans []span
 
 	numbers numberUses
+	// lastWrite is the latest of the numbers' uses that may be lengthened.
+	lastWrite int
 	// series is the last that was used, and seriesBlock the block of its number zero.
 	series      []byte
 	seriesBlock blockID
 }
 
+// hash has a name that tells it from those under other keys.
+type hash struct {
+	*keyed.Universal
+	name uint64
+}
+
+func newHash(key keyed.Key) *hash {
+	var w wire.Writer
+	key.Derive("name").Write(&w)
+	return &hash{key.Universal(), wire.NewReader(w).Fixed()}
+}
+
 // NewKeys is for a Node with the given HashKey.
-func NewKeys(hashKey keyed.Key) *Keys { return &Keys{hash: hashKey.Universal()} }
+func NewKeys(hashKey keyed.Key) *Keys { return &Keys{hash: newHash(hashKey)} }
 
 // Reset forgets the uses so far.
 func (k *Keys) Reset() {
-	k.uses, k.commands, k.numbers = k.uses[:0], 0, numberUses{k.numbers.runs[:0], k.numbers.uses[:0]}
+	*k = Keys{hash: k.hash, uses: k.uses[:0], spans: k.spans[:0], numbers: numberUses{k.numbers.runs[:0], k.numbers.uses[:0]}, series: k.series[:0]}
 }
 
 // Use says that the command uses a key.
@@ -50,13 +67,13 @@ func (k *Keys) Use(key []byte, mode Mode) {
 	k.uses = append(k.uses, use(k.hash.Sum(key))<<useKeyShift|use(mode))
 }
 
-// endCommand closes the command whose uses began at first. Every command has at least one.
-func (k *Keys) endCommand(first int) {
-	if len(k.uses) == first {
+// endCommand closes a command. Each has at least one use.
+func (k *Keys) endCommand(from, to, weight int) {
+	if len(k.uses) == 0 || k.uses[len(k.uses)-1].last() == 1 {
 		k.uses = append(k.uses, use(Read))
 	}
 	k.uses[len(k.uses)-1] |= useLast
-	k.commands++
+	k.spans = append(k.spans, span{uint32(from), uint32(to), uint32(weight)})
 }
 
 // use is one use of one key by a command: 29 bits of the key's hash, whether it is the
@@ -70,6 +87,9 @@ const (
 	useKeyShift     = 3
 )
 
-func (u use) key() uint32 { return uint32(u) >> useKeyShift }
+// key is never zero.
+func (u use) key() uint32 { return uint32(u)>>useKeyShift | 1<<31 }
 func (u use) mode() Mode  { return Mode(u & useModeMask) }
-func (u use) last() bool  { return u&useLast != 0 }
+
+// last is one or zero.
+func (u use) last() use { return u & useLast / useLast }

@@ -42,7 +42,7 @@
 // Each role is a type that owns its state:
 //
 //	proposer.go      numbers this replica's batches
-//	receiver.go      takes each lane's batches in order
+//	receiver.go      takes each lane's batches in order; description.go spares it reading them
 //	acceptor.go      promises and accepts; votelog.go and pending.go are its fast votes
 //	coordinator.go   turns votes into extensions; stamps.go and closing.go judge their time
 //	election.go      is phase 1, with campaign.go; patience.go replaces a useless coordinator

@@ -2,7 +2,9 @@ package paxos
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
@@ -37,13 +39,22 @@ func (n *Node) tell(to int, m message) {
 	}
 }
 
-// Decoder parses frames. It is apart from Node so that the work for each
-// command, checking it and hashing its keys, can be done on another core.
+// Decoder parses frames. It is apart from Node so that this can be done on another core,
+// above all for batches that come without a description.
 type Decoder struct {
 	// Commands and HashKey are as in the Node's Config.
 	Commands Commands
 	HashKey  keyed.Key
-	keys     *Keys
+	// isCommon means that every replica has that key, so that descriptions under it are worth sending.
+	isCommon bool
+	keys     Keys
+}
+
+func (d *Decoder) hash() *hash {
+	if d.keys.hash == nil {
+		d.keys.hash = newHash(d.HashKey)
+	}
+	return d.keys.hash
 }
 
 // Frame parses what a Node's Outbox returned, and keeps slices of it.
@@ -53,6 +64,14 @@ func (d *Decoder) Frame(b []byte) (f *Frame, err error) {
 	f.memento = readMemento(r)
 	f.messages, err = d.readMessages(r)
 	return f, err
+}
+
+// FitsFormat reports whether a replica that has only that format could read the frame.
+func (f *Frame) FitsFormat(n format.Number) bool {
+	return n >= format.Ten || !slices.ContainsFunc(f.messages, func(m message) bool {
+		b, isBatch := m.(*Batch)
+		return isBatch && b.described != nil
+	})
 }
 
 // Outbox appends to dst the frame that is waiting for a peer, if there is one.

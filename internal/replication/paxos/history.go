@@ -66,7 +66,7 @@ func (r *receiver) GatherNext(from int) (onlyLacksRoom bool) {
 
 // ParseExcerpt parses what AppendExcerpt gathered, and keeps slices of it.
 func (n *Node) ParseExcerpt(body []byte) (Excerpt, error) {
-	return n.proposer.decoder.readMessages(wire.NewReader(body))
+	return n.proposer.currentDecoder().readMessages(wire.NewReader(body))
 }
 
 // Outline follows a log that is not being replayed, just closely enough to say

@@ -318,7 +318,7 @@ func (ls *lanes) serve(to int, m *fetchBatches, peers *peers) {
 	for p, sent := m.from, 0; p <= m.to && l.slot(p) != nil && sent < refillBytes; p++ {
 		ls.cfg.Trace.Print("filled a gap in a lane")
 		b := l.slot(p).batch
-		peers.send(to, b)
-		sent += len(b.encoded)
+		peers.send(to, b.forPeers())
+		sent += len(b.described) + len(b.encoded)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math/bits"
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -23,6 +24,17 @@ func (c Chosen) Only(i int) Chosen {
 	one := Chosen{Batch: c.Batch, Time: c.Time}
 	one.Commands.set(i)
 	return one
+}
+
+// AppendCommands appends those that are chosen to dst, and adds up their weights.
+func AppendCommands[C ~[]byte](dst []C, c Chosen) (longer []C, weight int) {
+	for word, chosen := range c.Commands {
+		for ; chosen != 0; chosen &= chosen - 1 {
+			s := c.Batch.spans[64*word+bits.TrailingZeros64(chosen)]
+			dst, weight = append(dst, c.Batch.encoded[s.from:s.to:s.to]), weight+int(s.weight)
+		}
+	}
+	return dst, weight
 }
 
 // LogValue names the batch, and which of its commands these are.

@@ -38,6 +38,7 @@ const (
 	kindAskWord
 	kindWord
 	kindLaterRestatement
+	kindDescribedBatch
 )
 
 // fetchBatches asks for unsettled batches.
@@ -151,6 +152,7 @@ type restatement struct {
 }
 
 func (*Batch) kind() kind          { return kindBatch }
+func (*describedBatch) kind() kind { return kindDescribedBatch }
 func (*fetchBatches) kind() kind   { return kindFetchBatches }
 func (*votes) kind() kind          { return kindVotes }
 func (*resendVotes) kind() kind    { return kindResendVotes }

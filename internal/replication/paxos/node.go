@@ -35,7 +35,7 @@ type Config struct {
 	FoundingFormat format.Number
 	// RecentTerms must be the same on all replicas. It is zero, for the constant of that name, except on the simulator's tiny disks.
 	RecentTerms int
-	// HashKey hashes keys for the pending set. Decoders must use the same.
+	// HashKey hashes the keys of batches that come without a description. Decoders must use the same.
 	HashKey keyed.Key
 	// Secret is what the cluster's secrets are made from, if its first Join is ours. Rand is not enough: timings show its numbers.
 	Secret keyed.Key

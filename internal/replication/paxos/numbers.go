@@ -14,12 +14,17 @@ type run struct {
 	numbers [modes]uint64
 }
 
-// numberUse is one use of one number by a command.
+// numberUse says that so many neighbouring commands each use a number, and that those are neighbours too.
 type numberUse struct {
-	run          uint32
-	command, bit uint8
-	mode         Mode
+	run                 uint32
+	command, bit, count uint8
+	mode                Mode
 }
+
+func (u numberUse) numbers() uint64 { return (1<<u.count - 1) << u.bit }
+
+// fitsAWord reports that its numbers lie in one block, and its commands in one word of Bits.
+func (u numberUse) fitsAWord() bool { return int(max(u.bit, u.command%64))+int(u.count) <= 64 }
 
 // numberUses are those of one batch, in the order of its commands.
 type numberUses struct {
@@ -29,13 +34,27 @@ type numberUses struct {
 
 // UseNumber is Use for a key that is one of a numbered series. It conflicts with no key that is given to Use.
 func (k *Keys) UseNumber(series []byte, number uint64, mode Mode) {
-	if k.series == nil || !bytes.Equal(series, k.series) {
+	if len(k.series) == 0 || !bytes.Equal(series, k.series) {
 		k.series, k.seriesBlock = append(k.series[:0], series...), blockID(k.hash.Sum(series))<<32
 	}
-	n, bit := &k.numbers, uint8(number%64)
-	at := n.runOf(k.seriesBlock + blockID(number/64))
-	n.runs[at].numbers[mode] |= 1 << bit
-	n.uses = append(n.uses, numberUse{uint32(at), uint8(k.commands), bit, mode})
+	n := &k.numbers
+	u := numberUse{uint32(n.runOf(k.seriesBlock + blockID(number/64))), uint8(len(k.spans)), uint8(number % 64), 1, mode}
+	used := &n.runs[u.run].numbers
+	// To lengthen a use puts this number before the uses that lie between, so it must not be among theirs.
+	fresh := (used[Read]|used[Add]|used[Write])&u.numbers() == 0
+	used[mode] |= u.numbers()
+	if fresh && k.lastWrite < len(n.uses) && n.uses[k.lastWrite].leadsTo(u) {
+		n.uses[k.lastWrite].count++
+		return
+	}
+	if mode == Write {
+		k.lastWrite = len(n.uses)
+	}
+	n.uses = append(n.uses, u)
+}
+
+func (u numberUse) leadsTo(next numberUse) bool {
+	return next.command%64 != 0 && next == numberUse{u.run, u.command + u.count, u.bit + u.count, 1, u.mode}
 }
 
 func (n *numberUses) runOf(id blockID) int {
@@ -84,8 +103,8 @@ func (p *pendingNumbers) admit(n numberUses) (collided Bits) {
 	}
 	for _, u := range n.uses {
 		b := p.ofRuns[u.run]
-		collided[u.command/64] |= b.against(u.mode) >> u.bit & 1 << (u.command % 64)
-		b.used[u.mode] |= 1 << u.bit
+		collided[u.command/64] |= b.against(u.mode) & u.numbers() >> u.bit << (u.command % 64)
+		b.used[u.mode] |= u.numbers()
 	}
 	p.ofRuns = emptied(p.ofRuns)
 	return collided

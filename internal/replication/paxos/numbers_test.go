@@ -22,6 +22,22 @@ func (n numbered) Describe(cmd []byte, keys *Keys) (weight int, err error) {
 	return 0, nil
 }
 
+// randomNumbered draws a batch. In every other one, most commands count upwards, as a client's do.
+func randomNumbered(rng *rand.Rand, numbers int) (commands [][]byte) {
+	counts, next := rng.IntN(2) == 0, rng.IntN(numbers)
+	for range 1 + rng.IntN(1+rng.IntN(min(numbers, MaxBatchCommands))) {
+		var cmd []byte
+		if next++; counts && rng.IntN(20) > 0 {
+			cmd = binary.LittleEndian.AppendUint16(append(cmd, byte(Write), 0), uint16(next))
+		}
+		for range rng.IntN(3) {
+			cmd = binary.LittleEndian.AppendUint16(append(cmd, byte(rng.IntN(int(modes))), byte(rng.IntN(2))), uint16(rng.IntN(numbers)))
+		}
+		commands = append(commands, cmd)
+	}
+	return commands
+}
+
 func TestNumbersConflictAsKeysDo(t *testing.T) {
 	decoders := [2]Decoder{{Commands: numbered{asKeys: true}}, {Commands: numbered{}}}
 	for _, numbers := range []int{2, 100, 3000} {
@@ -30,11 +46,7 @@ func TestNumbersConflictAsKeysDo(t *testing.T) {
 		var held [][2]*Batch
 		for step := range 2000 {
 			var builder BatchBuilder
-			for range 1 + rng.IntN(1+rng.IntN(min(numbers, MaxBatchCommands))) {
-				var cmd []byte
-				for range rng.IntN(3) {
-					cmd = binary.LittleEndian.AppendUint16(append(cmd, byte(rng.IntN(int(modes))), byte(rng.IntN(2))), uint16(rng.IntN(numbers)))
-				}
+			for _, cmd := range randomNumbered(rng, numbers) {
 				builder.Add(cmd)
 			}
 			var pair [2]*Batch

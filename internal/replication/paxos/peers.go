@@ -105,7 +105,7 @@ func (p *peer) mayRefill(id LaneID) bool {
 // isLiveTraffic reports the messages whose number follows the load.
 func isLiveTraffic(m message) bool {
 	k := m.kind()
-	return k == kindBatch || k == kindVotes || k == kindExtend || k == kindAcceptance
+	return k == kindBatch || k == kindDescribedBatch || k == kindVotes || k == kindExtend || k == kindAcceptance
 }
 
 func (ps *peers) broadcast(m message) {

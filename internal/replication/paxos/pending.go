@@ -1,5 +1,7 @@
 package paxos
 
+import "math"
+
 // pendingSet holds the commands that an acceptor has voted on, clean or not, until
 // their batch is settled. It counts the uses of each key, in an open-addressed
 // table that normally fits in the processor's cache.
@@ -8,59 +10,63 @@ type pendingSet struct {
 	used     int
 	numbers  pendingNumbers
 	barriers int
+	// byHash counts the batches by their description's hashName. There is more than one only while the format changes, or a replica catches up.
+	byHash map[uint64]int
 	// mostKeys is the most that it had to hold in the last few batches, which number batches.
 	mostKeys, batches int
 	fetched           uint32 // means nothing; see fetch
 }
 
-// cell is free when all its counts are zero.
+// cell is all zeros while it is free.
 type cell struct {
 	key  uint32
-	uses [3]uint32 // by mode
+	uses [modes]uint32
 }
 
-func (c *cell) free() bool { return c.uses[0]|c.uses[1]|c.uses[2] == 0 }
+func (c *cell) allUses() uint32 { return c.uses[Read] + c.uses[Add] + c.uses[Write] }
 
-func (c *cell) conflicts(mode Mode) bool {
-	others := c.uses[Read] + c.uses[Add] + c.uses[Write]
-	if mode != Write {
-		others -= c.uses[mode] // reads commute with reads, and adds with adds
-	}
-	return others > 0
-}
+// commutes is a mask for the uses in a mode that commute with another in it.
+var commutes = [useModeMask + 1]uint32{Read: math.MaxUint32, Add: math.MaxUint32}
+
+// isZero returns one or zero. Which keys are pending is a matter of chance, so a branch on that would often be guessed wrong.
+func isZero(n uint32) uint32 { return uint32((uint64(n) - 1) >> 63) }
 
 // admit adds a batch, and returns its commands that conflict with nothing that
 // was in the pending set before them. A barrier is never clean, and nor is any command
-// while a barrier is in the pending set.
+// while a barrier is in the pending set, or a batch whose hashes cannot be compared with its own.
 func (p *pendingSet) admit(b *Batch) (clean Bits) {
 	if b.barrier() {
 		p.barriers++
 		return Bits{}
 	}
-	p.fit(p.used + len(b.uses))
-	p.fetch(b.uses)
-	command, collided := 0, false
-	for _, u := range b.uses {
-		// A command that uses one key twice collides with itself. That is
-		// rare, and safe.
-		c := &p.cells[p.find(u.key())]
-		if c.free() {
-			c.key = u.key()
-			p.used++
-		} else if c.conflicts(u.mode()) {
-			collided = true
-		}
-		c.uses[u.mode()]++
-		if u.last() {
-			if !collided {
-				clean.set(command)
-			}
-			command, collided = command+1, false
-		}
+	if p.byHash == nil {
+		p.byHash = map[uint64]int{}
 	}
-	if clean = clean.without(p.numbers.admit(b.numbers)); p.barriers > 0 {
+	p.byHash[b.hashName]++
+	clean = p.admitKeys(b.uses).without(p.numbers.admit(b.numbers))
+	if p.barriers > 0 || len(p.byHash) > 1 {
 		return Bits{}
 	}
+	return clean
+}
+
+// admitKeys lets a command that uses one key twice collide with itself. That is rare, and safe.
+func (p *pendingSet) admitKeys(uses []use) (clean Bits) {
+	p.fit(p.used + len(uses))
+	p.fetch(uses)
+	var command uint8
+	var rivals, added uint32
+	cells := p.cells
+	for _, u := range uses {
+		c, mode, last := &cells[find(cells, u.key())], u.mode(), uint32(u.last())
+		rivals |= c.allUses() - c.uses[mode]&commutes[mode]
+		added += isZero(c.key)
+		c.key = u.key()
+		c.uses[mode]++
+		clean[command/64] |= uint64(isZero(rivals)&last) << (command % 64)
+		command, rivals = command+uint8(last), rivals&(last-1)
+	}
+	p.used += int(added)
 	return clean
 }
 
@@ -68,17 +74,29 @@ func (p *pendingSet) admit(b *Batch) (clean Bits) {
 func (p *pendingSet) release(b *Batch) {
 	if b.barrier() {
 		p.barriers--
+		return
+	}
+	if p.byHash[b.hashName]--; p.byHash[b.hashName] == 0 {
+		delete(p.byHash, b.hashName)
 	}
 	p.numbers.release(b.numbers)
-	p.fetch(b.uses)
-	for _, u := range b.uses {
-		i := p.find(u.key())
-		c := &p.cells[i]
-		if c.uses[u.mode()]--; c.free() {
-			p.used--
+	p.releaseKeys(b.uses)
+}
+
+func (p *pendingSet) releaseKeys(uses []use) {
+	p.fetch(uses)
+	cells, mask, removed := p.cells, uint32(len(p.cells)-1), uint32(0)
+	for _, u := range uses {
+		i := find(cells, u.key())
+		c := &cells[i]
+		freed := isZero(c.allUses() - 1)
+		c.uses[u.mode()]--
+		c.key &= freed - 1
+		if removed += freed; cells[(i+1)&mask].key&-freed != 0 {
 			p.closeGap(i)
 		}
 	}
+	p.used -= int(removed)
 }
 
 // fetch brings the uses' cells back into the cache, which applying commands
@@ -93,10 +111,10 @@ func (p *pendingSet) fetch(uses []use) {
 }
 
 // find returns the key's cell, or the free one where it belongs.
-func (p *pendingSet) find(key uint32) uint32 {
-	mask := uint32(len(p.cells) - 1)
+func find(cells []cell, key uint32) uint32 {
+	mask := uint32(len(cells) - 1)
 	i := key & mask
-	for p.cells[i].key != key && !p.cells[i].free() {
+	for uint64(cells[i].key^key)*uint64(cells[i].key) != 0 {
 		i = (i + 1) & mask
 	}
 	return i
@@ -105,7 +123,7 @@ func (p *pendingSet) find(key uint32) uint32 {
 // closeGap moves later cells back over a freed one, so that no search stops early.
 func (p *pendingSet) closeGap(gap uint32) {
 	mask := uint32(len(p.cells) - 1)
-	for i := (gap + 1) & mask; !p.cells[i].free(); i = (i + 1) & mask {
+	for i := (gap + 1) & mask; p.cells[i].key != 0; i = (i + 1) & mask {
 		if (i-p.cells[i].key)&mask >= (i-gap)&mask {
 			p.cells[gap], p.cells[i] = p.cells[i], cell{}
 			gap = i
@@ -134,8 +152,8 @@ func (p *pendingSet) fit(keys int) {
 	old := p.cells
 	p.cells = make([]cell, size)
 	for _, c := range old {
-		if !c.free() {
-			p.cells[p.find(c.key)] = c
+		if c.key != 0 {
+			p.cells[find(p.cells, c.key)] = c
 		}
 	}
 }

@@ -75,7 +75,7 @@ func TestPendingSetFindsKeysAfterTheirNeighboursLeave(t *testing.T) {
 	held := map[uint32]*Batch{}
 	for range 20_000 {
 		key := uint32(rng.IntN(24))<<20 | 0xfffff - uint32(rng.IntN(3))
-		b := &Batch{uses: []use{use(key)<<3 | use(Write) | useLast}}
+		b := &Batch{description: description{uses: []use{use(key)<<3 | use(Write) | useLast}}}
 		if clean := !w.admit(b).empty(); clean != (held[key] == nil) {
 			t.Fatalf("key %x: clean is %v", key, clean)
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 )
 
@@ -14,11 +15,28 @@ type proposer struct {
 	health   *health
 	receiver *receiver
 
+	// decoder's key comes from secret, once that is known.
 	decoder Decoder
+	secret  keyed.Key
 	// barrier is the position of the last barrier that it proposed.
 	barrier uint64
 	// narrowedBytes, unless it is zero, is a second cap beside Config.LaneBytes.
 	narrowedBytes int
+}
+
+// currentDecoder hashes under a key of the cluster's from format 10 on, and until then under this process's.
+func (p *proposer) currentDecoder() *Decoder {
+	if secret := p.base.identity.Secrets.Commands; secret != p.secret && p.base.format >= format.Ten {
+		p.secret, p.decoder = secret, Decoder{Commands: p.cfg.Commands, HashKey: secret.Derive("conflicts"), isCommon: true}
+	}
+	return &p.decoder
+}
+
+// Begin readies an empty builder for commands that come described.
+func (p *proposer) Begin(d *BatchBuilder) {
+	if d.Len() == 0 {
+		d.keys.hash = p.currentDecoder().hash()
+	}
 }
 
 // hasRoom reports whether the lane is under its caps.
@@ -38,7 +56,7 @@ func (p *proposer) next(own *lane, d *BatchBuilder, header Batch) *Batch {
 	if header.barrier() && header.Kind != Join {
 		p.barrier = header.Position
 	}
-	return d.finish(header, &p.decoder)
+	return d.finish(header, p.currentDecoder())
 }
 
 // CanPropose reports whether this replica's lane, and the logs of enough peers, have room
@@ -106,7 +124,7 @@ func (p *proposer) propose(d *BatchBuilder, header Batch) *Batch {
 		header.distance = uint16(min(p.timing.distance.Milliseconds(), math.MaxUint16))
 	}
 	b := p.next(own, d, header)
-	p.peers.broadcast(b)
+	p.peers.broadcast(b.forPeers())
 	p.receiver.take(own, b)
 	own.slot(b.Position).own = true
 	return b

@@ -18,7 +18,7 @@ type Replayed struct {
 // ends the sequence, and means that the log makes no sense.
 func (n *Node) Replay(at uint64, group []byte) iter.Seq2[Replayed, error] {
 	return func(yield func(Replayed, error) bool) {
-		records, err := n.proposer.decoder.readMessages(wire.NewReader(group))
+		records, err := n.proposer.currentDecoder().readMessages(wire.NewReader(group))
 		n.log.at = at
 		for i := 0; i < len(records) && err == nil; i++ {
 			var r *Replayed

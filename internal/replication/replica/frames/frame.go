@@ -104,6 +104,7 @@ func Parse(data []byte, decoder *paxos.Decoder, supported format.Range) (f *Fram
 	switch kind {
 	case kindProtocol:
 		f.Body, err = decoder.Frame(r.Take(len(r.Rest())))
+		r.Require(f.Protocol().FitsFormat(f.Format))
 	case kindBeacon:
 		f.Body = beacon.Read(r, f.Format)
 	case kindStreamRequest:

@@ -140,12 +140,8 @@ func (a *applier) queue(c paxos.Chosen, fast bool) {
 	if a.saved.Hollow() {
 		return // only a replay gets here, for the sake of the promises and votes
 	}
-	a.commands = a.commands[:0]
-	changeBytes := 0
-	for i := range commands.All() {
-		a.commands = append(a.commands, b.Command(i))
-		changeBytes += b.Weight(i)
-	}
+	var changeBytes int
+	a.commands, changeBytes = paxos.AppendCommands(a.commands[:0], c)
 	a.shared.Totals.Applied += uint64(len(a.commands))
 	a.Samples.offer(a.commands)
 	answer := a.Answerer(b, commands, fast)

@@ -28,8 +28,20 @@ func (q *Conflicts) Describe(cmd []byte, keys *paxos.Keys) (weight int, err erro
 	if err := q.decoded.DecodeForLog(claim.Bare(cmd)); err != nil {
 		return 0, err
 	}
-	q.useKeys(&q.decoded, keys)
-	return price.MaxChangeBytes(&q.decoded), nil
+	return q.describe(&q.decoded, keys), nil
+}
+
+// Add puts a command that has already been decoded for the log in a batch, and returns its weight.
+// What was decoded is the command without its claim.
+func (q *Conflicts) Add(batch *paxos.BatchBuilder, cmd command.Command, bare *command.Decoded) (weight int) {
+	weight = q.describe(bare, batch.Keys())
+	batch.AddDescribed(cmd, weight)
+	return weight
+}
+
+func (q *Conflicts) describe(d *command.Decoded, keys *paxos.Keys) (weight int) {
+	q.useKeys(d, keys)
+	return price.MaxChangeBytes(d)
 }
 
 func (q *Conflicts) useKeys(d *command.Decoded, keys *paxos.Keys) {

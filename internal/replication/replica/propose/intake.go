@@ -57,6 +57,7 @@ type intake struct {
 	admission  *room.Admission
 	unsettled  unsettledChanges
 	builder    paxos.BatchBuilder
+	conflicts  Conflicts
 	inHand     command.Decoded // the command that is being admitted
 	touches    []command.Touch // scratch
 	proposedAt time.Duration
@@ -201,6 +202,7 @@ func (in *intake) watchTime() {
 // as far as the credit goes. It reports false if the next command must wait for those in flight.
 func (in *intake) proposeBatch() (more bool) {
 	f, stamp := in.flights.take(), in.stamp()
+	in.paxos.Begin(&in.builder)
 	in.admission.Begin(&f.allotment, stamp, *in.executor.Summary())
 	for more = true; more && in.lookups.next() != nil && !in.batchFull(); {
 		more = in.addLookedUp(f, in.lookups.next(), stamp)
@@ -416,8 +418,8 @@ func (in *intake) follow(d room.Decision, f *flight, c *admit.Command) bool {
 		return false
 	}
 	if d.Propose != nil {
-		in.unsettled.fillingBytes += max(price.MaxChangeBytes(in.decodeProposal(d.Propose)), d.GrowthBytes)
-		in.builder.Add(d.Propose)
+		weight := in.conflicts.Add(&in.builder, d.Propose, in.decodeProposal(d.Propose))
+		in.unsettled.fillingBytes += max(weight, d.GrowthBytes)
 		f.add(w, c.Holding, c.Cost)
 	}
 	return true
