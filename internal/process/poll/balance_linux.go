@@ -89,7 +89,7 @@ func (e *epoll) handOver(t *thread, from, to int) {
 	for _, s := range t.sets[from:to] {
 		s.owner.Store(extra)
 	}
-	t.sets, t.waits = slices.Delete(t.sets, from, to), slices.Delete(t.waits, from, to)
+	t.sets = slices.Delete(t.sets, from, to)
 	extra.running, extra.share = true, fullShare
 	e.extras.Go(extra.run)
 }

@@ -1,8 +1,8 @@
 // Package poll runs a process's request path on one thread: it reads the
 // sockets, lets the backend take a turn, writes, and sleeps in one place.
 //
-//	┌─▶ sleep ──▶ connections read ──▶ the backend's turn ──▶ connections write ──▶ rest ─┐
-//	└─────────────────────────────────────────────────────────────────────────────────────┘
+//	┌─▶ sleep ──▶ connections read ──▶ the backend's turn ──▶ connections write ─┐
+//	└────────────────────────────────────────────────────────────────────────────┘
 //
 // Waking a thread costs more than twenty commands do, and on a busy host it can
 // take milliseconds. Go's own poller wakes one for each packet, and a channel
@@ -12,9 +12,9 @@
 // included. That code runs as a coroutine: where it would block, it returns to
 // the loop. Write never blocks. Between requests it can give its stack up: see [Conn.ReadOrPark].
 //
-// A busy loop goes round once in each pace, on
-// average, and takes whatever has gathered. A quiet one never rests, so a lone
-// request loses nothing. A replica paces its batches instead: see [Loop.Quicken].
+// A busy loop looks at its clients once in each pace, on average, and takes whatever has gathered.
+// A quiet one looks at once, so a lone request loses nothing. The backend's links and wake-ups are heard
+// at all times, so no reply waits for that pace. A replica paces its batches instead: see [Loop.Quicken].
 //
 // Clients are dealt out to a few sets, each with an epoll of its own. When more is ready than one thread
 // should do, whole sets leave for as few extra threads as keep up, and the loop goes on with the backend.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// leastPace is the mean time between the rounds of a busy loop, unless it is set.
-	leastPace = 250 * time.Microsecond
+	// clientPace is the mean time between a busy thread's looks at its clients.
+	clientPace = 250 * time.Microsecond
 	// quickPace is about what a round with a few system calls takes anyway.
 	quickPace = 50 * time.Microsecond
 	// idleSleep is how long a loop with no backend sleeps at a time.
@@ -26,7 +26,6 @@ type Turn func() (wait time.Duration, more bool)
 // Loop serves connections and one backend. Its methods are safe for concurrent use.
 type Loop struct {
 	system  system
-	pacer   pacer
 	backend atomic.Pointer[backend]
 	// wanted means that the backend has work. sleeping means that the loop will
 	// not notice that, or anything else, unless its bell is rung.
@@ -43,13 +42,11 @@ type backend struct {
 // system is the part of a loop that depends on the operating system.
 type system interface {
 	adopt(socket net.Conn, isLink bool) *Conn
-	// look finds the connections that have something to do, and reports whether there are any.
-	look() bool
+	// await finds the connections that have something to do. It waits for one, or for a ring, for so long at most.
+	await(limit time.Duration)
 	// serve runs them.
 	serve()
-	// sleep returns early if there is something to look at, or after a ring. rest does not.
-	sleep(time.Duration)
-	rest(time.Duration)
+	quicken()
 	ring()
 	// hangUp closes the connections and waits for them. release follows the last round.
 	hangUp()
@@ -58,14 +55,14 @@ type system interface {
 
 // Start returns a running loop, which has a thread of its own if the system allows.
 func Start() *Loop {
-	l := &Loop{pacer: pacer{pace: leastPace}, stopped: make(chan struct{})}
+	l := &Loop{stopped: make(chan struct{})}
 	l.system = newSystem(l)
 	go l.run()
 	return l
 }
 
 // StartGuest returns a loop for use inside somebody else's program. It holds no
-// thread and never rests, and its connections are [Plain].
+// thread, and its connections are [Plain].
 func StartGuest() *Loop {
 	l := &Loop{system: newPortable(), stopped: make(chan struct{})}
 	go l.run()
@@ -103,11 +100,8 @@ func (l *Loop) Wake() {
 	l.rouse()
 }
 
-// Quicken is for a backend that paces its own work, and whose messages should not wait for a rest. Only a turn may call it.
-func (l *Loop) Quicken() { l.pacer.pace = quickPace }
-
-// SetPace lengthens the mean time between a busy loop's rounds. Only a turn may call it.
-func (l *Loop) SetPace(pace time.Duration) { l.pacer.pace = max(pace, leastPace) }
+// Quicken is for a backend that paces its own work, and whose clients should not wait for a rest. Only a turn may call it.
+func (l *Loop) Quicken() { l.system.quicken() }
 
 func (l *Loop) rouse() {
 	if l.sleeping.Load() && l.sleeping.Swap(false) {
@@ -134,22 +128,16 @@ func (l *Loop) run() {
 			due = now() + min(wait, idleSleep)
 			l.system.serve()
 		}
-		if rest := l.pacer.charge(now()); rest > 0 {
-			l.system.rest(rest)
-		}
 	}
 }
 
-// await returns when there is something to do.
+// await returns when there may be something to do.
 func (l *Loop) await(due time.Duration) {
-	// Whoever leaves work after the look finds sleeping set, and rings.
-	l.sleeping.Store(true)
-	busy := l.system.look() || l.wanted.Load()
-	if wait := due - now(); !busy && wait > 0 {
-		l.system.sleep(wait)
-		l.sleeping.Store(false)
-		l.system.look()
+	// Whoever leaves work from now on finds sleeping set, and rings.
+	if l.sleeping.Store(true); l.wanted.Load() {
+		due = 0
 	}
+	l.system.await(due - now())
 	l.sleeping.Store(false)
 }
 

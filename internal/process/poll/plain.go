@@ -144,15 +144,17 @@ type portable struct {
 func newPortable() system { return portable{make(chan struct{}, 1), time.NewTimer(idleSleep)} }
 
 func (portable) adopt(socket net.Conn, _ bool) *Conn { return Plain(socket) }
-func (portable) look() bool                          { return false }
 func (portable) serve()                              {}
-func (portable) rest(d time.Duration)                { time.Sleep(d) }
+func (portable) quicken()                            {}
 func (p portable) ring()                             { signal(p.bell) }
 func (portable) hangUp()                             {}
 func (p portable) release()                          { p.alarm.Stop() }
 
-func (p portable) sleep(d time.Duration) {
-	p.alarm.Reset(d)
+func (p portable) await(limit time.Duration) {
+	if limit <= 0 {
+		return
+	}
+	p.alarm.Reset(limit)
 	select {
 	case <-p.bell:
 	case <-p.alarm.C:

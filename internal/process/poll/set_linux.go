@@ -20,6 +20,8 @@ type set struct {
 	system *epoll
 	fd     int
 	count  atomic.Int32
+	// isForClients means that it has neither links nor the bell.
+	isForClients bool
 	// Only the owner gives the set to another.
 	owner      atomic.Pointer[thread]
 	coroutines coroutines
@@ -182,8 +184,8 @@ func (s *set) poll() []unix.EpollEvent {
 	return s.events[:n]
 }
 
-// lineUp puts the clients that have something to do in the line. Light links run at once. It counts both.
-func (s *set) lineUp(at time.Duration) (count int) {
+// lineUp puts the clients that have something to do in the line. Light links run at once.
+func (s *set) lineUp(at time.Duration) {
 	if s.isDue.Load() {
 		noticed := len(s.serving)
 		s.takeDue()
@@ -205,8 +207,7 @@ func (s *set) lineUp(at time.Duration) (count int) {
 		}
 	}
 	clear(s.serving)
-	count, s.serving = len(s.serving), s.serving[:0]
-	return count
+	s.serving = s.serving[:0]
 }
 
 func (s *set) takeDue() {

@@ -30,7 +30,7 @@ type epoll struct {
 
 func newSystem(l *Loop) system {
 	e := &epoll{loop: l}
-	e.home.running, e.home.meter.began = true, now()
+	e.home.running, e.home.meter.began, e.home.pacer.pace = true, now(), clientPace
 	// One thread is the loop's, and one is for the disk and everything else.
 	threads := runtime.GOMAXPROCS(0)
 	own, err := 1, e.addSet(&e.home)
@@ -45,6 +45,9 @@ func newSystem(l *Loop) system {
 		return newPortable()
 	}
 	e.forLinks, e.forClients = e.sets[own-1], e.sets[min(len(e.sets)-1, own):]
+	for _, s := range e.sets[own:] {
+		s.isForClients = true
+	}
 	return e
 }
 
@@ -70,15 +73,13 @@ func (e *epoll) emptiest() *set {
 	return slices.MinFunc(e.forClients, func(a, b *set) int { return cmp.Compare(a.count.Load(), b.count.Load()) })
 }
 
-func (e *epoll) look() bool            { return e.home.look() }
-func (e *epoll) sleep(d time.Duration) { e.home.sleep(d) }
-func (e *epoll) rest(d time.Duration)  { e.home.rest(d) }
+func (e *epoll) await(limit time.Duration) { e.home.await(limit) }
+func (e *epoll) quicken()                  { e.home.pacer.pace = quickPace }
 
 // serve gives the loop's connections one slice together.
 func (e *epoll) serve() {
 	t, began := &e.home, now()
-	_, cost := t.lineUp(began)
-	e.balance(t, began, cost)
+	e.balance(t, began, t.lineUp(began))
 	for _, s := range t.sets {
 		s.runLine(onLoop, began+slice)
 	}

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"io"
+	"net"
 	"runtime"
 	"testing"
 	"time"
@@ -71,6 +72,44 @@ func TestFreshBytesDoNotHideHowLongOthersHaveWaited(t *testing.T) {
 	if c.Run(func() { c.Read(make([]byte, 8)); age = c.Age() }); age < lain {
 		t.Errorf("bytes that had lain for %v had an age of %v", lain, age)
 	}
+}
+
+func TestARestHoldsUpRequestsButNotRepliesOrLinks(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	l := Start()
+	defer l.Close()
+	c, client := connect(t, l)
+	c.OnWake(func() { c.Write([]byte("reply")) })
+	echo(c)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	peer := must(net.Dial("tcp", listener.Addr().String()))
+	defer peer.Close()
+	echo(l.AdoptLink(must(listener.Accept())))
+	rest := func(until time.Duration) {
+		l.Drive(func() (time.Duration, bool) {
+			l.system.(*epoll).home.restsUntil = until
+			return 0, false
+		})
+	}
+	expect := func(from net.Conn, want string) {
+		t.Helper()
+		got := make([]byte, len(want))
+		from.SetDeadline(time.Now().Add(timeout))
+		if _, err := io.ReadFull(from, got); string(got) != want {
+			t.Fatalf("got %q, want %q: %v", got, want, err)
+		}
+	}
+	client.Write([]byte("first"))
+	expect(client, "first")
+	rest(now() + time.Hour)
+	client.Write([]byte("request"))
+	peer.Write([]byte("vote"))
+	expect(peer, "vote")
+	c.Wake()
+	expect(client, "reply")
+	rest(0)
+	expect(client, "request")
 }
 
 func TestWithOneThreadTheLoopRunsEveryConnection(t *testing.T) {

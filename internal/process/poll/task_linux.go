@@ -17,7 +17,7 @@ import (
 // with a long key is ten times the bytes of a short one, and hardly more work.
 const (
 	// light is the most that a link may cost and still run on the loop. Less is not worth another thread, which takes about as long to start.
-	light = leastPace
+	light = 250 * time.Microsecond
 	// slice is how long the loop's connections together, or one on an extra thread, may run before they give way.
 	slice = 2 * light
 	// aloneSlice is for a connection on a goroutine of its own, which nobody waits

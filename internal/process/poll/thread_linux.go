@@ -1,18 +1,12 @@
 package poll
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-)
-
-// To wake a thread and refill its caches costs more than a request. So one that has more connections than
-// crowded, and has just served busyRound of them, lets requests and replies gather before its next round.
-const (
-	crowded, busyRound = 128, 6
-	gather             = time.Millisecond
 )
 
 // thread serves the sets that it owns. It is the loop's, or an extra one that runs only while it has some.
@@ -27,11 +21,14 @@ type thread struct {
 	running bool
 	share   percent
 
-	// sets are those that it has looked at in this round, and waits their descriptors.
+	// sets are those that it has in this round, and waits their descriptors.
 	sets  []*set
 	waits []unix.PollFd
-	// hasSlept means that waits say which of them have something.
-	hasSlept bool
+	// Its clients' sockets are not looked at before restsUntil, so that their input gathers.
+	pacer      pacer
+	restsUntil time.Duration
+	// lookedAt is when its last look began.
+	lookedAt time.Duration
 	meter    meter
 	// wasFull is as of the meter's last period.
 	wasFull bool
@@ -61,42 +58,81 @@ func (t *thread) release() {
 	t.bell = -1
 }
 
-func (t *thread) look() (busy bool) {
-	began, isFresh := now(), !t.hasSlept
-	if t.hasSlept = false; isFresh {
-		t.listSets()
+// await finds the connections that have something to do, and sleeps for so long at most until there are any.
+// Whoever leaves work meanwhile must find the thread marked as sleeping, and ring.
+func (t *thread) await(limit time.Duration) {
+	t.listSets()
+	if slices.ContainsFunc(t.sets, (*set).hasWork) {
+		limit = 0
 	}
-	for i, s := range t.sets {
-		if t.waits[i].Revents != 0 {
-			s.look()
-		} else if isFresh {
-			s.lookedAt = began
-		}
-		busy = busy || s.hasWork()
+	// Input is dated by the last look that did not find it, and a sleep counts as of its start.
+	if limit > 0 && now()-t.lookedAt > closeLookEvery/2 && t.look(0) {
+		return
 	}
-	return busy
+	t.look(limit)
 }
 
-// listSets asks once for all of them, unless it is as cheap to ask each.
 func (t *thread) listSets() {
-	t.sets, t.waits = t.sets[:0], t.waits[:0]
+	t.sets = t.sets[:0]
 	for i, s := range t.system.sets {
 		if s.owner.Load() == t && (i == 0 || s.count.Load() > 0) {
-			t.sets, t.waits = append(t.sets, s), append(t.waits, unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN, Revents: unix.POLLIN})
+			t.sets = append(t.sets, s)
 		}
-	}
-	if len(t.sets) > 2 {
-		peek(t.waits)
 	}
 }
 
-// lineUp returns how many connections have joined the lines, and the cost of all that wait there.
-func (t *thread) lineUp(at time.Duration) (count int, cost time.Duration) {
+// look asks about all of the sets in one system call, and reports whether anything has come.
+func (t *thread) look(limit time.Duration) (found bool) {
+	t.lookedAt = now()
+	rest := t.restsUntil - t.lookedAt
+	t.listWaits(rest > 0)
+	if limit = min(limit, t.system.vigil.interval()); limit <= 0 {
+		peek(t.waits)
+	} else if rest > 0 {
+		t.sleep(min(limit, rest))
+	} else {
+		t.sleep(limit)
+	}
+	hasClients := false
+	for i, s := range t.sets {
+		if wait := t.waits[i]; wait.Revents != 0 {
+			s.look()
+			found, hasClients = true, hasClients || s.isForClients
+		} else if wait.Fd >= 0 {
+			s.lookedAt = t.lookedAt
+		}
+	}
+	if hasClients {
+		at := now()
+		t.restsUntil = at + t.pacer.charge(at)
+	}
+	if !t.isLoop() && t.waits[len(t.sets)].Revents != 0 {
+		t.bell.silence()
+		return true
+	}
+	return found
+}
+
+// listWaits leaves out the clients during a rest. Links and the bell are always heard, so no reply waits for one.
+func (t *thread) listWaits(isResting bool) {
+	t.waits = t.waits[:0]
 	for _, s := range t.sets {
-		count += s.lineUp(at)
+		if t.waits = append(t.waits, unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN}); isResting && s.isForClients {
+			t.waits[len(t.waits)-1].Fd = -1
+		}
+	}
+	if !t.isLoop() { // whose bell is in its first set
+		t.waits = append(t.waits, unix.PollFd{Fd: int32(t.bell), Events: unix.POLLIN})
+	}
+}
+
+// lineUp returns the cost of all that wait in the lines.
+func (t *thread) lineUp(at time.Duration) (cost time.Duration) {
+	for _, s := range t.sets {
+		s.lineUp(at)
 		cost += s.line.cost
 	}
-	return count, cost
+	return cost
 }
 
 func (t *thread) isBehind() bool {
@@ -108,63 +144,28 @@ func (t *thread) isBehind() bool {
 	return false
 }
 
-func (t *thread) connections() (count int) {
-	for _, s := range t.sets {
-		count += int(s.count.Load())
-	}
-	return count
-}
-
-// sleep and rest go to the kernel, because Go's timers can be a millisecond late.
+// sleep goes to the kernel, because Go's timers can be a millisecond late.
 func (t *thread) sleep(d time.Duration) {
 	defer t.meter.idledSince(t.breath.take(breathEvery))
-	waits := t.waits
-	if !t.isLoop() { // whose bell is in its first set
-		waits = append(waits, unix.PollFd{Fd: int32(t.bell), Events: unix.POLLIN})
-	}
-	await(waits, min(d, t.system.vigil.interval()))
-	if t.waits, t.hasSlept = waits[:len(t.sets)], true; !t.isLoop() && waits[len(t.sets)].Revents != 0 {
-		t.bell.silence()
-	}
-}
-
-func (t *thread) rest(d time.Duration) {
-	if d > 0 && !t.isBehind() {
-		defer t.meter.idledSince(t.breath.take(breathEvery))
-		pause(d)
-	}
+	await(t.waits, d)
 }
 
 // run is an extra thread. It ends when another has time for its sets.
 func (t *thread) run() {
-	t.meter, t.hasSlept, t.wasFull = meter{began: now()}, false, false
-	for pacer := (pacer{pace: leastPace}); !t.system.loop.stopping.Load(); {
-		t.await()
+	t.meter, t.pacer, t.wasFull = meter{began: now()}, pacer{pace: clientPace}, false
+	for !t.system.loop.stopping.Load() {
+		t.sleeping.Store(true)
+		t.await(idleSleep)
+		t.sleeping.Store(false)
 		began := now()
-		served, cost := t.lineUp(began)
-		if !t.system.balance(t, began, cost) {
+		if !t.system.balance(t, began, t.lineUp(began)) {
 			return
 		}
 		for _, s := range t.sets {
 			s.runLine(away, now()+slice)
 		}
-		switch at := now(); {
-		case t.isBehind():
+		if t.isBehind() {
 			t.breath.take(breathWhenBusy)
-		case served >= busyRound && t.connections() > crowded:
-			t.rest(began + gather - at)
-		default:
-			t.rest(pacer.charge(at))
 		}
 	}
-}
-
-func (t *thread) await() {
-	// Whoever leaves work after the look finds sleeping set, and rings.
-	if t.sleeping.Store(true); !t.look() {
-		t.sleep(idleSleep)
-		t.sleeping.Store(false)
-		t.look()
-	}
-	t.sleeping.Store(false)
 }

@@ -19,10 +19,12 @@ func (b bell) use(call uintptr) {
 	unix.RawSyscall(call, uintptr(b), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 }
 
-// await sleeps until one of the descriptors is ready, for so long at most.
+// await sleeps until one of the descriptors is ready, for so long at most. Like peek, it passes over a negative one.
 func await(descriptors []unix.PollFd, d time.Duration) {
 	timeout := unix.NsecToTimespec(int64(d))
-	unix.Ppoll(descriptors, &timeout, nil)
+	if _, err := unix.Ppoll(descriptors, &timeout, nil); err != nil {
+		peek(descriptors)
+	}
 }
 
 // peek finds out which are ready, without a word to Go's scheduler. If it cannot, it says that all are.
@@ -30,14 +32,9 @@ func peek(descriptors []unix.PollFd) {
 	var timeout unix.Timespec
 	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	for i := 0; errno != 0 && i < len(descriptors); i++ {
-		descriptors[i].Revents = unix.POLLIN
-	}
-}
-
-// pause sleeps through anything but a signal.
-func pause(d time.Duration) {
-	if timeout := unix.NsecToTimespec(int64(d)); d > 0 {
-		unix.Nanosleep(&timeout, nil)
+		if descriptors[i].Fd >= 0 {
+			descriptors[i].Revents = unix.POLLIN
+		}
 	}
 }
 
