@@ -11,7 +11,15 @@ import (
 	"time"
 )
 
-const keys = 10_000
+const accounts = 10_000
+
+// A size is that of a request: how many keys it has, and how long they are.
+type size struct {
+	name           string
+	keys, keyBytes int
+}
+
+var sizes = []size{{"small", 1, 24}, {"large", 8, 100}}
 
 // load sends one interface's requests, on keys of its own.
 type load struct {
@@ -21,9 +29,9 @@ type load struct {
 	failure, wrong atomic.Pointer[error]
 }
 
-// window is what is known of one key. Each answer tells its request's place among those that were counted.
+// window is what is known of the keys of one request. Each answer tells its request's place among those that were counted.
 type window struct {
-	key string
+	keys []string
 
 	mu           sync.Mutex
 	sent, latest int64
@@ -43,26 +51,28 @@ func (w *window) check(after, place int64) error {
 	defer w.mu.Unlock()
 	switch {
 	case place <= after || place > w.sent:
-		return fmt.Errorf("a request on %q was counted as number %d, after number %d was answered and with %d sent", w.key, place, after, w.sent)
+		return fmt.Errorf("a request on %q was counted as number %d, after number %d was answered and with %d sent", w.keys, place, after, w.sent)
 	case w.taken[place-1]:
-		return fmt.Errorf("two requests on %q were counted as number %d", w.key, place)
+		return fmt.Errorf("two requests on %q were counted as number %d", w.keys, place)
 	}
 	w.taken[place-1], w.latest = true, max(w.latest, place)
 	return nil
 }
 
-func newLoad(name string, take taker) *load {
-	l := &load{take: take, windows: make([]window, keys)}
+func newLoad(name string, size size, take taker) *load {
+	l := &load{take: take, windows: make([]window, accounts)}
 	for i := range l.windows {
-		l.windows[i].key = fmt.Sprint(name, ":", i)
+		for key := range size.keys {
+			l.windows[i].keys = append(l.windows[i].keys, fmt.Sprintf("%s:%d:%0*d", name, key, size.keyBytes-len(name)-len(":0:"), i))
+		}
 	}
 	return l
 }
 
 func (l *load) request() (answered bool) {
-	w := &l.windows[rand.IntN(keys)]
+	w := &l.windows[rand.IntN(accounts)]
 	after := w.begin()
-	remaining, err := l.take(w.key)
+	remaining, err := l.take(w.keys)
 	if err != nil {
 		l.failure.Store(new(err))
 		l.failed.Add(1)

@@ -1,7 +1,7 @@
 //go:build linux
 
-// Interfaces times one request, "take 1 from this window", over RESP, HTTP, gRPC, the Go client and
-// a script, each with and without TLS. It uses stock clients, five replicas and one edge, and checks every answer.
+// Interfaces times a small request, "take 1 from this window", and a large one on eight long keys, over RESP, HTTP, gRPC,
+// the Go client and a script, each with and without TLS. It uses stock clients, five replicas and one edge, and checks every answer.
 //
 // Each is timed at a steady rate, with waits counted from when a request was due, and then as fast as a fixed
 // number of callers can go. It fails on a wrong answer. The clients need most of the cores: give it a calm machine with 32.
@@ -49,29 +49,31 @@ func timeAll(wanted *regexp.Regexp, secure bool) error {
 	}
 	defer s.close()
 	for _, way := range ways {
-		name := way.name
-		if secure {
-			name += ", TLS"
-		}
-		if !wanted.MatchString(name) {
-			continue
-		}
-		if err := timeOne(s, way, name); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
+		for _, size := range sizes {
+			name := way.name + ", " + size.name
+			if secure {
+				name += ", TLS"
+			}
+			if !wanted.MatchString(name) {
+				continue
+			}
+			if err := timeOne(s, way, size, name); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
 		}
 	}
 	return nil
 }
 
 // timeOne prints a row. Its processor times are for each request at the peak.
-func timeOne(s *site, way way, name string) error {
+func timeOne(s *site, way way, size size, name string) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	take, err := way.connect(ctx, s)
 	if err != nil {
 		return err
 	}
-	l := newLoad(way.name, take)
+	l := newLoad(way.name, size, take)
 	l.saturate(time.Second) // which opens the connections
 	waits := l.steady(*length)
 	before, began := s.processorTime(), time.Now()

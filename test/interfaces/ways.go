@@ -32,8 +32,8 @@ const (
 
 var rules = fmt.Sprintf("domain: timed\ndescriptors:\n  - key: account\n    rate_limit: {unit: year, requests_per_unit: %d}\n", limit)
 
-// A taker takes 1 from a key's window, and returns what is left. It is safe for concurrent use.
-type taker func(key string) (remaining int64, err error)
+// A taker takes 1 from each key's window in one request, and returns what is left in the last. It is safe for concurrent use.
+type taker func(keys []string) (remaining int64, err error)
 
 // A way is an interface. Its connections end with the context.
 type way struct {
@@ -49,38 +49,50 @@ func dialRedis(ctx context.Context, s *site) *redis.Client {
 	return c
 }
 
-func remainingOf(reply *redis.Cmd) (int64, error) {
-	numbers, err := reply.Int64Slice()
-	if err != nil || len(numbers) < 2 || numbers[0] != 1 {
+func remainingOf(reply []any, err error) (int64, error) {
+	if len(reply) < 2 || reply[0] != int64(1) {
 		return 0, err // without an error, that is a wrong answer
 	}
-	return numbers[1], nil
+	remaining, _ := reply[1].(int64)
+	return remaining, nil
 }
 
 func overRESP(ctx context.Context, s *site) (taker, error) {
 	c := dialRedis(ctx, s)
-	return func(key string) (int64, error) {
-		return remainingOf(c.Do(ctx, "TH.WINDOW", key, 1, limit, period.Milliseconds()))
+	return func(keys []string) (int64, error) {
+		if len(keys) == 1 {
+			return remainingOf(c.Do(ctx, "TH.WINDOW", keys[0], 1, limit, period.Milliseconds()).Slice())
+		}
+		args := []any{"TH.ALL"}
+		for _, key := range keys {
+			args = append(args, "WINDOW", key, 1, limit, period.Milliseconds())
+		}
+		replies, err := c.Do(ctx, args...).Slice()
+		if len(replies) != 1+len(keys) {
+			return 0, err
+		}
+		last, _ := replies[len(keys)].([]any)
+		return remainingOf(last, nil)
 	}, nil
 }
 
 func byScript(ctx context.Context, s *site) (taker, error) {
-	c, script := dialRedis(ctx, s), redis.NewScript("return redis.call('TH.WINDOW', KEYS[1], 1, ARGV[1], ARGV[2])")
-	return func(key string) (int64, error) {
-		return remainingOf(script.Run(ctx, c, []string{key}, limit, period.Milliseconds()))
+	c, script := dialRedis(ctx, s), redis.NewScript("local r for i = 1, #KEYS do r = redis.call('TH.WINDOW', KEYS[i], 1, ARGV[1], ARGV[2]) end return r")
+	return func(keys []string) (int64, error) {
+		return remainingOf(script.Run(ctx, c, keys, limit, period.Milliseconds()).Slice())
 	}, script.Load(ctx, c).Err()
 }
 
 func overHTTP(ctx context.Context, s *site) (taker, error) {
 	c := &http.Client{Transport: &http.Transport{TLSClientConfig: s.tls, MaxIdleConnsPerHost: *callers, MaxConnsPerHost: *callers}}
 	context.AfterFunc(ctx, c.CloseIdleConnections)
-	url := "http://" + s.edge.HTTP + "/v1/window"
+	url := "http://" + s.edge.HTTP + "/v1/"
 	if s.tls != nil {
 		url = strings.Replace(url, "http", "https", 1)
 	}
-	return func(key string) (int64, error) {
-		request := fmt.Sprintf(`{"key": %q, "n": 1, "limit": %d, "period_ms": %d}`, key, limit, period.Milliseconds())
-		response, err := c.Post(url, "application/json", strings.NewReader(request))
+	return func(keys []string) (int64, error) {
+		path, request := requestFor(keys)
+		response, err := c.Post(url+path, "application/json", strings.NewReader(request))
 		if err != nil {
 			return 0, err
 		}
@@ -89,12 +101,27 @@ func overHTTP(ctx context.Context, s *site) (taker, error) {
 		if err != nil || response.StatusCode != http.StatusOK {
 			return 0, errors.Join(err, fmt.Errorf("%s: %s", response.Status, body))
 		}
-		var answer client.Decision
+		var answer struct {
+			client.Decision
+			Replies []client.Decision
+		}
 		if json.Unmarshal(body, &answer) != nil || !answer.Granted {
 			return 0, nil
 		}
-		return answer.Remaining, nil
+		return append([]client.Decision{answer.Decision}, answer.Replies...)[len(answer.Replies)].Remaining, nil
 	}, nil
+}
+
+func requestFor(keys []string) (path, body string) {
+	var checks []string
+	for _, key := range keys {
+		checks = append(checks, fmt.Sprintf(`"key": %q, "n": 1, "limit": %d, "period_ms": %d}`, key, limit, period.Milliseconds()))
+	}
+	if len(keys) == 1 {
+		return "window", "{" + checks[0]
+	}
+	const head = `{"op": "window", `
+	return "all", `{"checks": [` + head + strings.Join(checks, ", "+head) + "]}"
 }
 
 func overGRPC(ctx context.Context, s *site) (taker, error) {
@@ -111,16 +138,20 @@ func overGRPC(ctx context.Context, s *site) (taker, error) {
 		context.AfterFunc(ctx, func() { conn.Close() })
 		services[i] = rls.NewRateLimitServiceClient(conn)
 	}
-	return func(key string) (int64, error) {
-		account := &common.RateLimitDescriptor{Entries: []*common.RateLimitDescriptor_Entry{{Key: "account", Value: key}}}
-		response, err := services[rand.IntN(envoys)].ShouldRateLimit(ctx, &rls.RateLimitRequest{Domain: "timed", Descriptors: []*common.RateLimitDescriptor{account}})
+	return func(keys []string) (int64, error) {
+		request := &rls.RateLimitRequest{Domain: "timed"}
+		for _, key := range keys {
+			account := &common.RateLimitDescriptor{Entries: []*common.RateLimitDescriptor_Entry{{Key: "account", Value: key}}}
+			request.Descriptors = append(request.Descriptors, account)
+		}
+		response, err := services[rand.IntN(envoys)].ShouldRateLimit(ctx, request)
 		if err != nil {
 			return 0, err
 		}
-		if response.OverallCode != rls.RateLimitResponse_OK || len(response.Statuses) != 1 {
+		if response.OverallCode != rls.RateLimitResponse_OK || len(response.Statuses) != len(keys) {
 			return 0, errors.New("the call was shed")
 		}
-		return int64(response.Statuses[0].LimitRemaining), nil
+		return int64(response.Statuses[len(keys)-1].LimitRemaining), nil
 	}, nil
 }
 
@@ -135,11 +166,22 @@ func byGoClient(ctx context.Context, s *site) (taker, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { c.Close() })
-	return func(key string) (int64, error) {
-		answer, err := c.Window(ctx, key, 1, limit, period)
-		if !answer.Granted {
+	return func(keys []string) (int64, error) {
+		if len(keys) == 1 {
+			answer, err := c.Window(ctx, keys[0], 1, limit, period)
+			if !answer.Granted {
+				return 0, err
+			}
+			return answer.Remaining, err
+		}
+		var checks []client.Check
+		for _, key := range keys {
+			checks = append(checks, client.Window(key, 1, limit, period))
+		}
+		verdict, err := c.All(ctx, checks...)
+		if !verdict.Granted || len(verdict.Checks) != len(keys) {
 			return 0, err
 		}
-		return answer.Remaining, err
+		return verdict.Checks[len(keys)-1].Remaining, err
 	}, nil
 }
