@@ -75,8 +75,10 @@ type Edge struct {
 	// verdicts is the sum of the session clients'.
 	verdicts uint64
 	// turnedAt is when the last turn began, and wasOwed whether it left the cluster owing an answer.
-	turnedAt time.Time
+	turnedAt time.Duration
 	wasOwed  bool
+	// publishAt is when the fields below are next brought up to date.
+	publishAt time.Duration
 
 	// What the loop last saw, for questions that must not wait for it.
 	view        atomic.Pointer[route.View]

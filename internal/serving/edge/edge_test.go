@@ -287,12 +287,12 @@ func TestTimeInWhichAnEdgeDidNotRunIsNoOutage(t *testing.T) {
 		e := unstarted(1)
 		var looksAgain bool
 		for _, ms := range c.turns {
-			looksAgain = e.noteProgress(at(ms), false)
+			looksAgain = e.noteProgress(at(ms).Sub(e.start), false)
 		}
 		if steady := e.Progress().Steady(at(0), at(5000)); steady == c.outage || looksAgain == c.outage {
 			t.Errorf("%s: steady is %v, and it looks again: %v", c.name, steady, looksAgain)
 		}
-		if e.noteProgress(at(5000), true); e.Progress().Steady(at(0), at(5000)) == c.outage {
+		if e.noteProgress(at(5000).Sub(e.start), true); e.Progress().Steady(at(0), at(5000)) == c.outage {
 			t.Errorf("%s: a late answer changes what is said of a call that waited", c.name)
 		}
 	}

@@ -8,48 +8,32 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
-	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 const (
-	eventBytes = 128
+	eventBytes = 192
 	// keptInboxBytes is how much buffer outlives a burst.
 	keptInboxBytes = 4 << 20
+	// fetchedAhead is how many events before its turn a source is asked for. Among thousands it has left the cache.
+	fetchedAhead = 8
 )
 
-var replyDraining = command.AppendError(nil, command.CodeLoading, "shutting down; the command did not run")
-
-type eventKind uint8
-
-const (
-	sourceSubmitted eventKind = iota
-	sourceClosed
-	linkUp
-	linkReplied
-	linkPulsed
-	linkToldSlots
-	linkToldVoters
-	linkDown
-	linkEnded
-)
-
-// event is one input for the router, or for a group's session client.
+// event is one input for the router, or for a group's session client. It has a source, a link or a rare thing to do.
 type event struct {
-	kind       eventKind
 	start, end int // of its pack, in the mail's bytes
 
-	source   *source
-	terms    submit.Terms
-	postedAt time.Duration
+	// A source has submitted commands at postedAt. isRefused means that the edge was draining by then.
+	source    *source
+	isRefused bool
+	postedAt  time.Duration
+	terms     submit.Terms
 
-	link   *link
-	client *upstream.Client
-	pong   upstream.Pong
-	voters *frame.VoterList
+	// A link has brought replies.
+	link *link
+
+	do func(now time.Duration)
 }
 
 // mail is a run of events. Their packs share one buffer.
@@ -61,10 +45,17 @@ type mail struct {
 
 func (m *mail) size() int { return len(m.events)*eventBytes + len(m.bytes) }
 
-// fetch asks for the memory that its events will need.
-func (m *mail) fetch() {
-	prefetch.Slice(m.bytes)
-	for i := range m.events {
+// add returns an event for the caller to fill in.
+func (m *mail) add(pack submit.Pack) *event {
+	start := len(m.bytes)
+	m.bytes = append(m.bytes, pack...)
+	m.events = append(m.events, event{start: start, end: len(m.bytes)})
+	return &m.events[len(m.events)-1]
+}
+
+// fetch asks for the memory that an event will need, if there is such an event.
+func (m *mail) fetch(i int) {
+	if i < len(m.events) && m.events[i].source != nil {
 		prefetch.Value(m.events[i].source)
 	}
 }
@@ -88,38 +79,44 @@ type inbox struct {
 
 	mu   sync.Mutex
 	mail mail
+	// ended means that the loop has delivered its last reply.
+	ended bool
 }
 
-// post adds an event that is not a submission, and wakes the loop.
-func (in *inbox) post(ev event, pack submit.Pack) {
+// post has the loop do something in its next turn.
+func (in *inbox) post(do func(now time.Duration)) {
 	in.mu.Lock()
-	in.add(ev, pack)
+	if !in.ended {
+		in.mail.add(nil).do = do
+	}
 	in.mu.Unlock()
 	in.loop.Wake()
 }
 
-// submit adds commands. It returns those that it does not, and their reply.
-func (in *inbox) submit(now time.Duration, ev event, commands submit.Pack) (refused submit.Pack, refusal command.Reply) {
-	ev.postedAt = now
+func (in *inbox) postReplies(l *link, replies submit.Pack) {
 	in.mu.Lock()
-	if in.refusing.Load() {
-		refused, refusal = commands, replyDraining
-	} else {
-		in.add(ev, commands)
+	if !in.ended {
+		in.mail.add(replies).link = l
 	}
-	urgent := len(in.mail.bytes) >= session.FullPackBytes
+	in.mu.Unlock()
+	in.loop.Wake()
+}
+
+// submit adds commands, or reports false if the loop has ended.
+func (in *inbox) submit(now time.Duration, s *source, commands submit.Pack, terms *submit.Terms) bool {
+	in.mu.Lock()
+	if in.ended {
+		in.mu.Unlock()
+		return false
+	}
+	ev := in.mail.add(commands)
+	ev.source, ev.isRefused, ev.postedAt, ev.terms = s, in.refusing.Load(), now, *terms
+	urgent := ev.isRefused || len(in.mail.bytes) >= session.FullPackBytes
 	in.mu.Unlock()
 	if urgent || now >= time.Duration(in.hold.Load()) {
 		in.loop.Wake()
 	}
-	return refused, refusal
-}
-
-func (in *inbox) add(ev event, pack submit.Pack) {
-	ev.start = len(in.mail.bytes)
-	in.mail.bytes = append(in.mail.bytes, pack...)
-	ev.end = len(in.mail.bytes)
-	in.mail.events = append(in.mail.events, ev)
+	return true
 }
 
 // swap trades the loop's finished mail for all that has gathered.
@@ -135,6 +132,14 @@ func (in *inbox) refuse() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.refusing.Store(true)
+}
+
+// end takes no more mail, unless there is some left to deal with. It reports which.
+func (in *inbox) end() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.ended = len(in.mail.events) == 0
+	return in.ended
 }
 
 func (in *inbox) empty() bool {

@@ -12,9 +12,9 @@ func TestWhatOneUserPilesUpForAStalledLoopGetsNobodyRefused(t *testing.T) {
 	defer in.loop.Close()
 	heavy := submit.Pack(nil).Append(0, make([]byte, 1<<20))
 	for range 32 {
-		in.submit(0, event{terms: submit.Terms{User: "heavy", Patient: true}}, heavy)
+		in.submit(0, new(source), heavy, &submit.Terms{User: "heavy", Patient: true})
 	}
-	if _, refusal := in.submit(0, event{terms: submit.Terms{User: "light"}}, submit.Pack(nil).Append(0, []byte{0})); refusal != nil {
-		t.Errorf("another user got %v", refusal)
+	if !in.submit(0, new(source), submit.Pack(nil).Append(0, []byte{0}), &submit.Terms{User: "light"}) || in.mail.events[32].isRefused {
+		t.Error("another user is refused")
 	}
 }

@@ -163,22 +163,48 @@ func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pon
 	}
 	client.OnSlots = func(o *slot.Ownership) {
 		e.news.posted.Add(1)
-		e.inbox.post(event{kind: linkToldSlots, link: l, pong: upstream.Pong{Ownership: o}}, nil)
+		e.inbox.post(func(time.Duration) {
+			e.news.handled++
+			l.group.HearSlots(l.replica, o)
+		})
 	}
-	client.OnVoters = func(list *frame.VoterList) { e.inbox.post(event{kind: linkToldVoters, link: l, voters: list}, nil) }
+	client.OnVoters = func(list *frame.VoterList) { e.inbox.post(func(now time.Duration) { l.hearVoters(now, list) }) }
 	l.connected.Store(true)
 	l.problem.Store(nil)
-	e.inbox.post(event{kind: linkUp, link: l, client: client, pong: pong}, nil)
-	defer e.inbox.post(event{kind: linkDown, link: l}, nil)
+	e.inbox.post(func(now time.Duration) { l.comeUp(now, client, pong) })
+	defer e.inbox.post(l.goDown)
 	return client.Listen(timeouts.ReplicaGone,
-		func(replies submit.Pack) { e.inbox.post(event{kind: linkReplied, link: l}, replies) },
+		func(replies submit.Pack) { e.inbox.postReplies(l, replies) },
 		func(pong upstream.Pong) {
 			if e.servesOldFormat(pong) {
 				client.Close() // its next hello will be refused
 				return
 			}
-			e.inbox.post(event{kind: linkPulsed, link: l, pong: pong}, nil)
+			e.inbox.post(func(now time.Duration) { l.hearPong(now, pong) })
 		})
+}
+
+// The next four run in a turn.
+
+func (l *link) comeUp(now time.Duration, client *upstream.Client, pong upstream.Pong) {
+	l.client, l.group.heard = client, true
+	l.group.Input().SetUser(client.User())
+	l.group.LinkUp(now, l.replica, l.vet(pong.Pong), pong.Ownership)
+}
+
+func (l *link) hearPong(now time.Duration, pong upstream.Pong) {
+	l.group.Pong(now, l.replica, l.vet(pong.Pong), pong.Ownership)
+	l.group.heard = true
+}
+
+func (l *link) hearVoters(now time.Duration, list *frame.VoterList) {
+	l.told, l.epoch, l.group.heard, l.group.retold = list, list.Epoch, true, true
+	l.group.Input().AskAgain(now, l.replica)
+}
+
+func (l *link) goDown(now time.Duration) {
+	l.client, l.epoch, l.group.heard = nil, 0, true
+	l.group.Input().LinkDown(now, l.replica)
 }
 
 // servesOldFormat reports a server that would take commands below format 9, and so give plans no versions. A Go client

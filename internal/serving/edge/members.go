@@ -95,7 +95,7 @@ func (e *Edge) addLink(g *group, address string, votes bool) {
 	g.Repoint(replica, address)
 	e.running.Go(func() {
 		e.keepConnected(ctx, l)
-		e.inbox.post(event{kind: linkEnded, link: l}, nil)
+		e.inbox.post(func(time.Duration) { l.ended, g.heard, g.retold = true, true, true })
 	})
 }
 

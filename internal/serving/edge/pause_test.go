@@ -20,7 +20,7 @@ func TestATryIsDatedBeforeAPauseInTheInbox(t *testing.T) {
 	e.groups[0].Input().LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
 	try := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 100))
 	e.inbox.hold.Store(int64(now)) // so that it needs no loop to wake
-	e.inbox.submit(postedAt, event{kind: sourceSubmitted, source: &source{}}, submit.Pack(nil).Append(1, try))
+	e.inbox.submit(postedAt, &source{}, submit.Pack(nil).Append(1, try), &submit.Terms{})
 
 	e.handle(now, &e.inbox.mail.events[0], &e.inbox.mail)
 	sends := e.groups[0].Input().Flush(now).Sends
@@ -41,8 +41,8 @@ func TestAShortWaitInTheInboxDoesNotMoveADate(t *testing.T) {
 	e.groups[0].Input().LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
 	try := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 10))
 	e.inbox.hold.Store(int64(time.Second))
-	terms := submit.Terms{At: e.start}
-	e.inbox.submit(0, event{kind: sourceSubmitted, source: &source{}, terms: terms}, submit.Pack(nil).Append(1, try))
+	terms := submit.Terms{At: e.start, Epoch: e.start}
+	e.inbox.submit(0, &source{}, submit.Pack(nil).Append(1, try), &terms)
 
 	e.handle(wait, &e.inbox.mail.events[0], &e.inbox.mail)
 	_, sent, _, _ := e.groups[0].Input().Flush(wait).Sends[0].Commands.Next()

@@ -1,62 +1,59 @@
 package edge
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// port is one conversation with the edge.
-type source struct {
-	edge   *Edge
-	queue  route.Source // the loop's
-	closed atomic.Bool
+var replyDraining = command.AppendError(nil, command.CodeLoading, "shutting down; the command did not run")
 
-	// delivering keeps a refusal by Submit apart from the loop's replies.
-	delivering sync.Mutex
-	deliver    func(replies submit.Pack)
+// source is one conversation with the edge.
+type source struct {
+	edge    *Edge
+	closed  atomic.Bool
+	deliver func(replies submit.Pack)
+	queue   route.Source // the loop's
 }
 
 // Open starts a conversation. deliver is called from the edge's one loop, so
-// every other port waits for it.
+// every other source waits for it.
 func (e *Edge) Open(deliver func(replies submit.Pack)) submit.Source {
-	p := &source{edge: e, deliver: deliver}
-	p.queue.Deliver = p.answer
-	return p
+	s := &source{edge: e, deliver: deliver}
+	s.queue.Deliver = s.answer
+	return s
 }
 
-func (p *source) Submit(commands submit.Pack, terms submit.Terms) {
+func (s *source) Submit(commands submit.Pack, terms submit.Terms) {
 	if terms.At.IsZero() {
 		terms.At = time.Now()
 	}
-	refused, refusal := p.edge.inbox.submit(p.edge.now(), event{kind: sourceSubmitted, source: p, terms: terms}, commands)
-	if len(refused) == 0 {
-		return
-	}
-	var replies submit.Pack
-	for tag, _, rest, ok := refused.Next(); ok; tag, _, rest, ok = rest.Next() {
-		replies = replies.Append(tag, refusal)
-	}
-	p.answer(replies)
-}
-
-func (p *source) Overloaded(within time.Duration) bool {
-	return p.queue.Overloaded(p.edge.view.Load(), within)
-}
-
-func (p *source) Close() {
-	if !p.closed.Swap(true) {
-		p.edge.inbox.post(event{kind: sourceClosed, source: p}, nil)
+	if terms.Epoch = s.edge.start; !s.edge.inbox.submit(terms.At.Sub(terms.Epoch), s, commands, &terms) {
+		s.refuse(commands)
 	}
 }
 
-func (p *source) answer(replies submit.Pack) {
-	p.delivering.Lock()
-	defer p.delivering.Unlock()
-	if !p.closed.Load() {
-		p.deliver(replies)
+func (s *source) refuse(commands submit.Pack) {
+	if len(commands) > 0 {
+		s.answer(commands.Rewritten(func(uint64, []byte) []byte { return replyDraining }))
+	}
+}
+
+func (s *source) Overloaded(within time.Duration) bool {
+	return s.queue.Overloaded(s.edge.view.Load(), within)
+}
+
+func (s *source) Close() {
+	if !s.closed.Swap(true) {
+		s.edge.inbox.post(func(time.Duration) { s.edge.router.Close(&s.queue) })
+	}
+}
+
+func (s *source) answer(replies submit.Pack) {
+	if !s.closed.Load() {
+		s.deliver(replies)
 	}
 }

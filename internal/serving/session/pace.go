@@ -38,6 +38,3 @@ func (p *pacer) measure(now time.Duration) {
 func (p *pacer) follow(trip time.Duration) {
 	p.refillEvery = max(p.least, min(trip/packsPerTrip, p.gathering, mostStretch*p.least))
 }
-
-// PackInterval is the present mean time between the packs of a busy client.
-func (c *Client) PackInterval() time.Duration { return c.packer.pacer.refillEvery }

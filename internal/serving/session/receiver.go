@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -41,6 +42,12 @@ func (r *receiver) receive(now time.Duration, l *link, replies submit.Pack) {
 func (r *receiver) receiveFor(now time.Duration, p *pack, replies submit.Pack) submit.Pack {
 	// Entries before passed come before one that has had an outcome.
 	passed, timed := -1, false
+	if p.open == len(p.entries) {
+		prefetch.Slice(p.entries)
+		for i := range fetchedAhead {
+			p.fetchSource(i)
+		}
+	}
 	for tag, reply, rest, ok := replies.Next(); ok && tag>>indexBits == p.position; tag, reply, rest, ok = rest.Next() {
 		replies = rest
 		index := int(tag % mostEntries)
@@ -64,6 +71,15 @@ func (r *receiver) receiveFor(now time.Duration, p *pack, replies submit.Pack) s
 	return replies
 }
 
+// fetchedAhead is how many runs before its replies a source is asked for. Among thousands it has left the cache by then.
+const fetchedAhead = 8
+
+func (p *pack) fetchSource(run int) {
+	if run < len(p.runs) {
+		prefetch.Value(p.runs[run].source)
+	}
+}
+
 func isShortOutcome(reply command.Reply) bool {
 	return len(reply) > 0 && len(reply) <= shortReplyBytes && reply.Code() == 0
 }
@@ -74,6 +90,7 @@ func (r *receiver) answer(now time.Duration, at entryRef, reply []byte) {
 	if of := &p.runs[e.run]; of != r.run {
 		r.book(now, p)
 		r.run = of
+		p.fetchSource(int(e.run) + fetchedAhead)
 	}
 	r.sums.add(e)
 	e.marks, p.open, p.kept = e.marks&^isOpen, p.open-1, p.kept-1
