@@ -52,7 +52,7 @@ func scrapeEdge(m admin.Scrape, s edge.Stats) {
 	m.Counter("edge_commands_failed_total", failed, s.Shed, "reason", "shed")
 	m.Counter("edge_commands_failed_total", failed, s.Unknown, "reason", "unknown")
 	m.Counter("edge_commands_chained_total", "Commands that were sent without waiting for earlier ones on their keys.", s.Chained)
-	m.Counter("edge_chains_broken_total", "Times that a refusal or a failure made a connection wait for its keys again.", s.ChainsBroken)
+	m.Counter("edge_chains_broken_total", "Copies of commands that came back because an earlier one on their keys had not run, or because they needed a runner.", s.ChainsBroken)
 	m.Counter("edge_withdrawals_total", "Refused commands of which the replicas were asked whether another copy had run.", s.Withdrawals)
 	m.Counter("edge_resends_total", resent, s.Hedges, "reason", "hedge")
 	m.Counter("edge_resends_total", resent, s.Probes, "reason", "probe")
