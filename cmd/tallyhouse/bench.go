@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/bench"
+	"github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"github.com/tallyhouse/tallyhouse/workloads"
 )
 
@@ -28,6 +29,7 @@ The standard workloads are sized for a large site; scale them down with flags:
   tallyhouse bench --workload everything --record run.rec && tallyhouse check run.rec`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			go thread.Spread() // it keeps off the cores that replicas and edges on this machine have claimed
 			b.SetsConflicts = cmd.Flags().Changed("conflicts")
 			return b.Run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},

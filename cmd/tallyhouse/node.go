@@ -27,6 +27,7 @@ const (
 type nodeFlags struct {
 	config              server.Config
 	logLevel, logFormat string
+	pinThreads          bool
 	exitWithParent      bool
 	threads             int
 }
@@ -59,6 +60,7 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet, leastThreads int) {
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 
 	flags.IntVar(&n.threads, "threads", thread.Default(leastThreads), "threads that run at once; raise it for much TLS or gRPC")
+	flags.BoolVar(&n.pinThreads, "pin-threads", true, "give a thread that keeps waiting for a core an idle one to itself; turn it off if you pin single threads yourself")
 	// The level trace tells each step of a replica. It is off because a busy one then writes thousands of lines a second; turn
 	// it on briefly, to follow a bug. Neither gain nor cost was measured (journal/128).
 	flags.StringVar(&n.logLevel, "log-level", "info", "trace, debug, info, warn or error")
@@ -81,6 +83,9 @@ func (n *nodeFlags) resolve() (server.Config, error) {
 		return n.config, fmt.Errorf("--threads must be at least 1")
 	}
 	runtime.GOMAXPROCS(n.threads)
+	if n.pinThreads {
+		go thread.Spread()
+	}
 	level := tracelog.Level
 	if n.logLevel != "trace" && level.UnmarshalText([]byte(n.logLevel)) != nil {
 		return n.config, fmt.Errorf("--log-level is trace, debug, info, warn or error, not %q", n.logLevel)

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	scheduling "github.com/tallyhouse/tallyhouse/internal/process/thread"
 )
 
 const (
@@ -120,7 +122,10 @@ func (l *Loop) Close() {
 func (l *Loop) run() {
 	defer close(l.stopped)
 	defer l.system.release()
+	pin := scheduling.NewPin()
+	defer pin.Remove()
 	for due := now() + idleSleep; !l.stopping.Load(); {
+		pin.Follow()
 		l.await(due)
 		l.system.serve()
 		if l.wanted.Swap(false) || now() >= due {

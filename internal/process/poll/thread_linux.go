@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	scheduling "github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"golang.org/x/sys/unix"
 )
 
@@ -152,8 +153,11 @@ func (t *thread) sleep(d time.Duration) {
 
 // run is an extra thread. It ends when another has time for its sets.
 func (t *thread) run() {
+	pin := scheduling.NewPin()
+	defer pin.Remove()
 	t.meter, t.pacer, t.wasFull = meter{began: now()}, pacer{pace: clientPace}, false
 	for !t.system.loop.stopping.Load() {
+		pin.Follow()
 		t.sleeping.Store(true)
 		t.await(idleSleep)
 		t.sleeping.Store(false)

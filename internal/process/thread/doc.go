@@ -1,2 +1,2 @@
-// Package thread changes how a thread is scheduled: sooner than Go would, or later than others.
+// Package thread changes how a thread is scheduled: sooner than Go would, later than others, or on a core of its own.
 package thread

@@ -1,9 +1,7 @@
 package thread
 
 import (
-	"os"
 	"runtime"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,13 +30,11 @@ func yield() { unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 func Hasten() {
 	const shortestSlice = 100 * time.Microsecond
 	for range 2 { // a thread may have been started meanwhile, by one that came later in the list
-		threads, _ := os.ReadDir("/proc/self/task")
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
+		for _, id := range threadIDs() {
 			// An operator's own policy and nice value stay. If the kernel refuses, only the gain is lost.
-			if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+			if attr, err := unix.SchedGetAttr(int(id), 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
 				attr.Runtime = uint64(shortestSlice)
-				_ = unix.SchedSetAttr(id, attr, 0)
+				_ = unix.SchedSetAttr(int(id), attr, 0)
 			}
 		}
 	}

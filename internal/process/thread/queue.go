@@ -38,6 +38,20 @@ func (q *Queue[T]) wake() {
 	}
 }
 
+// Serve takes each item until the queue is closed. The taker of a prompt queue has a Pin.
+func (q *Queue[T]) Serve(take func(T)) {
+	follow := func() {}
+	if q.bell != nil {
+		pin := NewPin()
+		defer pin.Remove()
+		follow = pin.Follow
+	}
+	for item, ok := q.Take(); ok; item, ok = q.Take() {
+		follow()
+		take(item)
+	}
+}
+
 // Take waits for the next item. It reports false when the queue is closed and empty.
 func (q *Queue[T]) Take() (item T, ok bool) {
 	for q.bell != nil {

@@ -32,12 +32,10 @@ func newRealEnv(transport *peer.Transport, mailbox *mailbox, wall func() time.Ti
 		const mostJobs = 1024
 		jobs := thread.NewQueue[job](mostJobs, w == shared.LogWorker || w == shared.MachineWorker)
 		e.workers[w] = jobs
-		go func() {
-			for j, ok := jobs.Take(); ok; j, ok = jobs.Take() {
-				j.work()
-				mailbox.postFinished(j.done)
-			}
-		}()
+		go jobs.Serve(func(j job) {
+			j.work()
+			mailbox.postFinished(j.done)
+		})
 	}
 	return e
 }

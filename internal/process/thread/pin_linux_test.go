@@ -1,0 +1,66 @@
+package thread
+
+import (
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// onThread runs work on a thread of its own, which lasts until the test ends.
+func onThread(t *testing.T, work func()) (id int64) {
+	done := make(chan int64)
+	go func() {
+		runtime.LockOSThread()
+		work()
+		done <- currentID()
+		<-t.Context().Done()
+	}()
+	return <-done
+}
+
+func TestACoreGoesWithItsPinFromThreadToThread(t *testing.T) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || allowed.Count() < 2 {
+		t.Skip("it needs two cores")
+	}
+	expect := func(what string, id int64, cores int) {
+		t.Helper()
+		var has unix.CPUSet
+		if err := unix.SchedGetaffinity(int(id), &has); err != nil || has.Count() != cores {
+			t.Errorf("%s has %d cores, not %d: %v", what, has.Count(), cores, err)
+		}
+	}
+	process.spreading.Store(true)
+	defer process.spreading.Store(false)
+	process.common = allowed
+	p := NewPin()
+	p.claim = claim{core: listCores(allowed)[0], socket: -1}
+
+	first := onThread(t, p.Follow)
+	expect("the first thread", first, 1)
+	second := onThread(t, p.Follow)
+	expect("the thread that it has left", first, allowed.Count())
+	expect("the second", second, 1)
+
+	heir := onThread(t, func() { setCores(currentID(), p.cores()) })
+	enforce(0)
+	expect("a thread that has inherited the core", heir, allowed.Count())
+	expect("the pin's own", second, 1)
+
+	p.Remove()
+	expect("the thread of a pin that is removed", second, allowed.Count())
+}
+
+func TestACoreHasOneClaimAtATime(t *testing.T) {
+	const core = 1000 // which no other process claims
+	var cores unix.CPUSet
+	cores.Set(core)
+	first := tryClaim(core)
+	if first == noClaim || tryClaim(core) != noClaim || unclaimed(cores) == cores {
+		t.Error("a claimed core is free")
+	}
+	if first.release(); unclaimed(cores) != cores {
+		t.Error("a released core is not free")
+	}
+}
