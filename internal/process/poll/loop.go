@@ -4,8 +4,6 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
-
-	scheduling "github.com/tallyhouse/tallyhouse/internal/process/thread"
 )
 
 const (
@@ -34,7 +32,21 @@ type Loop struct {
 	wanted, sleeping atomic.Bool
 	stopping         atomic.Bool
 	stopped          chan struct{}
+	newPin           func() Pin
 }
+
+// Pin keeps one of a loop's threads on a core. That calls Follow in each round, and Remove at its end.
+type Pin interface {
+	Follow()
+	Remove()
+}
+
+type unpinned struct{}
+
+func (unpinned) Follow() {}
+func (unpinned) Remove() {}
+
+func noPin() Pin { return unpinned{} }
 
 type backend struct {
 	turn  Turn
@@ -56,8 +68,11 @@ type system interface {
 }
 
 // Start returns a running loop, which has a thread of its own if the system allows.
-func Start() *Loop {
-	l := &Loop{stopped: make(chan struct{})}
+func Start() *Loop { return StartPinned(noPin) }
+
+// StartPinned is Start, and gives each of the threads a Pin.
+func StartPinned(newPin func() Pin) *Loop {
+	l := &Loop{stopped: make(chan struct{}), newPin: newPin}
 	l.system = newSystem(l)
 	go l.run()
 	return l
@@ -66,7 +81,7 @@ func Start() *Loop {
 // StartGuest returns a loop for use inside somebody else's program. It holds no
 // thread, and its connections are [Plain].
 func StartGuest() *Loop {
-	l := &Loop{system: newPortable(), stopped: make(chan struct{})}
+	l := &Loop{system: newPortable(), stopped: make(chan struct{}), newPin: noPin}
 	go l.run()
 	return l
 }
@@ -122,7 +137,7 @@ func (l *Loop) Close() {
 func (l *Loop) run() {
 	defer close(l.stopped)
 	defer l.system.release()
-	pin := scheduling.NewPin()
+	pin := l.newPin()
 	defer pin.Remove()
 	for due := now() + idleSleep; !l.stopping.Load(); {
 		pin.Follow()

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	scheduling "github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"golang.org/x/sys/unix"
 )
 
@@ -153,7 +152,7 @@ func (t *thread) sleep(d time.Duration) {
 
 // run is an extra thread. It ends when another has time for its sets.
 func (t *thread) run() {
-	pin := scheduling.NewPin()
+	pin := t.system.loop.newPin()
 	defer pin.Remove()
 	t.meter, t.pacer, t.wasFull = meter{began: now()}, pacer{pace: clientPace}, false
 	for !t.system.loop.stopping.Load() {
