@@ -88,8 +88,8 @@ func renderChecks(reply command.Reply, verdictName string, checks []operation) (
 }
 
 func readChecks(args arguments) (cmd command.Command, checks []operation, err error) {
-	var list []arguments
-	if len(args) != 1 || json.Unmarshal(args["checks"], &list) != nil {
+	list, ok := objectsIn(args["checks"])
+	if len(args) != 1 || !ok {
 		return nil, nil, badRequest(`the body must hold only "checks", a list of objects`)
 	}
 	var all []command.Op

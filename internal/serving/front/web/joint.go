@@ -59,8 +59,8 @@ func readJointHead(kind command.Kind, args arguments) (j command.Joint, err erro
 }
 
 func readJointChecks(j command.Joint, encoded json.RawMessage) (cmd command.Command, checks []operation, err error) {
-	var list []arguments
-	if json.Unmarshal(encoded, &list) != nil {
+	list, ok := objectsIn(encoded)
+	if !ok {
 		return nil, nil, badRequest(`"checks" must be a list of objects`)
 	}
 	var all []command.Op

@@ -32,6 +32,22 @@ func (args *arguments) UnmarshalJSON(valid []byte) error {
 	return nil
 }
 
+// objectsIn takes a value of valid JSON, or nothing. It reports false unless that is a list of objects, or null.
+func objectsIn(valid []byte) (list []arguments, ok bool) {
+	if len(valid) == 0 || valid[0] != '[' {
+		return nil, string(valid) == "null"
+	}
+	for rest := skipSeparators(valid[1:]); rest[0] != ']'; {
+		var value []byte
+		var args arguments
+		if value, rest = cutValue(rest); args.UnmarshalJSON(value) != nil {
+			return nil, false
+		}
+		list = append(list, args)
+	}
+	return list, true
+}
+
 func isSeparator(c byte) bool { return c <= ' ' || c == ',' || c == ':' }
 
 func skipSeparators(valid []byte) []byte {
@@ -41,7 +57,7 @@ func skipSeparators(valid []byte) []byte {
 	return valid
 }
 
-// cutValue takes the rest of a valid object, from the start of a name or a value.
+// cutValue takes the rest of a valid object or list, from the start of a name or a value.
 func cutValue(valid []byte) (value, rest []byte) {
 	for at, depth, inString := 0, 0, false; ; at++ {
 		switch c := valid[at]; {
@@ -50,7 +66,7 @@ func cutValue(valid []byte) (value, rest []byte) {
 		case c == '"':
 			inString = !inString
 		case inString:
-		case depth == 0 && (c == '}' || isSeparator(c)):
+		case depth == 0 && (c == '}' || c == ']' || isSeparator(c)):
 			return valid[:at:at], skipSeparators(valid[at:])
 		case c == '{' || c == '[':
 			depth++
@@ -86,6 +102,13 @@ func appendJSON(out []byte, value any) []byte {
 				out = appendJSON(out, v[name])
 			}
 			return append(out, '}')
+		}
+	case []object:
+		for i, o := range v {
+			out = appendJSON(append(out, "[,"[min(i, 1)]), o)
+		}
+		if len(v) > 0 {
+			return append(out, ']')
 		}
 	}
 	encoded, _ := json.Marshal(value)
