@@ -52,7 +52,7 @@ func stopAtSharedKey(commands []command.Command) (rounds int) {
 }
 
 func gated(commands []command.Command, ordersWrites bool) (rounds int) {
-	gate := order.Gate{OrdersWrites: ordersWrites}
+	gate := order.Gate{Backend: order.Backend{OrdersWrites: ordersWrites}}
 	answered := make([]bool, len(commands))
 	for head, tail := 0, 0; head < len(commands); rounds++ {
 		for ; tail < min(head+depth, len(commands)); tail++ {

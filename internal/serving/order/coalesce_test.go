@@ -35,7 +35,7 @@ func TestOnlyAWaitingWriteGathersLaterCommands(t *testing.T) {
 		{waiting: command.KindDebit, ordersWrites: true},
 		{waiting: command.KindDebit, deep: true},
 	} {
-		g := Gate{OrdersWrites: c.ordersWrites}
+		g := Gate{Backend: Backend{OrdersWrites: c.ordersWrites}}
 		if c.deep {
 			deepen(&g)
 		}

@@ -13,11 +13,9 @@ const leastBuckets = 4
 // queue is that of one key. It knows only its end: each place names the ticket
 // behind it. Between calls it is never empty.
 type queue struct {
-	hash        uint64
-	next        *queue // in its bucket, or in the list of the spare
-	last        *place
-	mode        command.Mode // of the last command
-	placeholder place        // the first place, once its ticket has been swapped
+	hash uint64
+	next *queue // in its bucket, or in the list of the spare
+	last *place
 }
 
 // queueTable finds the queue of a key. Nearly every command adds a queue and
@@ -45,19 +43,27 @@ var seed = maphash.MakeSeed()
 
 func (t *queueTable) bucket(hash uint64) **queue { return &t.buckets[hash&uint64(len(t.buckets)-1)] }
 
+func (t *queueTable) find(hash uint64) *queue {
+	q := *t.bucket(hash)
+	for q != nil && q.hash != hash {
+		q = q.next
+	}
+	return q
+}
+
+// has needs a table that is not empty.
+func (t *queueTable) has(key []byte) bool { return t.find(maphash.Bytes(seed, key)) != nil }
+
 // get adds an empty queue if the key has none.
 func (t *queueTable) get(key []byte) *queue {
 	if 2*t.count >= len(t.buckets) {
 		t.resize(max(leastBuckets, 2*len(t.buckets)))
 	}
 	hash := maphash.Bytes(seed, key)
-	bucket := t.bucket(hash)
-	for q := *bucket; q != nil; q = q.next {
-		if q.hash == hash {
-			return q
-		}
+	if q := t.find(hash); q != nil {
+		return q
 	}
-	q := t.spare
+	bucket, q := t.bucket(hash), t.spare
 	if q == nil {
 		q = new(queue)
 		t.made++

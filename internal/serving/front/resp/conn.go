@@ -37,9 +37,10 @@ type conn struct {
 	mu    sync.Mutex
 	phase phase
 	// While the connection is parked, the reader may be nil, and if it is also idle the pipeline: see lend.go.
-	reader    *reader
-	pipe      *lentPipeline
-	bookmark  bookmark
+	reader *reader
+	pipe   *lentPipeline
+	// nextTag is all that is kept of a pipeline that has been given back.
+	nextTag   uint64
 	admission admission
 	account   account
 	activity  activity

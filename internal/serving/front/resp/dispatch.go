@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -30,6 +31,8 @@ type request struct {
 	mayNameOtherDatabase bool
 	// roams means that the command or its transaction has a script that roams.
 	roams bool
+	// soonest is the earliest at which the input can have come, if that has been found to be recent, and otherwise zero.
+	soonest time.Duration
 	// missing has the scripts that no replica has given since the input was read. All of that input
 	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
 	missing []script.Hash
@@ -215,11 +218,8 @@ func (r *request) propose(cmd command.Command) {
 	if r.markArrival(cmd); r.roams {
 		r.pipe.expectRoamer(r.user, r.calls.Prefix)
 	}
-	if held := r.pipe.add(cmd, r.usage.For(cmd), r.reply.resp3, r.admission.arrivedAt); held {
+	if held := r.pipe.add(cmd, r.reply.resp3, dates{r.admission.arrivedAt, r.earliest(cmd)}); held {
 		r.server.count.held.Add(1)
-	}
-	if cmd.MayReserve() {
-		r.pipe.dateReserve(r.earliest())
 	}
 }
 

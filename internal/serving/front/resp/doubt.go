@@ -41,14 +41,20 @@ func (r *request) doubt(arrived poll.Arrival) time.Duration {
 	return 0
 }
 
-// earliest returns the soonest that the command which is being run can have come. It
-// is for one that may reserve, and that needs the kernel's date only after a long wait.
-func (r *request) earliest() time.Duration {
+// earliest returns the soonest that the command which is being run can have come. That matters only
+// if it may reserve, and needs the kernel's date only after a long wait.
+func (r *request) earliest(cmd command.Command) time.Duration {
+	if r.soonest != 0 {
+		return r.soonest
+	}
 	switch notBefore := cmp.Or(r.admission.firstRead, r.socket.NotBefore()); {
 	case notBefore.IsZero():
 		return r.admission.arrivedAt
 	case time.Since(notBefore) <= timeouts.SocketDoubt:
-		return notBefore.Sub(started)
+		r.soonest = notBefore.Sub(started)
+		return r.soonest
+	case !cmd.MayReserve():
+		return noReserve
 	}
 	arrived := r.socket.Arrival()
 	return arrived.Latest.Sub(started) - r.doubt(arrived)

@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
-	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // Of thousands of connections, few have a request at any moment. So each borrows a reader while it has input, and a
@@ -37,17 +35,11 @@ func (p *lentPipeline) fetch() {
 	prefetch.Room(p.out)
 }
 
-// bookmark is what a connection keeps of a pipeline that it has given back.
-type bookmark struct {
-	tag   uint64
-	chain order.Chain
-}
-
 func newPipeline(config *Config) *lentPipeline {
 	p := new(lentPipeline)
 	p.gate.OrdersWrites, p.gate.Store = config.Backend.OrdersWrites(), config.Store
-	p.chainer, _ = config.Backend.(submit.Chainer)
-	p.sawError = func(account *usage.Account, reply command.Reply) { p.owner.noteError(account, reply) }
+	_, p.gate.KeepsOrder = config.Backend.(submit.Orderer)
+	p.sawError = func(cmd command.Command, reply command.Reply) { p.owner.noteError(cmd, reply) }
 	p.isExpired = func(arrivedAt time.Duration) bool { return p.owner.admission.isExpired(p.owner.user, arrivedAt) }
 	return p
 }
@@ -70,7 +62,7 @@ func (l *lender) equip(c *conn) {
 	p := c.pipe
 	prefetch.Room(p.commands.bytes)
 	prefetch.Room(p.ready)
-	p.owner, p.budget, p.head, p.tail, p.chain = c, c, c.bookmark.tag, c.bookmark.tag, c.bookmark.chain
+	p.owner, p.budget, p.head, p.tail, p.unsent = c, c, c.nextTag, c.nextTag, c.nextTag
 }
 
 // takeBack is for a connection that waits for input.
@@ -85,8 +77,9 @@ func (l *lender) takeBack(c *conn) {
 // takeBackPipeline leaves one that is wary of long replies.
 func (l *lender) takeBackPipeline(c *conn) {
 	if p := c.pipe; c.reader == nil && c.phase == open && c.idle() && p.tail >= p.carefulUntil && p.memory()+cap(p.delivered) <= lentBytes {
-		c.pipe, c.bookmark = nil, bookmark{p.tail, p.chain}
-		p.owner, p.longReplies, p.roamers, p.resends = nil, longReplies{}, roamers{}, resends{}
+		c.pipe, c.nextTag = nil, p.tail
+		p.gate.Forget()
+		p.owner, p.longReplies, p.roamers, p.resends, p.lateUntil = nil, longReplies{}, roamers{}, resends{}, 0
 		l.pipelines.Put(p)
 	}
 }

@@ -11,14 +11,14 @@ import (
 // bound them too. A reply that shows a value can be thousands of times longer, and nobody
 // knows that until its command has run. Such a reply is never lost for lack of memory:
 //
-//   - A command that writes is sent only once there is room for the longest reply.
-//   - A read is sent at once, since most read a counter. If its reply is long and finds no
+//   - A command that writes, or that passes the gate, is sent only once there is room for the longest reply.
+//   - Any other read is sent at once, since most read a counter. If its reply is long and finds no
 //     room, it is thrown away. The gate still holds its keys, so the read can be repeated.
 //
 // The gate sends commands out of order and several as one, so the room may all be taken by
 // replies whose turn has not come. Then, or once a reply has been thrown away, the pipeline
 // waits for what is in flight and starts again from its oldest unanswered command. This time
-// it is careful: commands enter the gate in order, each when it has room of its own.
+// it is careful: commands enter in order, each when it has room of its own.
 //
 // A connection whose client has taken its replies may have one more without paying for it.
 // So it never waits for another connection, and at worst it runs one command at a time. What such
@@ -54,8 +54,6 @@ type longReplies struct {
 	parked []*order.Ticket
 	// mustRestart means that a command has to be sent again.
 	mustRestart bool
-	// backlog is how many of the newest slots have yet to enter the gate.
-	backlog int
 	// carefulUntil is the first tag that need not be careful.
 	carefulUntil uint64
 	// slowed is set when the backlog has to wait because of long replies. The connection clears it.
@@ -69,8 +67,8 @@ type slotRoom struct {
 	unpaid   bool
 	// viaRunner means that the command may reach a runner, and showsValue that its reply may then be long.
 	viaRunner, showsValue bool
-	// roams means that it may use keys which it does not name, or goes with commands that may: see roaming.go.
-	careful, roams bool
+	// careful means that it had room of its own before it went anywhere, if it needs any.
+	careful bool
 	// optimistic marks the oldest command of a read that is in flight, and has no room.
 	optimistic bool
 	long       bool
@@ -93,19 +91,18 @@ func (p *pipeline) nextTicket() *order.Ticket {
 		return t
 	}
 	for {
-		switch t := p.gate.Release(); {
-		case t != nil && p.findRoom(t):
+		t := p.gate.Release()
+		if t == nil || p.findRoom(t) {
 			return t
-		case t != nil:
-			p.parked = append(p.parked, t)
-		case p.bypass.from < p.bypass.to:
-			p.releaseBypassed()
-		case p.inFlight == 0 && (p.mustRestart || p.mustResend || len(p.parked) > 0):
-			p.restart()
-		case p.backlog == 0 || !p.admitBacklog():
-			return nil
 		}
+		p.parked = append(p.parked, t)
 	}
+}
+
+// findOwnRoom is for a command that may reach a runner, and reports whether it can do without a ticket.
+func (p *pipeline) findOwnRoom(tag uint64, s *slot) bool {
+	s.room.careful = s.room.careful || p.setRoomAside(s, 1, tag == p.head && p.mayHoldUnpaid(1))
+	return s.room.careful
 }
 
 // findRoom reports whether a ticket may be sent, and sets room aside if it needs some.
@@ -115,7 +112,7 @@ func (p *pipeline) findRoom(t *order.Ticket) bool {
 		s := p.slot(tag)
 		lacksRoom = lacksRoom || s.room.showsValue && !s.room.careful
 	}
-	if !lacksRoom || p.chained() { // whose replies are all short
+	if !lacksRoom {
 		return true
 	}
 	switch first := p.slot(tags[0]); {
@@ -156,27 +153,26 @@ func (p *pipeline) freeRoom(s *slot) {
 	s.room.setAside, s.room.unpaid = 0, false
 }
 
-// mustRepeat reports whether to throw away the reply to the commands that were sent
-// as one, of which the oldest has that tag. They have then changed nothing.
-func (p *pipeline) mustRepeat(tag uint64, reply command.Reply) bool {
-	if len(reply) < len(command.RunnerBusy) || p.chained() { // nearly all are, and so neither long nor that
+// mustRepeat reports whether to throw away the reply to a ticket, whose commands have then changed nothing.
+func (p *pipeline) mustRepeat(t *order.Ticket, reply command.Reply) bool {
+	if len(reply) < len(command.RunnerBusy) { // nearly all are, and so neither long nor that
 		return false
 	}
-	s, copies, cmd := p.slot(tag), 1, p.command(tag)
-	if s.ticket != nil {
-		copies, cmd = s.ticket.Copies(), s.ticket.Command()
-	}
+	s, copies, cmd := p.slot(t.Tags()[0]), t.Copies(), t.Command()
 	if s.room.optimistic && isLong(reply, len(cmd)) {
 		// After the first that is thrown away, later ones would only take the room that it needs.
 		return p.mustRestart || !p.mayHoldUnpaid(copies) && !p.budget.canAfford(copies*len(reply))
 	}
 	// A call waits in the queue while the runner is full. Any other command
-	// is found to need the runner only later, and so is refused. The gate has kept later commands behind it.
-	return bytes.Equal(reply, command.RunnerBusy) && !s.room.careful && cmd.MayBeOvertaken() && !cmd.HasCall()
+	// is found to need the runner only later, and so is refused.
+	return bytes.Equal(reply, command.RunnerBusy) && !s.room.careful && t.HoldsItsKeys() && cmd.MayBeOvertaken() && !cmd.HasCall()
 }
 
-// noteLong takes a long reply that is kept.
-func (p *pipeline) noteLong(s *slot) {
+// settleRoom takes a reply that is kept.
+func (p *pipeline) settleRoom(s *slot, reply command.Reply) {
+	if p.freeRoom(s); !s.room.showsValue || !isLong(reply, int(s.size)) {
+		return
+	}
 	s.room.long, p.seen = true, true
 	if p.kept++; s.room.careful {
 		p.carefulUntil = p.tail + carefulCommands
@@ -189,14 +185,15 @@ func (p *pipeline) restart() {
 		p.carefulUntil = p.tail + carefulCommands
 	}
 	for tag := p.head; tag < p.tail; tag++ {
-		p.freeRoom(p.slot(tag))
+		s := p.slot(tag)
+		p.freeRoom(s)
+		s.room.optimistic = false
 	}
-	p.gate = order.Gate{OrdersWrites: p.gate.OrdersWrites, Store: p.gate.Store}
-	p.bypass = bypass{}
+	p.gate = p.emptyGate()
 	p.parked, p.mustRestart, p.mustResend, p.backlog = nil, false, false, p.depth()
 }
 
-// admitBacklog puts commands in the gate while there is room for their replies, and reports whether there were any.
+// admitBacklog lets commands enter while there is room for their replies, and reports whether there were any.
 func (p *pipeline) admitBacklog() (admitted bool) {
 	for ; p.backlog > 0; p.backlog-- {
 		tag := p.tail - uint64(p.backlog)
@@ -208,7 +205,7 @@ func (p *pipeline) admitBacklog() (admitted bool) {
 			break
 		}
 		// Room is asked even where the reply will be short, which keeps the runner from filling.
-		if s.room.viaRunner && !p.chained() && !p.setRoomAside(s, 1, tag == p.head && p.budget.keepsUp()) {
+		if s.room.viaRunner && !p.setRoomAside(s, 1, tag == p.head && p.budget.keepsUp()) {
 			p.slowed = p.slowed || p.tail <= p.carefulUntil
 			break
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // fixedBudget has so many bytes for a pipeline, whose client takes its output only when the test says so.
@@ -72,9 +71,9 @@ func TestLongRepliesComeAsIfOneByOneWithinAnyBudget(t *testing.T) {
 		moment := time.Now()
 		options := submittest.Options{Now: func() time.Time { return moment }}
 		backend, reference := submittest.New(options), submittest.New(options)
-		p := &pipeline{sawError: func(*usage.Account, command.Reply) {}}
+		p := &pipeline{sawError: func(command.Command, command.Reply) {}}
 		budget := &fixedBudget{p, rapid.SampledFrom([]int{0, 5000, 2 * maxReplyBytes, 10 * maxReplyBytes}).Draw(t, "budget")}
-		p.budget = budget
+		p.budget, p.gate.KeepsOrder = budget, rapid.Bool().Draw(t, "keepsOrder")
 
 		var want, got []byte
 		var inFlight []submit.Pack
@@ -82,17 +81,22 @@ func TestLongRepliesComeAsIfOneByOneWithinAnyBudget(t *testing.T) {
 			for burst := rapid.IntRange(0, 40).Draw(t, "burst"); burst >= 0 && unread > 0 && !p.waitsForRoom(); burst, unread = burst-1, unread-1 {
 				cmd := drawCommand(t)
 				want = appendReply(want, reference.Do(cmd), false)
-				p.add(cmd, nil, false, 0)
+				p.add(cmd, false, dates{})
 			}
 			ready, _ := p.takeReady()
 			for tag, cmd, rest, ok := ready.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+				if p.gate.KeepsOrder { // it runs at once, and only its reply is late
+					cmd = backend.Do(cmd)
+				}
 				inFlight = append(inFlight, submit.Pack{}.Append(tag, cmd))
 			}
 			if len(inFlight) > 0 {
 				i := rapid.IntRange(0, len(inFlight)-1).Draw(t, "answered")
-				tag, cmd, _, _ := inFlight[i].Next()
-				inFlight = slices.Delete(inFlight, i, i+1)
-				p.complete(tag, backend.Do(cmd))
+				tag, item, _, _ := inFlight[i].Next()
+				if inFlight = slices.Delete(inFlight, i, i+1); !p.gate.KeepsOrder {
+					item = backend.Do(item)
+				}
+				p.complete(tag, item)
 			} else if len(p.out) == 0 {
 				t.Fatalf("%d commands are stuck", p.depth())
 			}
@@ -115,11 +119,11 @@ func TestLongRepliesComeAsIfOneByOneWithinAnyBudget(t *testing.T) {
 var longestValue = constant(command.AppendBulk(nil, bytes.Repeat([]byte("x"), command.MaxValueBytes)))
 
 func TestRepliesOfScriptsWithoutKeysStayWithinTheBudget(t *testing.T) {
-	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}}
+	p := &pipeline{sawError: func(command.Command, command.Reply) {}}
 	budget := &fixedBudget{p, 4 * maxReplyBytes}
 	p.budget = budget
 	for range 100 {
-		p.add(new(script.Builder).Eval([]byte("return ('x'):rep(56000)"), nil, nil, true), nil, false, 0)
+		p.add(new(script.Builder).Eval([]byte("return ('x'):rep(56000)"), nil, nil, true), false, dates{})
 	}
 	ready, _ := p.takeReady()
 	for tag, _, rest, ok := ready.Next(); ok; tag, _, rest, ok = rest.Next() {

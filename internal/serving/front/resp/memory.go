@@ -39,7 +39,7 @@ var errNoMemory = errors.New("TRYAGAIN the server is short of memory for large c
 // hasRoom reports whether the connection may take on another command.
 func (c *conn) hasRoom() bool {
 	p := c.pipe
-	if p.waitsForRoom() && !p.changesWays() {
+	if p.waitsForRoom() {
 		return false
 	}
 	// A stranger is always kept short, or it could pile up errors.

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // stalled is a store that runs nothing until its stall has ended, and then refuses what is past its deadline.
@@ -112,16 +111,14 @@ func TestATryThatIsHeldUpIsRefusedAlone(t *testing.T) {
 		{"ssSs", "", 3},
 		{"", "daaHod", 6}, // it is in doubt, which only the backend can tell
 	} {
-		p, trips := pipeline{sawError: func(*usage.Account, command.Reply) {}}, 0
+		p, trips := pipeline{sawError: func(command.Command, command.Reply) {}}, 0
 		p.budget = &fixedBudget{&p, 100 * maxReplyBytes}
 		for i, letter := range c.old + c.fresh {
 			arrivedAt := sinceStart() + time.Hour // however slowly this runs
 			if i < len(c.old) {
 				arrivedAt = -6 * time.Second
 			}
-			if p.add(commands[letter], nil, false, arrivedAt); letter == 'R' {
-				p.dateReserve(arrivedAt)
-			}
+			p.add(commands[letter], false, dates{arrivedAt, arrivedAt})
 		}
 		for pack, _ := p.takeReady(); len(pack) > 0; pack, _ = p.takeReady() {
 			var replies submit.Pack

@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 func TestALoadersRepliesKeepComingWhileItsCommandsRun(t *testing.T) {
@@ -33,10 +32,10 @@ func TestALoadersRepliesKeepComingWhileItsCommandsRun(t *testing.T) {
 // from a real queue, a few in each round trip. It returns the most round trips in a row that gave the client nothing.
 func longestSilence(t *testing.T, ordersWrites bool, read, written string) (longest int) {
 	const perTrip, trip = 128, 150 * time.Millisecond
-	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}}
+	p := &pipeline{sawError: func(command.Command, command.Reply) {}}
 	p.budget, p.gate.OrdersWrites = &fixedBudget{p, 100 * maxReplyBytes}, ordersWrites
 	add := func(kind command.Kind, key string) {
-		p.add(command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil), nil, false, 0)
+		p.add(command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil), false, dates{})
 	}
 	add(command.KindGet, read)
 	add(command.KindIncrBy, written)
@@ -74,7 +73,7 @@ func TestAPipelineKeepsItsOrderInAQueueThatIsSorted(t *testing.T) {
 	op := func(kind command.Kind) command.Command {
 		return command.Op{Kind: kind, Key: fmt.Append(nil, keys.Uint64()), N: 1 + random.Int64N(9)}.Append(nil)
 	}
-	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}}
+	p := &pipeline{sawError: func(command.Command, command.Reply) {}}
 	p.budget, p.gate.OrdersWrites = &fixedBudget{p, 100 * maxReplyBytes}, true
 	var want []byte
 	for p.depth() < DefaultLimits.MaxPipeline {
@@ -82,7 +81,7 @@ func TestAPipelineKeepsItsOrderInAQueueThatIsSorted(t *testing.T) {
 		if random.IntN(5) == 0 {
 			cmd = slices.Concat(command.AppendGroup(nil, command.KindAll, 2), op(command.KindDebit), op(command.KindDebit))
 		}
-		p.add(cmd, nil, false, 0)
+		p.add(cmd, false, dates{})
 		want = appendReply(want, serial.Do(cmd), false)
 	}
 	queue := admit.New(admit.Config{Deadline: time.Second, Bytes: 1 << 20, Turn: 1, StartingCredit: 1})

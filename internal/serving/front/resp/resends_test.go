@@ -19,7 +19,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // refusingOnce refuses the first command, and counts the others.
@@ -128,10 +127,10 @@ func TestARefusalBeforeACommandThatWaitsIsGuardedToo(t *testing.T) {
 // repliesAheadOfDoubt refuses a command, and gives UNKNOWN to a write behind it.
 func repliesAheadOfDoubt(first command.Kind) string {
 	var p pipeline
-	p.sawError = func(*usage.Account, command.Reply) {}
-	p.add(command.Op{Kind: first, Key: []byte("a"), N: 1}.Append(nil), nil, false, 0)
-	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("b"), N: 1}.Append(nil), nil, false, 0)
-	p.add(command.Op{Kind: command.KindGet, Key: []byte("c")}.Append(nil), nil, false, 0)
+	p.sawError = func(command.Command, command.Reply) {}
+	p.add(command.Op{Kind: first, Key: []byte("a"), N: 1}.Append(nil), false, dates{})
+	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("b"), N: 1}.Append(nil), false, dates{})
+	p.add(command.Op{Kind: command.KindGet, Key: []byte("c")}.Append(nil), false, dates{})
 	p.takeReady()
 	p.completeAll(submit.Pack(nil).Append(0, command.GroupDown).Append(1, command.AppendError(nil, command.CodeUnknown, "late")).Append(2, command.GroupDown))
 	return strings.Join(regexp.MustCompile(`(?m)^-[A-Z]+`).FindAllString(string(p.out), -1), " ")
@@ -290,7 +289,7 @@ func TestNoRefusalHasAPrefixThatClientsRetry(t *testing.T) {
 // Such a refusal waits in its slot, for the reply before it.
 func TestARefusalOfStaleInputBehindAnotherCommandIsGuardedToo(t *testing.T) {
 	var p pipeline
-	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 1}.Append(nil), nil, false, 0)
+	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 1}.Append(nil), false, dates{})
 	p.takeReady()
 	p.addAnswered(replyOverloaded)
 	if p.complete(0, command.AppendInt(nil, 1)); !strings.HasPrefix(string(p.out), ":1\r\n-TRYAGAIN: ") {

@@ -98,20 +98,12 @@ func (all *roamers) remove(tag uint64) {
 	}
 }
 
-// mayEnter reports whether the gate may take a command, all before which it has taken.
+// mayEnter reports whether a command may go on to the gate. All before it have.
 func (p *pipeline) mayEnter(tag uint64, s *slot) bool {
 	if tried := p.roamers.triedUntil; tag >= tried && p.head+1 < tried {
 		return false
 	}
-	return (s.room.roams == p.roamers.inGate || tag == p.head) && p.steer(tag, s)
-}
-
-// enter gives a command to the gate, and reports whether it has to wait there.
-func (p *pipeline) enter(tag uint64, s *slot, cmd command.Command) (held bool) {
-	if p.roamers.inGate = s.room.roams; s.room.roams {
-		return p.gate.AdmitRoaming(tag, p.withLearnedKeys(tag))
-	}
-	return p.admit(tag, cmd)
+	return s.roams == p.roamers.inGate || tag == p.head
 }
 
 func (p *pipeline) withLearnedKeys(tag uint64) command.Command {
@@ -121,13 +113,11 @@ func (p *pipeline) withLearnedKeys(tag uint64) command.Command {
 	return p.command(tag)
 }
 
-// learn takes the reply to commands that roam and went as one, under a ticket or alone. If it asks for keys that
+// learn takes the reply to a ticket of commands that roam. If it asks for keys that
 // they may have, it returns nil, and they must go again. Otherwise it returns the reply to give.
-func (p *pipeline) learn(tag uint64, t *order.Ticket, reply command.Reply) command.Reply {
-	wanted, tags, shared := script.WantsOf(reply), []uint64{tag}, 0
-	if t != nil {
-		tags, shared = t.Tags(), t.Copies()-1
-	}
+func (p *pipeline) learn(t *order.Ticket, reply command.Reply) command.Reply {
+	wanted, tags, shared := script.WantsOf(reply), t.Tags(), t.Copies()-1
+	tag := tags[0]
 	if wanted == nil || len(tags) == 1 && p.roamers.byTag[tag] == nil {
 		return reply
 	}

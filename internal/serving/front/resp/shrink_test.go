@@ -14,7 +14,7 @@ func TestABusyPipelineGivesBackWhatABacklogTook(t *testing.T) {
 	sent, answered := 0, 0
 	keepInFlight := func(depth int) {
 		for ; p.depth() < depth; sent++ {
-			p.add(command.Op{Kind: command.KindGet, Key: fmt.Append(nil, sent)}.Append(nil), nil, false, 0)
+			p.add(command.Op{Kind: command.KindGet, Key: fmt.Append(nil, sent)}.Append(nil), false, dates{})
 		}
 	}
 	answerDownTo := func(depth int) {

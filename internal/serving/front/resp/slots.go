@@ -3,12 +3,10 @@ package resp
 import (
 	"fmt"
 	"math/bits"
-	"time"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // keptSlotBytes is the largest buffer that a slot keeps for its next reply.
@@ -30,25 +28,26 @@ type slots struct {
 }
 
 type slot struct {
-	// The oldest of the commands that were sent as one has a ticket or a placeholder,
-	// for as long as it awaits the backend's reply.
-	ticket      *order.Ticket
-	placeholder order.Placeholder
 	// reply waits here for its turn, once the slot is answered.
-	reply     []byte
-	account   *usage.Account
-	arrivedAt time.Duration
-	// earliest is the soonest that it can have come if it may reserve, and otherwise noReserve.
-	earliest time.Duration
+	reply []byte
+	// ticket is set while it awaits a reply for the gate, perhaps to several commands.
+	ticket *order.Ticket
+	dates
 	// size is the command's, or the reply's if there was no command. The command ends at commandEnd in the log.
-	size             int32
-	commandEnd       uint32
-	awaits, answered bool
+	size       int32
+	commandEnd uint32
+	slotState
+}
+
+type slotState struct {
+	room slotRoom
+	// isStraight means that it has passed the gate, and has yet to be packed. waited means that it could not go as it came.
+	isStraight, waited bool
+	awaits, answered   bool
 	// resp3 is as of the command, since a HELLO behind it may already have run.
 	resp3 bool
-	room  slotRoom
-	// waited means that it could not go as it came.
-	waited bool
+	// roams means that it may use keys which it does not name, or goes with commands that may: see roaming.go.
+	roams bool
 }
 
 func (q *slots) depth() int            { return int(q.tail - q.head) }
@@ -72,7 +71,7 @@ func (q *slots) push(size int) (tag uint64, s *slot) {
 		q.resize(max(2, 2*len(q.ring)))
 	}
 	tag, s = q.tail, q.slot(q.tail)
-	s.size, s.commandEnd, s.answered, s.room = int32(size), q.commands.end(), false, slotRoom{}
+	s.size, s.commandEnd, s.slotState = int32(size), q.commands.end(), slotState{}
 	q.tail++
 	q.deepest = max(q.deepest, q.depth())
 	q.liveBytes += size
@@ -84,9 +83,10 @@ func (q *slots) command(tag uint64) command.Command {
 	if tag < q.head || tag >= q.tail || q.slot(tag).answered {
 		panic(fmt.Sprintf("resp: tag %d has no unanswered command; the pipeline is [%d, %d)", tag, q.head, q.tail))
 	}
-	s := q.slot(tag)
-	return q.commands.before(s.commandEnd, int(s.size))
+	return q.bytesOf(q.slot(tag))
 }
+
+func (q *slots) bytesOf(s *slot) command.Command { return q.commands.before(s.commandEnd, int(s.size)) }
 
 // keepReply answers a slot. The reply may lie in the slot's own buffer.
 func (q *slots) keepReply(s *slot, reply []byte) {

@@ -9,9 +9,9 @@ import (
 // The methods in this file need mu.
 
 // noteError takes each of the backend's replies that is an error, or may hold a denial.
-func (c *conn) noteError(account *usage.Account, reply command.Reply) {
+func (c *conn) noteError(cmd command.Command, reply command.Reply) {
 	if usage.IsFailure(reply.Code()) {
-		account.CountFailure()
+		c.server.config.Usage.Sheet().For(cmd).CountFailure()
 	} else {
 		auth.AuditReply(c.server.config.Audit, c.caller(c.userName()), reply)
 	}

@@ -124,9 +124,9 @@ func (c *conn) submit() {
 			c.admission.refused += c.refuse(commands, admit.Overloaded)
 			continue
 		}
-		terms.Chain, terms.Ranked, terms.Ordered = c.pipe.chain.ID(), true, true
+		terms.Ordered, terms.Ranked = c.pipe.gate.KeepsOrder, !c.pipe.gate.KeepsOrder
 		terms.Refused, c.admission.refused = c.admission.refused, 0
-		if earliest := c.pipe.readyReserves; earliest != noReserve {
+		if earliest := c.pipe.readyDates.earliest; earliest != noReserve {
 			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
 		}
 		keepArrivals(commands, terms)

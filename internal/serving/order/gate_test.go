@@ -42,10 +42,9 @@ func drawCommand(t *rapid.T) command.Command {
 
 // unanswered is a command as the plain oracle sees it.
 type unanswered struct {
-	tag         uint64
-	cmd         command.Command
-	ticket      *Ticket      // once it is sent
-	placeholder *Placeholder // if that was swapped; ticket is then only a name
+	tag    uint64
+	cmd    command.Command
+	ticket *Ticket // once it is sent
 	// When it came, one of its keys was in use, or a write may have been waiting.
 	behindKey, behindWrite bool
 }
@@ -58,7 +57,7 @@ func mustWait(commands []*unanswered, ordersWrites bool) bool {
 	return slices.ContainsFunc(commands[:len(commands)-1], func(earlier *unanswered) bool {
 		sent := earlier.ticket != nil
 		together := sent && earlier.ticket == last.ticket
-		keptInOrder := sent && ordersWrites && earlier.cmd.Mode() == command.ModeWrite && len(earlier.ticket.ends) == 0 && earlier.cmd.Kind() != command.KindOnce
+		keptInOrder := sent && ordersWrites && earlier.cmd.Mode() == command.ModeWrite && earlier.ticket.state == single && earlier.cmd.Kind() != command.KindOnce
 		return shareAKey(earlier.cmd, last.cmd) && !together && !keptInOrder
 	})
 }
@@ -142,7 +141,7 @@ func standsFor(sent command.Command, parts []command.Command) bool {
 func TestHoldsExactlyWhatMustWait(t *testing.T) {
 	combined := map[command.Kind]int{}
 	rapid.Check(t, func(t *rapid.T) {
-		g := Gate{OrdersWrites: rapid.Bool().Draw(t, "ordersWrites")}
+		g := Gate{Backend: Backend{OrdersWrites: rapid.Bool().Draw(t, "ordersWrites")}}
 		coalesces := !g.OrdersWrites && rapid.Bool().Draw(t, "coalesces")
 		if !coalesces && !g.OrdersWrites {
 			deepen(&g)
@@ -163,13 +162,6 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 				t.Fatalf("%v was sent for %v", ticket.Command(), parts)
 			}
 			combined[parts[0].Kind()] += len(parts) - 1
-			if !rapid.Bool().Draw(t, "swap") {
-				return
-			}
-			if placeholder, ok := g.Swap(ticket); ok {
-				u := live[slices.IndexFunc(live, func(u *unanswered) bool { return u.ticket == ticket })]
-				u.ticket, u.placeholder = new(Ticket), &placeholder
-			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"admit": func(t *rapid.T) {
@@ -186,13 +178,9 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 			"shrink": func(*rapid.T) { g.Shrink() },
 			"answer": func(t *rapid.T) {
 				if i := rapid.IntRange(0, len(live)).Draw(t, "which"); i < len(live) && live[i].ticket != nil {
-					ticket, placeholder := live[i].ticket, live[i].placeholder
+					ticket := live[i].ticket
 					live = slices.DeleteFunc(live, func(u *unanswered) bool { return u.ticket == ticket })
-					if placeholder != nil {
-						g.Redeem(*placeholder)
-					} else {
-						g.Done(ticket)
-					}
+					g.Done(ticket)
 				}
 			},
 			"release": func(t *rapid.T) {
@@ -255,7 +243,7 @@ func TestWhatCombines(t *testing.T) {
 // In a full store, a command on an old key must not share a new key's refusal.
 // A backend keeps writes in order, but not behind one that goes to a runner first.
 func TestNoWritePassesATransactionWithAScriptWithoutKeys(t *testing.T) {
-	g := Gate{OrdersWrites: true}
+	g := Gate{Backend: Backend{OrdersWrites: true}}
 	script := command.Call{Program: []byte("any")}.Append(nil, nil)
 	g.Admit(0, slices.Concat(command.AppendGroup(nil, command.KindMulti, 2), op(command.KindSet, "k"), script))
 	transaction := g.Release()
@@ -277,7 +265,7 @@ func TestAKeyThatTheEdgesUserLacksFailsOnlyItsOwnCommand(t *testing.T) {
 }
 
 func expectRefusalOfOnePart(t *testing.T, refusal command.Reply) {
-	g := Gate{OrdersWrites: true}
+	g := Gate{Backend: Backend{OrdersWrites: true}}
 	commands := []command.Command{op(command.KindGet, "old"), op(command.KindDebit, "old"),
 		slices.Concat(command.AppendGroup(nil, command.KindAll, 2), op(command.KindDebit, "old"), op(command.KindDebit, "new")),
 		op(command.KindGet, "old")}
@@ -314,7 +302,7 @@ func BenchmarkGate(b *testing.B) {
 	for _, ordersWrites := range []bool{true, false} {
 		for _, depth := range []int{16, 4096} {
 			b.Run(fmt.Sprintf("ordersWrites=%v/depth=%d", ordersWrites, depth), func(b *testing.B) {
-				g := Gate{OrdersWrites: ordersWrites}
+				g := Gate{Backend: Backend{OrdersWrites: ordersWrites}}
 				sent := make([]*Ticket, depth)
 				var head, tail, unanswered int
 				b.ReportAllocs()
@@ -351,7 +339,7 @@ func TestNoWritePassesWhatMayBeARepeat(t *testing.T) {
 		{group(command.KindMulti, group(command.KindAll, reserve)), true},
 		{debit, false}, {group(command.KindAll, debit), false}, {group(command.KindMulti, debit), false},
 	} {
-		g := Gate{OrdersWrites: true}
+		g := Gate{Backend: Backend{OrdersWrites: true}}
 		g.Admit(0, c.first)
 		if g.Release(); g.Admit(1, debit) != c.waits {
 			t.Errorf("whether a debit waits for %q should be %v", c.first, c.waits)

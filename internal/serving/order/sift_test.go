@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-func TestATrimmedTicketStandsForExactlyTheRest(t *testing.T) {
+func TestASiftedTicketStandsForExactlyTheRest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g, commands := new(Gate), []command.Command{op(command.KindDebit, "a")}
 		for range rapid.IntRange(0, 4).Draw(t, "adds") { // a run of them is too rare by chance
@@ -23,9 +23,16 @@ func TestATrimmedTicketStandsForExactlyTheRest(t *testing.T) {
 		left := len(commands)
 		for ticket := g.Release(); ticket != nil; ticket = g.Release() {
 			tags := slices.Clone(ticket.Tags())
-			if n := rapid.IntRange(0, len(tags)-1).Draw(t, "trimmed"); n > 0 && g.Trim(ticket, n) {
-				if left -= n; !slices.Equal(ticket.Tags(), tags[n:]) {
-					t.Fatalf("%v less %d is %v", tags, n, ticket.Tags())
+			share := rapid.IntRange(0, 3).Draw(t, "share")
+			refused := g.Sift(ticket, func(tag uint64, cmd command.Command) bool {
+				if !slices.Equal(cmd, commands[tag]) {
+					t.Fatalf("%d is shown as %x", tag, cmd)
+				}
+				return rapid.IntRange(0, 3).Draw(t, "refused") < share
+			})
+			if left -= len(refused); refused != nil {
+				if rest := slices.DeleteFunc(tags, func(tag uint64) bool { return slices.Contains(refused, tag) }); !slices.Equal(ticket.Tags(), rest) {
+					t.Fatalf("without %v there is %v, want %v", refused, ticket.Tags(), rest)
 				}
 				continue
 			}

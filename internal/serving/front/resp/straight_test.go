@@ -1,0 +1,80 @@
+package resp
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func pipelineOfAnEdge(replies int) *pipeline {
+	p := &pipeline{sawError: func(command.Command, command.Reply) {}}
+	p.budget, p.gate.KeepsOrder = &fixedBudget{p, replies * maxReplyBytes}, true
+	return p
+}
+
+func TestAPipelineMeansTheSameWhicheverCommandsPassTheGate(t *testing.T) {
+	const commands = 100_000
+	random, serial, store := rand.New(rand.NewPCG(1, 2)), submittest.New(submittest.Options{}), submittest.New(submittest.Options{})
+	p := pipelineOfAnEdge(30) // so that some reads find no room
+	var got, want []byte
+	var due []submit.Pack
+	var cmd command.Command
+	var straight, tickets int
+	for sent, repeats := 0, 0; sent < commands || p.depth() > 0; {
+		for ; sent < commands && p.depth() < 256; sent++ {
+			if repeats--; repeats < 0 {
+				kind := []command.Kind{command.KindGet, command.KindAdd, command.KindIncrBy}[random.IntN(3)]
+				if random.IntN(5000) == 0 {
+					kind = command.KindForget
+				}
+				cmd, repeats = command.Op{Kind: kind, Key: fmt.Append(nil, random.IntN(200)), N: int64(sent)}.Append(nil), random.IntN(200)/199*30
+			}
+			p.add(cmd, false, dates{})
+			want = appendReply(want, serial.Do(cmd), false)
+		}
+		ready, _ := p.takeReady()
+		for tag, cmd, rest, ok := ready.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+			if due = append(due, submit.Pack{}.Append(tag, store.Do(cmd))); p.slot(tag).ticket == nil {
+				straight++
+			} else {
+				tickets++
+			}
+		}
+		random.Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
+		answered := 1 + random.IntN(len(due))
+		p.completeAll(slices.Concat(due[:answered]...))
+		due, got, p.out = due[answered:], append(got, p.out...), p.out[:0]
+	}
+	if string(got) != string(want) {
+		t.Error("the replies differ from those of one command at a time")
+	}
+	if straight < commands/4 || tickets < commands/50 {
+		t.Errorf("%d commands went straight, and there were %d tickets", straight, tickets)
+	}
+}
+
+func TestABurstOnAFewKeysGoesToAnEdgeWhole(t *testing.T) {
+	p := pipelineOfAnEdge(100)
+	for i := range 256 {
+		kind := []command.Kind{command.KindIncrBy, command.KindGet, command.KindAdd}[i%3]
+		p.add(command.Op{Kind: kind, Key: fmt.Append(nil, i%10), N: 1}.Append(nil), false, dates{})
+	}
+	if ready, _ := p.takeReady(); ready.Count() != 256 || p.gate.Bytes() > 0 {
+		t.Errorf("%d of 256 commands were sent, and the gate holds %d bytes", ready.Count(), p.gate.Bytes())
+	}
+}
+
+func TestALongRunOfAddsGoesToAnEdgeAsOne(t *testing.T) {
+	p := pipelineOfAnEdge(0)
+	for range 256 {
+		p.add(command.Op{Kind: command.KindAdd, Key: []byte("hot"), N: 1}.Append(nil), false, dates{})
+	}
+	if ready, _ := p.takeReady(); ready.Count() > 10 {
+		t.Errorf("256 adds went as %d commands", ready.Count())
+	}
+}
