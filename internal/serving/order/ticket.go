@@ -1,6 +1,7 @@
 package order
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 	"unsafe"
@@ -146,6 +147,7 @@ func (t *Ticket) assemble() {
 		t.assembled = t.appendShared(t.assembled[:0], t.member(0))
 		return
 	}
+	t.assembled = slices.Grow(t.assembled[:0], t.size+2*binary.MaxVarintLen64)
 	width, first := partsOf(t.member(0))
 	for i := t.shared; i < len(t.tags); i++ {
 		width += Width(t.member(i))

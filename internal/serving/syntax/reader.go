@@ -50,10 +50,13 @@ func (r *Reader) expect(name string) {
 
 // NamedInt is Int with errors that say which argument is wrong.
 func (r *Reader) NamedInt(name string) int64 {
-	r.expect(name)
+	if len(r.Args) == 0 {
+		r.expect(name)
+		return 0
+	}
 	text := r.Bytes()
 	n, ok := ParseInt(text)
-	if !ok && r.Err == nil {
+	if !ok {
 		r.Fail(fmt.Errorf("ERR %s is not an integer or out of range: '%s'", name, Clip(text)))
 	}
 	return n
@@ -98,9 +101,10 @@ func ParseInt(text []byte) (int64, bool) {
 
 // Is reports whether arg spells the upper-case word, in either case.
 func Is(arg []byte, word string) bool {
-	if len(arg) != len(word) {
-		return false
-	}
+	return len(arg) == len(word) && (string(arg) == word || isInAnyCase(arg, word))
+}
+
+func isInAnyCase(arg []byte, word string) bool {
 	for i, c := range arg {
 		if upper(c) != word[i] {
 			return false

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -30,9 +29,8 @@ type request struct {
 	// mayNameOtherDatabase means that an argument is spelled like a key of another database.
 	mayNameOtherDatabase bool
 	// roams means that the command or its transaction has a script that roams.
-	roams bool
-	// soonest is the earliest at which the input can have come, if that has been found to be recent, and otherwise zero.
-	soonest time.Duration
+	roams  bool
+	dating dating
 	// missing has the scripts that no replica has given since the input was read. All of that input
 	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
 	missing []script.Hash

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -14,50 +13,57 @@ import (
 // That is the try's own date if there was no other, or if nothing lies behind the try. Otherwise it
 // may have come at any time since its socket was last seen to be empty, and it goes on with that doubt.
 
-// markArrival dates a command that has just been read, for now as if its terms would say that it came at zero.
-func (r *request) markArrival(cmd command.Command) {
-	if !cmd.TakesArrival() {
-		return
-	}
-	a, arrived := &r.admission, r.socket.Arrival()
-	if arrived.Latest.IsZero() {
-		cmd.Backdate(-a.arrivedAt)
-		return
-	}
-	cmd.Backdate(-arrived.Latest.Sub(started))
-	cmd.AddDoubt(r.doubt(arrived))
+// dating is what has been found out about the input that is being run, so that its commands need not each ask.
+type dating struct {
+	// soonest is the earliest at which it can have come, if that is recent, and otherwise zero.
+	soonest time.Duration
+	// If isKnown, latest is its date, and doubt how much sooner its first byte may have come.
+	isKnown       bool
+	latest, doubt time.Duration
 }
 
-// doubt returns how long before the latest date of its read the command that is being run may have come.
-func (r *request) doubt(arrived poll.Arrival) time.Duration {
-	a, doubt := &r.admission, arrived.Doubt()
-	if !a.firstRead.IsZero() {
-		doubt = arrived.Latest.Sub(a.firstRead)
+// markArrival dates a command that has just been read, for now as if its terms would say that it came at zero.
+func (r *request) markArrival(cmd command.Command) {
+	if cmd.TakesArrival() {
+		latest, doubt := r.date()
+		cmd.Backdate(-latest)
+		cmd.AddDoubt(doubt)
+	}
+}
+
+// date returns the latest date of the read, and how long before that the command which is being run may have come.
+func (r *request) date() (latest, doubt time.Duration) {
+	d, a := &r.dating, &r.admission
+	if !d.isKnown {
+		d.isKnown, d.latest, d.doubt = true, a.arrivedAt, 0
+		if arrived := r.socket.Arrival(); !arrived.Latest.IsZero() {
+			d.latest, d.doubt = arrived.Latest.Sub(started), arrived.Latest.Sub(cmp.Or(a.firstRead, arrived.Earliest))
+		}
 	}
 	// The least doubt is not worth a system call to be rid of.
-	if doubt > command.DatePrecision && !(a.last && r.endIsDated()) {
-		return doubt
+	if d.doubt > command.DatePrecision && !(a.last && r.endIsDated()) {
+		return d.latest, d.doubt
 	}
-	return 0
+	return d.latest, 0
 }
 
 // earliest returns the soonest that the command which is being run can have come. That matters only
 // if it may reserve, and needs the kernel's date only after a long wait.
 func (r *request) earliest(cmd command.Command) time.Duration {
-	if r.soonest != 0 {
-		return r.soonest
+	if r.dating.soonest != 0 {
+		return r.dating.soonest
 	}
 	switch notBefore := cmp.Or(r.admission.firstRead, r.socket.NotBefore()); {
 	case notBefore.IsZero():
 		return r.admission.arrivedAt
 	case time.Since(notBefore) <= timeouts.SocketDoubt:
-		r.soonest = notBefore.Sub(started)
-		return r.soonest
+		r.dating.soonest = notBefore.Sub(started)
+		return r.dating.soonest
 	case !cmd.MayReserve():
 		return noReserve
 	}
-	arrived := r.socket.Arrival()
-	return arrived.Latest.Sub(started) - r.doubt(arrived)
+	latest, doubt := r.date()
+	return latest - doubt
 }
 
 // endIsDated reports that the date of a read which has emptied the socket is that of its last byte. TLS keeps

@@ -13,12 +13,13 @@ type output struct {
 	resp3 bool
 }
 
-func (o *output) header(kind byte, n int64) {
+func (o *output) header(kind byte, n int64) { o.buf = appendHeader(o.buf, kind, n) }
+
+func appendHeader(dst []byte, kind byte, n int64) []byte {
 	if uint64(n) < 10 {
-		o.buf = append(o.buf, kind, '0'+byte(n), '\r', '\n')
-		return
+		return append(dst, kind, '0'+byte(n), '\r', '\n')
 	}
-	o.buf = append(strconv.AppendInt(append(o.buf, kind), n, 10), '\r', '\n')
+	return append(strconv.AppendInt(append(dst, kind), n, 10), '\r', '\n')
 }
 
 func (o *output) integer(n int64) { o.header(':', n) }
@@ -129,9 +130,32 @@ func (o *output) prose(s string) {
 	o.buf = append(append(append(o.buf, "txt:"...), s...), '\r', '\n')
 }
 
-// appendReply converts a backend's reply. Both encodings put an array's
-// elements after its head, so values convert one by one.
+// appendReply converts a backend's reply.
 func appendReply(dst []byte, reply command.Reply, resp3 bool) []byte {
+	if out, ok := appendIntegers(dst, reply); ok {
+		return out
+	}
+	return appendAnyReply(dst, reply, resp3)
+}
+
+// appendIntegers reports false unless the reply is an integer or an array of them, as nearly all are.
+func appendIntegers(dst []byte, reply command.Reply) (_ []byte, ok bool) {
+	count := 1
+	if n, rest, isArray := reply.CutArray(); isArray {
+		dst, count, reply = appendHeader(dst, '*', int64(n)), n, rest
+	}
+	for range count {
+		var n int64
+		if n, reply, ok = reply.CutInt(); !ok {
+			return dst, false
+		}
+		dst = appendHeader(dst, ':', n)
+	}
+	return dst, true
+}
+
+// appendAnyReply converts values one by one, since both encodings put an array's elements after its head.
+func appendAnyReply(dst []byte, reply command.Reply, resp3 bool) []byte {
 	o := output{buf: dst, resp3: resp3}
 	var paired int64 // how many of the next values go two to an array
 	for due := int64(1); due > 0; due-- {
@@ -140,7 +164,6 @@ func appendReply(dst []byte, reply command.Reply, resp3 bool) []byte {
 				o.array(2)
 			}
 		}
-		// Nearly all values are of these two types.
 		if n, rest, ok := reply.CutInt(); ok {
 			o.integer(n)
 			reply = rest

@@ -47,15 +47,11 @@ func parseArray(args [][]byte, buf []byte, limit int) ([][]byte, int, error) {
 		return args, 0, err
 	}
 	for range count {
-		if at == len(buf) {
-			return args, 0, errIncomplete
-		}
-		if buf[at] != '$' {
-			return args, 0, errNotBulk
-		}
-		length, start, err := parseLength(buf, at+1, limit, errBulkLength)
-		if err != nil {
-			return args, 0, err
+		length, start := shortBulkHead(buf, at)
+		if start == 0 {
+			if length, start, err = parseBulkHead(buf, at, limit); err != nil {
+				return args, 0, err
+			}
 		}
 		end := start + length
 		if end+2 > len(buf) {
@@ -67,6 +63,32 @@ func parseArray(args [][]byte, buf []byte, limit int) ([][]byte, int, error) {
 		args, at = append(args, buf[start:end:end]), end+2
 	}
 	return args, at, nil
+}
+
+// shortBulkHead is parseBulkHead for a length of one or two digits, as nearly all are. For anything else next is zero.
+func shortBulkHead(buf []byte, at int) (length, next int) {
+	if at+5 > len(buf) {
+		return 0, 0
+	}
+	head := (*[5]byte)(buf[at:])
+	switch first, second := head[1]-'0', head[2]-'0'; {
+	case head[0] != '$' || first > 9:
+	case head[2] == '\r' && head[3] == '\n':
+		return int(first), at + 4
+	case second <= 9 && head[3] == '\r' && head[4] == '\n':
+		return int(first*10 + second), at + 5
+	}
+	return 0, 0
+}
+
+func parseBulkHead(buf []byte, at, limit int) (length, next int, err error) {
+	if at == len(buf) {
+		return 0, 0, errIncomplete
+	}
+	if buf[at] != '$' {
+		return 0, 0, errNotBulk
+	}
+	return parseLength(buf, at+1, limit, errBulkLength)
 }
 
 // parseLength reads a number of at most limit and the CRLF after it.

@@ -185,7 +185,7 @@ func (r *reader) runFrames(input []byte) []byte {
 			r.awaitStrangersTurn()
 		}
 	}
-	r.missing, r.soonest = nil, 0
+	r.missing, r.dating = nil, dating{}
 	r.server.count.commands.Add(uint64(commands))
 	return input
 }
