@@ -18,7 +18,7 @@ type request struct {
 	args []string
 	// command is what the replicas see: for a run of adds, their sum. asked is what the client sent.
 	command, asked command.Command
-	// ticket is set on the oldest of the requests that were sent as one.
+	// ticket is set on the oldest of the requests that the gate has sent as one.
 	ticket *order.Ticket
 	// members, on each of them, lists them all.
 	members []*request
@@ -45,6 +45,7 @@ type conn struct {
 	// number tells connections apart. Zero is never used.
 	number uint64
 	gate   order.Gate
+	last   command.Command
 	submit func(submit.Pack)
 	broken bool
 	// direct is nil for a connection through an edge.
@@ -60,7 +61,7 @@ func (w *world) dial(m *machine) *conn {
 		return nil
 	}
 	w.scheduled++
-	c := &conn{w: w, number: w.scheduled, direct: m, gate: order.Gate{OrdersWrites: true}}
+	c := &conn{w: w, number: w.scheduled, direct: m, gate: order.Gate{Backend: order.Backend{OrdersWrites: true}}}
 	source := &propose.Source{Deliver: func(replies submit.Pack) {
 		replies = bytes.Clone(replies)
 		w.after(0, func() { c.hear(replies) })
@@ -76,37 +77,43 @@ func (c *conn) send(args []string, cmd command.Command) *request {
 	tag := uint64(len(w.requests))
 	w.requests = append(w.requests, r)
 	w.tracef("request %d on connection %d: %v", tag, c.number, args)
-	if r.asked = cmd; c.straight {
-		c.gate.Pass(tag, cmd)
+	// A front end gives a read a ticket if it has no room for the reply.
+	if r.asked = cmd; c.straight || c.gate.Passes(cmd, c.last) && (tag%3 != 0 || !cmd.MayNeedRunner()) {
+		c.forward([]uint64{tag}, cmd)
 	} else {
 		c.gate.Admit(tag, cmd)
 	}
+	c.last = cmd
 	c.release()
 	return r
 }
 
 func (c *conn) release() {
 	for t := c.gate.Release(); t != nil; t = c.gate.Release() {
-		tag := t.Tags()[0]
-		leader := c.w.requests[tag]
-		leader.ticket, leader.members = t, nil
-		for _, tag := range t.Tags() {
-			leader.members = append(leader.members, c.w.requests[tag])
-		}
-		c.w.oracle.submitted[identity(t.Command())] = true
-		if instead := t.Command().WatchWithoutRoom(); instead != nil {
-			c.w.oracle.submitted[identity(instead)] = true
-		}
-		// The judge looks for what was last sent for a request. After OOM that is
-		// its own command again, and no longer the transaction.
-		for _, r := range leader.members {
-			r.command, r.members = bytes.Clone(t.Command()), leader.members
-		}
-		if len(t.Tags()) > 1 {
-			c.w.reached["sent several commands of a connection as one"]++
-		}
-		c.submit(submit.Pack(nil).Append(tag, t.Command()))
+		c.w.requests[t.Tags()[0]].ticket = t
+		c.forward(t.Tags(), t.Command())
 	}
+}
+
+// forward submits one command for some requests.
+func (c *conn) forward(tags []uint64, cmd command.Command) {
+	var members []*request
+	for _, tag := range tags {
+		members = append(members, c.w.requests[tag])
+	}
+	c.w.oracle.submitted[identity(cmd)] = true
+	if instead := cmd.WatchWithoutRoom(); instead != nil {
+		c.w.oracle.submitted[identity(instead)] = true
+	}
+	// The judge looks for what was last sent for a request. After OOM that is
+	// its own command again, and no longer the transaction.
+	for _, r := range members {
+		r.command, r.members = bytes.Clone(cmd), members
+	}
+	if len(tags) > 1 {
+		c.w.reached["sent several commands of a connection as one"]++
+	}
+	c.submit(submit.Pack(nil).Append(tags[0], cmd))
 }
 
 func (c *conn) hear(replies submit.Pack) {
@@ -120,15 +127,23 @@ func (c *conn) hear(replies submit.Pack) {
 		if c.learn(tag, reply) {
 			continue
 		}
-		for tag, reply := range first.ticket.Replies(reply) {
-			r := w.requests[tag]
-			r.reply, r.answeredAt = bytes.Clone(reply), w.now
-			w.tracef("reply %d: %v", tag, r.reply)
+		if first.ticket == nil {
+			c.answer(tag, reply)
+			continue
 		}
-		if first.reply.Code() == command.CodeSessionExpired {
-			w.reached["told a client that its session had expired"]++
+		for tag, reply := range first.ticket.Replies(reply) {
+			c.answer(tag, reply)
 		}
 		c.gate.Done(first.ticket)
 	}
 	c.release()
+}
+
+func (c *conn) answer(tag uint64, reply command.Reply) {
+	r := c.w.requests[tag]
+	r.reply, r.answeredAt = bytes.Clone(reply), c.w.now
+	c.w.tracef("reply %d: %v", tag, r.reply)
+	if reply.Code() == command.CodeSessionExpired {
+		c.w.reached["told a client that its session had expired"]++
+	}
 }

@@ -129,7 +129,8 @@ func (e *edge) travel(l *edgeLink, arrive func()) {
 
 func (e *edge) dial() *conn {
 	e.w.scheduled++
-	c := &conn{w: e.w, number: e.w.scheduled, straight: e.w.scheduled%4 != 0}
+	c := &conn{w: e.w, number: e.w.scheduled, straight: e.w.scheduled%4 > 1}
+	c.gate.KeepsOrder = true
 	source, terms := &session.Source{Owner: c.hear}, submit.Terms{Ordered: true}
 	if e.w.scripted { // so users come to have sessions of their own amid the faults
 		terms.User = fmt.Sprint("user", c.number%3)

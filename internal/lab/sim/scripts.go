@@ -111,7 +111,9 @@ func (c *conn) learn(tag uint64, reply command.Reply) bool {
 		return false
 	}
 	c.w.reached["learned a script's undeclared keys"]++
-	c.gate.Done(r.ticket)
+	if r.ticket != nil {
+		c.gate.Done(r.ticket)
+	}
 	c.gate.AdmitRoaming(tag, cmd)
 	return true
 }

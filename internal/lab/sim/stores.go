@@ -77,7 +77,8 @@ func (s *storeEdge) source(hear func(submit.Pack)) *route.Source {
 
 func (s *storeEdge) dial() *conn {
 	s.w.scheduled++
-	c := &conn{w: s.w, number: s.w.scheduled, straight: s.w.scheduled%4 != 0}
+	c := &conn{w: s.w, number: s.w.scheduled, straight: s.w.scheduled%4 > 1}
+	c.gate.KeepsOrder = true
 	c.gate.Store = func() *slot.Store {
 		if m := s.router.View().Map; m != nil {
 			return &m.Store
