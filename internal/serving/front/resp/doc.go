@@ -11,10 +11,10 @@
 //
 // A connection's reader takes what has arrived (read.go) and splits it into
 // arguments (parse.go). Each command is looked up (commands.go) and either
-// answered on the spot, or translated to a command.Command (translate.go), which
-// is validated and checked against the user's rights (dispatch.go). It then
-// takes the next slot in the connection's pipeline (pipeline.go), which keeps
-// its bytes until it is answered (slots.go). Package order says whether it must wait for an earlier command on its key.
+// answered on the spot, or translated to a command.Command (package syntax), which
+// is validated and checked against the user's rights (dispatch.go). It then takes the next slot in the
+// connection's pipeline (pipeline.go), which keeps its bytes until it is answered (slots.go). Most go straight
+// on from there (send.go). Package order says which must first wait for an earlier command on their key.
 // A script that may use keys which it does not name waits for all of them (roaming.go).
 // All that one read made ready goes to the backend in one pack.
 //
