@@ -36,12 +36,6 @@ type Backend interface {
 	OrdersWrites() bool
 }
 
-// Chainer is a Backend that can take a Terms.Chain.
-type Chainer interface {
-	// Chains reports whether a chain would succeed now. It must be quick.
-	Chains() bool
-}
-
 // Orderer is a Backend that keeps the order of a source's commands, if their Terms say Ordered.
 type Orderer interface{ KeepsOrder() }
 
@@ -98,10 +92,6 @@ type Terms struct {
 	// Persistent asks an edge not to give up with UNKNOWN on a write that may have run, but to repeat it under
 	// its number until it has an outcome or its session has ended. Timeout still holds for one that surely has not run.
 	Persistent bool
-	// Chain, unless zero, asks a Chainer to keep these commands in order on each key, behind the source's earlier ones of
-	// that Chain. It may change only while nothing is unanswered, and each command must be one that MayBeChained.
-	// One that is answered ChainBroken has not run, nor will any later one on its keys. They need another Chain, or none.
-	Chain uint32
 	// Ordered asks an Orderer to have those of the source's commands that share a key or an id take effect in the order
 	// in which they were submitted. One that gets UNKNOWN may take effect later. A change of a plan is not ordered.
 	Ordered bool
