@@ -72,3 +72,15 @@ func sendAByteBehindATry(t *testing.T) {
 		t.Errorf("it is dated %v too late, and would charge again if its id had ended by then", late)
 	}
 }
+
+func TestEachTryIsDatedByItsOwnRead(t *testing.T) {
+	p := startPausable(t)
+	w := p.greet()
+	w.play("TH.ONCE first 1000 INCR k → OK")
+	first := <-p.earliest
+	time.Sleep(100 * time.Millisecond)
+	w.play("TH.ONCE second 1000 INCR k → OK")
+	if apart := (<-p.earliest).Sub(first); apart < 50*time.Millisecond {
+		t.Errorf("tries that were sent 100 ms apart are dated %v apart", apart)
+	}
+}

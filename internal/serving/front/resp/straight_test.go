@@ -78,3 +78,17 @@ func TestALongRunOfAddsGoesToAnEdgeAsOne(t *testing.T) {
 		t.Errorf("256 adds went as %d commands", ready.Count())
 	}
 }
+
+func TestReadsThatGoStraightStayWithinTheBudget(t *testing.T) {
+	p := pipelineOfAnEdge(4)
+	for i := range 100 {
+		p.add(command.Op{Kind: command.KindGet, Key: fmt.Append(nil, i)}.Append(nil), false, dates{})
+	}
+	ready, _ := p.takeReady()
+	for tag, _, rest, ok := ready.Next(); ok; tag, _, rest, ok = rest.Next() {
+		p.complete(tag, command.Reply(longestValue))
+	}
+	if budget := p.budget.(*fixedBudget); ready.Count() != 100 || budget.held() > budget.bytes+2*maxReplyBytes {
+		t.Errorf("%d reads were sent, and their replies hold %d bytes", ready.Count(), budget.held())
+	}
+}
