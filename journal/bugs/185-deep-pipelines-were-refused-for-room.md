@@ -4,7 +4,7 @@
 
 **The cause.** A replica does not know which of an edge's commands may wait for any time. It refused those that had waited a second for its runner, or that found no room in the edge's session. The edge tried again for some seconds, and then passed the refusal on. The slow loader sent just what a gateway does.
 
-**The mend.** The edge [puts such a command back in its queue](../../internal/serving/session/slowed.go), once every copy has been refused, and starts the user's call limit again. It does so for as long as anything of that user's is being served. The slow loader can declare its patience; [entry 173](173-retries-made-gateways-deep.md) shows why it must.
+**The mend.** The edge [puts such a command back in its queue](../../internal/serving/session/retry.go), once every copy has been refused, and starts the user's call limit again. It does so for as long as anything of that user's is being served. The slow loader can declare its patience; [entry 173](173-retries-made-gateways-deep.md) shows why it must.
 
 **The tests.** `session.TestADeepPipelineThatTurnsToSlowCallsIsNotRefused`, `TestADeepPipelineWaitsForRoomInItsSession` and `resp.TestALoaderDeclaresItsPatienceItselfOrByItsUser`. With real processes, none was refused of 68,000 quick and slow scripts, of 3,000 with long replies, and of the 25,000 commands of a slow loader that had sent `TH.DEADLINE 0`.
 
