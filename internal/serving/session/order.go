@@ -26,6 +26,7 @@ const (
 	conflictsLast = 10 * time.Second
 	// balanceEvery is how many commands a line sends before it may move to a link that has fewer lines.
 	balanceEvery = 256
+	shrinkEvery  = 4096
 	// mostUses limits a line to about a megabyte.
 	mostUses = 1 << 14
 )
@@ -36,9 +37,9 @@ type line struct {
 	places ring[place]
 	uses   keyUses
 	// link and session are where its commands go. link is nil until one has had a predecessor.
-	link       *link
-	session    *session
-	balancedAt uint64
+	link                 *link
+	session              *session
+	balancedAt, shrunkAt uint64
 
 	// steps counts outcomes, and copies after the first. ranAt is the step of the last outcome.
 	steps, ranAt uint64
@@ -118,6 +119,9 @@ func (ln *line) moveTo(l *link) {
 
 // steer returns the link for the line's next commands, where turn is the one that others go to.
 func (ln *line) steer(now time.Duration, turn *link) *link {
+	if ln.places.end >= ln.shrunkAt+shrinkEvery {
+		ln.shrink()
+	}
 	switch l := ln.link; {
 	case l == turn || l == nil && now >= ln.source.conflictsUntil:
 		return turn
@@ -129,6 +133,14 @@ func (ln *line) steer(now time.Duration, turn *link) *link {
 		}
 	}
 	return ln.link
+}
+
+// shrink undoes what a burst has done. The rings go round all their room, and a short line in large ones is never in the cache.
+func (ln *line) shrink() {
+	if ln.shrunkAt = ln.places.end; ln.places.len() < len(ln.places.items)/8 {
+		ln.places.shrink()
+		ln.uses.shrink()
+	}
 }
 
 // lines puts commands in their lines, and takes them out.
