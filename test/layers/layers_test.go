@@ -86,9 +86,9 @@ func TestTheGoClientIsSmall(t *testing.T) {
 	allowed := []string{
 		"internal/serving/admit", "internal/serving/submit", "internal/state/command", "internal/serving/edge", "internal/serving/edge/upstream",
 		"internal/serving/route", "internal/state/slot", "internal/serving/books", "internal/state/events",
-		"internal/serving/front/native/frame", "internal/base/health", "internal/base/latency", "internal/process/poll", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
+		"internal/serving/front/native/frame", "internal/base/health", "internal/base/latency", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
 		"internal/base/format", "internal/base/prefetch",
-		"github.com/zeebo/xxh3", "golang.org/x/sys/unix",
+		"github.com/zeebo/xxh3",
 	}
 	for pkg, chain := range read(t).reach(t, "client") {
 		if (isOurs(pkg) || isLibrary(pkg)) && !slices.Contains(allowed, pkg) {

@@ -26,7 +26,7 @@ func must[T any](value T, err error) T {
 
 // onBoth runs a test on the system's loop and on the portable one.
 func onBoth(t *testing.T, test func(*testing.T, *Loop)) {
-	for name, start := range map[string]func() *Loop{"own": Start, "guest": StartGuest} {
+	for name, start := range map[string]func() *Loop{"own": Start, "portable": startPortable} {
 		t.Run(name, func(t *testing.T) {
 			l := start()
 			t.Cleanup(l.Close)
@@ -182,4 +182,11 @@ func TestNoWakeIsLost(t *testing.T) {
 			return idleSleep, work >= 0
 		})
 	})
+}
+
+// startPortable returns the loop of a system that is not Linux.
+func startPortable() *Loop {
+	l := &Loop{system: newPortable(), stopped: make(chan struct{}), newPin: noPin}
+	go l.run()
+	return l
 }

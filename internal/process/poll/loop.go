@@ -78,14 +78,6 @@ func StartPinned(newPin func() Pin) *Loop {
 	return l
 }
 
-// StartGuest returns a loop for use inside somebody else's program. It holds no
-// thread, and its connections are [Plain].
-func StartGuest() *Loop {
-	l := &Loop{system: newPortable(), stopped: make(chan struct{}), newPin: noPin}
-	go l.run()
-	return l
-}
-
 // Adopt takes over a socket, which must not be used again, even to close it.
 // The caller must go on to [Conn.Go] or [Conn.Run]. A nil loop returns a [Plain] one.
 func (l *Loop) Adopt(socket net.Conn) *Conn { return l.adopt(socket, false) }

@@ -2,7 +2,7 @@
 // replicas, through a [route.Router], a [session.Client] for each group, and one connection
 // to each replica. Front ends on top of it make the edge process, and typed calls make the Go client.
 //
-// The router takes its turns on a poll.Loop, between the reading and the writing
+// The router takes its turns on a [Loop], in an edge process between the reading and the writing
 // of the connections. Nobody waits for it: sources and links append to its inbox,
 // which it takes whole.
 //
@@ -27,7 +27,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
-	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
@@ -41,8 +40,8 @@ type Config struct {
 	Replicas []string
 	// Cluster, if not empty, is the name of the only cluster to use, as a status gives it. With several groups it is their store's.
 	Cluster string
-	// Loop is shared with the front ends. Without one, the edge starts its own.
-	Loop *poll.Loop
+	// Loop is shared with the front ends. Without one, the edge uses goroutines.
+	Loop Loop
 	// Credentials is asked at every connection, so that secrets can rotate.
 	// Nil, or an empty password, shows none.
 	Credentials func() (user, password string, err error)
@@ -118,7 +117,7 @@ func New(config Config) (*Edge, error) {
 	e.life, e.stop = ctx, stop
 	e.router.Reach = func(addresses []string) *route.Group { return e.reach(ctx, addresses) }
 	if e.inbox.loop = config.Loop; config.Loop == nil {
-		e.inbox.loop = poll.StartGuest()
+		e.inbox.loop = newGoroutines()
 	}
 	e.running.Go(func() { e.drive(ctx) })
 	for _, l := range e.links {
@@ -258,9 +257,6 @@ func (e *Edge) Close() {
 	e.inbox.refuse()
 	e.stop()
 	e.running.Wait()
-	if e.config.Loop == nil {
-		e.inbox.loop.Close()
-	}
 }
 
 // await serves waits that are rare, so that the loop need not know of them.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
@@ -71,7 +70,7 @@ func (m *mail) reset(now time.Duration) {
 // inbox is where every other goroutine leaves its work for the loop. It needs no
 // limit of its own: front ends limit what each user has unanswered.
 type inbox struct {
-	loop *poll.Loop
+	loop Loop
 	// hold is the time before which new commands could not leave anyway. While it
 	// is not zero, the loop promises to look again.
 	hold     atomic.Int64

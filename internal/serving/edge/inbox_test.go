@@ -3,13 +3,11 @@ package edge
 import (
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 func TestWhatOneUserPilesUpForAStalledLoopGetsNobodyRefused(t *testing.T) {
-	in := inbox{loop: poll.StartGuest()}
-	defer in.loop.Close()
+	in := inbox{loop: newGoroutines()}
 	heavy := submit.Pack(nil).Append(0, make([]byte, 1<<20))
 	for range 32 {
 		in.submit(0, new(source), heavy, &submit.Terms{User: "heavy", Patient: true})

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -111,11 +109,9 @@ func (e *Edge) connect(ctx context.Context, l *link, log *slog.Logger) (err erro
 	if err != nil {
 		return err
 	}
-	conn := e.inbox.loop.AdoptLink(socket)
-	conn.Run(func() {
+	e.inbox.loop.Serve(socket, func(conn Conn) {
 		var client *upstream.Client
 		var pong upstream.Pong
-		conn.Prefer()
 		conn.Aside(func() {
 			if err = e.secure(dialling, conn, l.address); err == nil {
 				client, pong, err = upstream.Open(dialling, conn, user, password, e.config.Program)
@@ -138,7 +134,7 @@ func (e *Edge) dial(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-func (e *Edge) secure(ctx context.Context, conn *poll.Conn, address string) error {
+func (e *Edge) secure(ctx context.Context, conn Conn, address string) error {
 	config := e.config.TLS
 	if config == nil {
 		return nil
@@ -148,7 +144,7 @@ func (e *Edge) secure(ctx context.Context, conn *poll.Conn, address string) erro
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err := conn.Secure(func(beneath net.Conn) poll.TLS { return tls.Client(beneath, config) }); err != nil {
+	if err := conn.Secure(config); err != nil {
 		return fmt.Errorf("no handshake (do both ends agree on TLS?): %w", err)
 	}
 	return nil

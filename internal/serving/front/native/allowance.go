@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -42,7 +43,7 @@ var (
 // may keep it from growing, but never slows a busy connection or ends one.
 type allowance struct {
 	pool *share.Portion
-	out  *frame.Outbox
+	out  *frame.Outbox[*poll.Conn]
 
 	mu   sync.Mutex
 	size int
@@ -59,7 +60,7 @@ type allowance struct {
 	reviewedAt time.Time
 }
 
-func newAllowance(pool *share.Portion, out *frame.Outbox) *allowance {
+func newAllowance(pool *share.Portion, out *frame.Outbox[*poll.Conn]) *allowance {
 	w := &allowance{pool: pool, out: out, reviewedAt: time.Now()}
 	w.setSize(leastAllowanceBytes)
 	return w

@@ -2,10 +2,10 @@ package frame
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
@@ -16,10 +16,20 @@ const maxOutboxBytes = 16 << 20
 // ErrSlowPeer is why a peer was dropped.
 var ErrSlowPeer = errors.New("the peer does not read fast enough")
 
+// Conn is what an Outbox writes to. A poll.Conn is one, and describes the methods.
+type Conn interface {
+	io.WriteCloser
+	OnWake(func())
+	Wake()
+	Unsent() int
+	Closed() bool
+	Finish()
+}
+
 // Outbox lets any goroutine send frames without a system call. Those that gather
 // during a backend's turn leave together after it.
-type Outbox struct {
-	Conn *poll.Conn
+type Outbox[C Conn] struct {
+	Conn C
 	// gathered is what has not been given to Conn yet.
 	gathered  atomic.Int64
 	keptBytes atomic.Int64
@@ -33,21 +43,21 @@ type Outbox struct {
 }
 
 // NewOutbox takes over the writing to a connection.
-func NewOutbox(conn *poll.Conn) *Outbox {
-	o := &Outbox{Conn: conn}
+func NewOutbox[C Conn](conn C) *Outbox[C] {
+	o := &Outbox[C]{Conn: conn}
 	o.Keep(4 * PackBytes)
 	conn.OnWake(o.flush)
 	return o
 }
 
 // Keep sets the size of the largest buffer that is used again.
-func (o *Outbox) Keep(bytes int) { o.keptBytes.Store(int64(bytes)) }
+func (o *Outbox[C]) Keep(bytes int) { o.keptBytes.Store(int64(bytes)) }
 
 // Unsent counts the bytes that the kernel has not taken yet.
-func (o *Outbox) Unsent() int { return int(o.gathered.Load()) + o.Conn.Unsent() }
+func (o *Outbox[C]) Unsent() int { return int(o.gathered.Load()) + o.Conn.Unsent() }
 
 // Send queues a frame whose payload is some numbers and then a tail.
-func (o *Outbox) Send(k Kind, tail []byte, numbers ...uint64) {
+func (o *Outbox[C]) Send(k Kind, tail []byte, numbers ...uint64) {
 	if o.Unsent() > maxOutboxBytes {
 		o.DropPeer()
 	}
@@ -63,7 +73,7 @@ func (o *Outbox) Send(k Kind, tail []byte, numbers ...uint64) {
 }
 
 // SendPack queues a pack as one frame or more, each of which starts with the numbers.
-func (o *Outbox) SendPack(k Kind, pack submit.Pack, numbers ...uint64) {
+func (o *Outbox[C]) SendPack(k Kind, pack submit.Pack, numbers ...uint64) {
 	for len(pack) > 0 {
 		var first submit.Pack
 		first, pack = cutPack(pack)
@@ -71,7 +81,7 @@ func (o *Outbox) SendPack(k Kind, pack submit.Pack, numbers ...uint64) {
 	}
 }
 
-func (o *Outbox) flush() {
+func (o *Outbox[C]) flush() {
 	o.flushing.Lock()
 	defer o.flushing.Unlock()
 	o.mu.Lock()
@@ -88,14 +98,14 @@ func (o *Outbox) flush() {
 }
 
 // DropPeer closes the connection of a peer that does not read.
-func (o *Outbox) DropPeer() {
+func (o *Outbox[C]) DropPeer() {
 	o.tooSlow.Store(true)
 	o.Conn.Close()
 }
 
 // Close sends what is waiting, if that is quick, and closes the connection. It
 // returns cause, unless the real one was a peer that did not read.
-func (o *Outbox) Close(cause error) error {
+func (o *Outbox[C]) Close(cause error) error {
 	o.flush()
 	o.Conn.Finish()
 	if o.tooSlow.Load() {
