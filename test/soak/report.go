@@ -57,7 +57,7 @@ func report() error {
 	printLevels(processes)
 	var verdicts []error
 	for _, p := range processes {
-		verdicts = append(verdicts, p.checkBounds(), p.checkLevel(p.mayRegrowTo(processes, string(marks))))
+		verdicts = append(verdicts, p.checkBounds(), p.withoutRegrowth(processes, string(marks)).checkLevel())
 	}
 	result, err := workload.LoadResult(inOut(resultFile))
 	if err == nil {
@@ -135,23 +135,9 @@ func (p series) checkBounds() error {
 	return nil
 }
 
-// mayRegrowTo is zero unless a replica has been wiped. Its state's file keeps the size of its busiest moment, such as a
-// catch-up, until the next wipe. So its folder may be small in one quarter and large in another, but no larger than some folder was in the first half.
-func (p series) mayRegrowTo(all []series, marks string) (diskMiB float64) {
-	if !strings.Contains(marks, " wipe: "+p.name()+"\n") {
-		return 0
-	}
-	for _, other := range all {
-		diskMiB = max(diskMiB, other[:len(other)/2].peak(disk.of))
-	}
-	return diskMiB
-}
-
-func (p series) checkLevel(regrownDiskMiB float64) (err error) {
+func (p series) checkLevel() (err error) {
 	for _, g := range gauges {
-		second, last := p.secondAndLastQuarter(g)
-		hasOnlyRegrown := g.name == disk.name && last <= regrownDiskMiB
-		if len(p) >= leastSamplesForLevel && last > second*levelWithin && !hasOnlyRegrown {
+		if second, last := p.secondAndLastQuarter(g); len(p) >= leastSamplesForLevel && last > second*levelWithin {
 			err = errors.Join(err, fmt.Errorf("%s: %s grew from %.1f to %.1f", p.name(), g.name, second, last))
 		}
 	}

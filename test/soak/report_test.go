@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 )
 
@@ -25,33 +24,56 @@ func TestTheJudgesTellALeakFromAWarmUp(t *testing.T) {
 			p[i] = c.at(float64(i))
 			p[i].Process = "replica-0"
 		}
-		if level, within := p.checkLevel(0), p.checkBounds(); (level == nil) != c.level || (within == nil) != c.within {
+		if level, within := p.checkLevel(), p.checkBounds(); (level == nil) != c.level || (within == nil) != c.within {
 			t.Errorf("%s: level: %v; bounds: %v", name, level, within)
 		}
 	}
 }
 
-// Of three replicas, the first is wiped now and then, the second has had a catch-up early on, and the third is never wiped.
+// Of three replicas, the first is wiped early on and killed later, the second has had a catch-up early on, and the third is never wiped.
+// Each begins with 10.4 MiB, but the second with 11.8.
 func TestAWipedFolderMayRegrowButNotLeak(t *testing.T) {
-	small, large := sample{DiskMiB: 10.4, OtherFilesMiB: 4.2}, sample{DiskMiB: 11.8, OtherFilesMiB: 4.2}
+	const marks = `10.000 wipe: replica-0
+11.000 back: replica-0
+600.000 kill: replica-0
+610.000 back: replica-0
+650.000 kill: replica-2
+660.000 back: replica-2
+`
+	type growth struct {
+		replica, second int
+		state, others   float64
+	}
 	for name, c := range map[string]struct {
-		late  [3]sample
+		steps []growth
 		level bool
 	}{
-		"a late catch-up":                 {[3]sample{large, large, small}, true},
-		"growth beyond any earlier size":  {[3]sample{{DiskMiB: 11.9, OtherFilesMiB: 4.2}, large, small}, false},
-		"half a MiB of files left behind": {[3]sample{{DiskMiB: 10.9, OtherFilesMiB: 4.7}, large, small}, false},
-		"growth without a wipe":           {[3]sample{small, large, large}, false},
+		"a late catch-up":                   {[]growth{{0, 611, 1.39, 0}}, true},
+		"the same growth at another time":   {[]growth{{0, 630, 1.39, 0}}, false},
+		"just over a tenth at another time": {[]growth{{0, 630, 1.05, 0}}, false},
+		"growth beyond any earlier size":    {[]growth{{0, 611, 1.5, 0}}, false},
+		"a small catch-up, and then a leak": {[]growth{{0, 611, 0.2, 0}, {0, 630, 1.1, 0}}, false},
+		"half a MiB of files left behind":   {[]growth{{0, 611, 0, 0.5}}, false},
+		"growth without a wipe":             {[]growth{{2, 661, 1.39, 0}}, false},
 	} {
 		var all []series
-		for id, early := range []sample{small, large, small} {
-			p := slices.Concat(slices.Repeat(series{early}, 500), slices.Repeat(series{c.late[id]}, 500))
-			p[0].Process = fmt.Sprint("replica-", id)
+		for id, early := range []float64{10.4, 11.8, 10.4} {
+			s := sample{Process: fmt.Sprint("replica-", id), DiskMiB: early, OtherFilesMiB: 4.2}
+			p := make(series, 1000)
+			for second := range p {
+				for _, step := range c.steps {
+					if step.replica == id && step.second == second {
+						s.DiskMiB, s.OtherFilesMiB = s.DiskMiB+step.state+step.others, s.OtherFilesMiB+step.others
+					}
+				}
+				s.UnixMs = int64(1000 * second)
+				p[second] = s
+			}
 			all = append(all, p)
 		}
 		var err error
 		for _, p := range all {
-			err = errors.Join(err, p.checkLevel(p.mayRegrowTo(all, "1.000 wipe: replica-0\n2.000 kill: replica-2\n")))
+			err = errors.Join(err, p.withoutRegrowth(all, marks).checkLevel())
 		}
 		if (err == nil) != c.level {
 			t.Errorf("%s: %v", name, err)
