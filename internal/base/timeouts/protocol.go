@@ -65,9 +65,11 @@ func (p Protocol) Outage() time.Duration { return 5 * p.Dead }
 // By default it leaves a command half of its deadline for the election and the rest of its way.
 func (p Protocol) Unsettled() time.Duration { return 5 * p.Dead }
 
-// Lagging is how long batches that have their votes may keep waiting for a coordinator. By default it
-// is 20 ms, all that a gateway has. A shorter wait is not worth an election.
-func (p Protocol) Lagging() time.Duration { return p.Dead / 5 }
+// Lagging is the most that noise excuses, of a wait for a coordinator by a batch that has its votes. By default it is 20 ms, all that a gateway has.
+func (p Protocol) Lagging() time.Duration { return max(p.Dead/5, p.CoordinatorSilent) }
+
+// UnderstudyLag is how long the first replica beyond a majority may need to catch up. Commands wait so long for it, if another fails.
+func (p Protocol) UnderstudyLag() time.Duration { return 4 * p.Heartbeat }
 
 // MajorityAbsent is how long a starting replica waits for a majority of voters before it relies
 // on its own disk. By then every live peer has been heard, however noisy its link.

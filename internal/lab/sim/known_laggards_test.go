@@ -90,7 +90,7 @@ func TestAKillAfterAnOverloadThatLeftAReplicaBehind(t *testing.T) {
 	victim.kill()
 	killedAt := d.now
 	d.requireAnswers(d.machines[1:2])
-	knownbug.Expect(t, "After a long overload, losing one replica can stop service for seconds.", `for (\d(\.\d+)?s|\d+ms)`, func() error {
+	knownbug.Expect(t, "After a long overload, a cluster of three that loses a replica can stop for seconds.", `for (\d(\.\d+)?s|\d+ms)`, func() error {
 		if waited := d.now - killedAt; waited > time.Second {
 			return fmt.Errorf("a write waited for %v", waited)
 		}

@@ -55,6 +55,8 @@ type machine struct {
 	readsStalledUntil time.Duration
 	// executorStalledUntil holds back the state machine, while the protocol goes on.
 	executorStalledUntil time.Duration
+	// commandCost, if set, is in place of the shape's.
+	commandCost time.Duration
 	// loggedUntil is when the last log write that has finished was asked for.
 	loggedUntil time.Duration
 	// rebooted is set from when it loses its marker until it serves again.
@@ -203,6 +205,9 @@ func (m *machine) start() {
 		Totals: &shared.Totals{}, Handover: &shared.Handover{}, Calendar: &clock.Calendar{}, Stopwatch: m.stopwatch, Log: p.logger(),
 		Generation: func() uint64 { return m.generation - firstGeneration },
 		Tenants:    func() *tenant.Set { return w.tenants },
+	}
+	if w.realTimeouts {
+		p.settings.Protocol.Timeouts = timeouts.Defaults(0)
 	}
 	p.giveFlags()
 	m.process, m.refusal = p, nil
@@ -478,7 +483,7 @@ func (p *process) Go(worker shared.Worker, work, done func()) {
 	j := job{work: work, done: done, askedAt: p.w.now}
 	if worker == shared.MachineWorker && p.w.commandCost > 0 {
 		applied := p.node.Status().CommandsApplied
-		j.cost, p.applied = time.Duration(applied-p.applied)*p.w.commandCost, applied
+		j.cost, p.applied = time.Duration(applied-p.applied)*cmp.Or(p.commandCost, p.w.commandCost), applied
 	}
 	if p.queues[worker] = append(p.queues[worker], j); len(p.queues[worker]) == 1 {
 		p.beginJob(worker)

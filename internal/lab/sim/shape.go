@@ -42,6 +42,9 @@ type shape struct {
 	leastSilence              time.Duration
 	strictStart, resumeEarly  bool
 
+	// realTimeouts are in place of electionTimeout, leastSilence and the heartbeat.
+	realTimeouts bool
+
 	// moreCatalogBytes is added to the room for small files.
 	moreCatalogBytes int64
 

@@ -105,5 +105,10 @@ func (p *peer) usualSilence() time.Duration { return 2 * p.worstGap }
 // round trip to a majority: what the others last said is that old, and an election would take longer.
 func (d *Detector) Silent(id int, distance time.Duration) bool {
 	quiet := d.listened - max(d.peers[id].listenedAt, d.idleAt)
-	return quiet >= max(d.waits.CoordinatorSilent, d.coordinatorGap*3/2, distance)
+	return quiet >= d.Excused(distance)
+}
+
+// Excused is how long a coordinator may keep commands waiting.
+func (d *Detector) Excused(distance time.Duration) time.Duration {
+	return max(d.waits.CoordinatorSilent, d.coordinatorGap*3/2, distance)
 }

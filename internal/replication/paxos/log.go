@@ -27,6 +27,7 @@ type logBuffer struct {
 
 	// syncing means that the group before is sealed and not yet durable.
 	syncing   bool
+	sealedAt  time.Duration
 	replaying bool
 	// restated means that the log holds a restatement.
 	restated bool
@@ -107,7 +108,7 @@ func (r *recorder) Seal(spare []byte, after func(at uint64, groupBytes int) uint
 	if len(group) == 0 {
 		return nil
 	}
-	log.sealed, log.syncing = r.written(), true
+	log.sealed, log.syncing, log.sealedAt = r.written(), true, r.timing.now
 	log.records, log.at = spare[:0], after(log.at, len(group))
 	return group
 }

@@ -145,6 +145,7 @@ func (n *Node) Tick(now time.Duration) {
 	}
 	n.health.watchLog(now, n.recorder.room(), n.log.syncing)
 	n.health.watchLag(now, n.base.length, n.peers.quorumBase(n.base.length), n.cfg.Timeouts.Behind())
+	n.health.watchUnderstudy(now)
 	n.membership.join()
 	n.watchFastQuorum()
 	n.election.watchCoordinator()
@@ -158,6 +159,7 @@ func (n *Node) Step(now time.Duration, from int, f *Frame) {
 		return
 	}
 	n.peers.Heard(now, from, n.peers.list[from].status.leads.ballot.round > 0)
+	n.peers.list[from].base = f.witness.Base
 	n.self.NoteProgress(from, f.progress, n.recorder.room())
 	for _, m := range f.messages {
 		n.dispatch(sender{from, f.incarnation, f.needs}, m)

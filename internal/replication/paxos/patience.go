@@ -20,105 +20,119 @@ type patience struct {
 	// The coordinator of this ballot has been followed since then, by the Listened clock.
 	ballot ballot
 	since  time.Duration
-	// ended holds while a batch is overdue, and hasEnded until the next coordinator.
-	ended, hasEnded bool
-	// doublings counts the coordinators that were given up since batches were last prompt for long.
-	// If the whole cluster is slow, another election is no help, and would only slow it more.
+	// ended holds while a batch is overdue by either limit.
+	ended bool
+	// One limit is for any batch, from when it was taken. The other is for the probe, from when it had its votes.
+	sinceTaken, sinceVoted limit
+	probe                  probe
+	// chosen is how much was known to be, at the last look.
+	chosen uint64
+}
+
+// limit is a wait that doubles with each coordinator that has overrun it, until batches have been prompt for long.
+// If the whole cluster is slow, another election is no help, and would only slow it more.
+type limit struct {
 	doublings int
+	overrun   bool
 	slowAt    time.Duration
-	probe     probe
+}
+
+// isPassed judges a wait. least is the limit before any doubling, and calm is how long it takes to get back to that.
+func (l *limit) isPassed(now, wait, least, calm time.Duration) bool {
+	if wait > least/2 {
+		l.slowAt = now
+	} else if now-l.slowAt > calm {
+		l.doublings = 0
+	}
+	return wait > least<<l.doublings
+}
+
+func (l *limit) changeCoordinator() {
+	if l.overrun {
+		l.doublings, l.overrun = min(l.doublings+1, maxPatienceDoublings), false
+	}
 }
 
 // probe times one batch after another, from its votes to its settling. With a sound coordinator
 // that takes about twice what the votes did, however slow the cluster is.
 type probe struct {
 	slot *slot
-	// votedAt is when a majority had voted on it, once voted is set.
-	votedAt     time.Duration
-	voted, late bool
-	// The last lateInARow were late, from firstLateAt to lastLateAt.
-	lateInARow              int
-	firstLateAt, lastLateAt time.Duration
+	// Once voted is set, a majority's votes took so long, and the coordinator is to blame from blamedAt on.
+	voted               bool
+	votesTook, blamedAt time.Duration
 }
 
-const (
-	// A batch is late if it waits for its coordinator so many times as long as for its votes.
-	lateTimesVotes = 4
-	// A stall makes one or two late.
-	leastLateInARow = 3
-)
+// A batch is late if it waits for its coordinator so many times as long as for its votes.
+const lateTimesVotes = 4
 
 // consider takes a new batch, if the last one is settled.
 func (p *probe) consider(s *slot) {
-	if p.slot != nil && !p.slot.gone {
-		return
+	if p.slot == nil || p.slot.gone {
+		*p = probe{slot: s}
 	}
-	if !p.late {
-		p.lateInARow = 0
-	}
-	p.slot, p.voted, p.late = s, false, false
 }
 
 func (p *probe) countVotes(now time.Duration, majority int) {
 	if p.slot != nil && !p.voted && p.slot.durableVotes() >= majority {
-		p.voted, p.votedAt = true, now
+		p.voted, p.votesTook, p.blamedAt = true, now-p.slot.takenAt, now
 	}
 }
 
 // lag is how long the batch has waited for the coordinator, or zero as long as its votes would explain that.
 // A batch from another site arrives together with that site's votes, so they count as taking at least the distance.
 func (p *probe) lag(now, distance time.Duration) time.Duration {
-	if !p.voted || p.slot.gone || now-p.votedAt <= lateTimesVotes*max(p.votedAt-p.slot.takenAt, distance) {
+	if !p.voted || p.slot.gone || now-p.blamedAt <= lateTimesVotes*max(p.votesTook, distance) {
 		return 0
 	}
-	return now - p.votedAt
+	return now - p.blamedAt
 }
 
-func (p *probe) markLate(now time.Duration) {
-	if p.late {
-		return
-	}
-	if p.lateInARow == 0 {
-		p.firstLateAt = now
-	}
-	p.late, p.lateInARow, p.lastLateAt = true, p.lateInARow+1, now
-}
-
-func (p *probe) lateThroughout(span time.Duration) bool {
-	return p.lateInARow >= leastLateInARow && p.lastLateAt-p.firstLateAt >= span
-}
-
-// watchProgress works out whether batches wait too long for the present coordinator.
+// watchProgress works out whether batches wait too long for the present coordinator. One that
+// lags gets no longer than one that is silent, since its successor must work off all that piles up meanwhile.
 func (e *election) watchProgress() {
-	p, now, least := &e.patience, e.peers.Listened(), max(e.cfg.Timeouts.Unsettled(), lateTimesVotes*e.timing.distance)
+	p, now, distance := &e.patience, e.peers.Listened(), e.timing.distance
 	if b := e.followedBallot(); b.round > 0 && b != p.ballot {
 		p.beginWith(b, now)
 	}
-	oldest, lag := e.lanes.oldestTakenAt(now), p.probe.lag(now, e.timing.distance)
-	waitsForOthers := e.learner.next() == nil // or else the delay is this replica's own
-	if lag > e.cfg.Timeouts.Lagging()<<p.doublings && waitsForOthers {
-		p.probe.markLate(now)
+	unsettled, excused := max(e.cfg.Timeouts.Unsettled(), lateTimesVotes*distance), min(e.peers.Excused(distance), e.cfg.Timeouts.Lagging())
+	waitsForOthers := e.waitsForOthers()
+	diskStalls := e.log.syncing && e.timing.now-e.log.sealedAt > max(excused/2, p.probe.votesTook)
+	if diskStalls || !waitsForOthers { // a disk that is shared holds up every acceptance
+		p.probe.blamedAt = now
 	}
-	if now-oldest > least/2 || lag > e.cfg.Timeouts.Lagging() {
-		p.slowAt = now
-	} else if now-p.slowAt > least<<maxPatienceDoublings {
-		p.doublings = 0
-	}
+	calm := unsettled << maxPatienceDoublings
+	stuck := p.sinceTaken.isPassed(now, now-max(p.since, e.lanes.oldestTakenAt(now)), unsettled, calm)
+	lags := p.sinceVoted.isPassed(now, p.probe.lag(now, distance), excused, calm)
 	switch {
-	case now-max(p.since, oldest) <= least<<p.doublings && !p.probe.lateThroughout(2*least):
-		p.ended = false
-	case !p.ended && e.following != nobody && waitsForOthers:
-		e.cfg.Trace.Print("lost patience with a coordinator")
-		p.ended, p.hasEnded = true, true
+	case !stuck && !lags:
+		e.setImpatient(false)
+	case e.following != nobody && waitsForOthers:
+		p.sinceTaken.overrun, p.sinceVoted.overrun = p.sinceTaken.overrun || stuck, p.sinceVoted.overrun || lags
+		e.setImpatient(true)
 	}
 }
 
-func (p *patience) beginWith(b ballot, now time.Duration) {
-	if p.hasEnded {
-		p.doublings = min(p.doublings+1, maxPatienceDoublings)
+// waitsForOthers reports false if the delay is this replica's own: it has not learned all that was chosen by its last turn.
+func (e *election) waitsForOthers() bool {
+	unlearned := e.base.length < e.patience.chosen && e.learner.next() != nil
+	e.patience.chosen = max(e.learner.chosenThrough(), e.base.length+uint64(len(e.learner.known)))
+	return !unlearned
+}
+
+func (e *election) setImpatient(impatient bool) {
+	if impatient == e.patience.ended {
+		return
 	}
-	p.ballot, p.since, p.ended, p.hasEnded = b, now, false, false
-	p.probe = probe{}
+	if e.patience.ended = impatient; impatient {
+		e.cfg.Trace.Print("lost patience with a coordinator")
+	}
+	e.health.announce()
+}
+
+func (p *patience) beginWith(b ballot, now time.Duration) {
+	p.sinceTaken.changeCoordinator()
+	p.sinceVoted.changeCoordinator()
+	p.ballot, p.since, p.ended, p.probe = b, now, false, probe{}
 }
 
 // followedBallot is zero while there is no coordinator.

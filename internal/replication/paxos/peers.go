@@ -20,6 +20,8 @@ type peers struct {
 
 type peer struct {
 	status status
+	// base is as of its last frame, and so may be beyond that in its status.
+	base   uint64
 	needs  rejoin.Set
 	echo   echo
 	outbox wire.Writer
