@@ -94,10 +94,11 @@ func (e *epoll) handOver(t *thread, from, to int) {
 	e.extras.Go(extra.run)
 }
 
-// retire reports whether another thread has taken all the sets of this one. The loop is asked first.
+// retire reports whether an earlier thread has taken all the sets of this one. The loop is asked first.
+// So the threads that a steady load needs stay the same ones, and keep the cores to which they are pinned.
 func (e *epoll) retire(t *thread) bool {
-	at := slices.IndexFunc(e.threads, func(other *thread) bool {
-		return other != t && other.running && !other.isForLinks() && other.share+t.share < roomyShare
+	at := slices.IndexFunc(e.threads[:slices.Index(e.threads, t)], func(other *thread) bool {
+		return other.running && !other.isForLinks() && other.share+t.share < roomyShare
 	})
 	if at >= 0 {
 		e.bequeath(t, e.threads[at])
