@@ -28,8 +28,14 @@ func (b *Burst) Len() int { return len(b.addresses) }
 
 // Fetch asks for all that was added.
 func (b *Burst) Fetch() {
-	if len(b.addresses) > 0 {
-		each(b.addresses)
-		b.addresses = b.addresses[:0]
+	Each(b.addresses)
+	b.addresses = b.addresses[:0]
+}
+
+// Each is a Burst of addresses that the caller has gathered. It asks twice, since a busy processor drops some requests.
+func Each(addresses []uintptr) {
+	if len(addresses) > 0 {
+		each(addresses)
+		each(addresses)
 	}
 }

@@ -207,7 +207,8 @@ func (r *Reader) Numbering(n *Numbering) (after Predecessors) {
 	number, at := uvarintAt(data, at)
 	unacked, at := uvarintAt(data, at)
 	if n.Number, n.Acked = number, number-unacked; n.Chained {
-		after, at = bytesAt(data, at)
+		size, start := uvarintAt(data, at)
+		after, at = bytesAt(data, size, start)
 	}
 	r.moveTo(at)
 	return after

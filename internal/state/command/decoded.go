@@ -133,24 +133,38 @@ func (d *Decoded) readMode(r *Reader) {
 }
 
 func (r *Reader) appendParts(dst Parts) Parts {
-	first, start, count := len(dst), r.at, 0
+	first, start := len(dst), r.at
 	dst = slices.Grow(dst, 1)[:first+1]
-	switch op, kind := &dst[first].Op, r.Kind(); {
+	p, kind, count := &dst[first], r.Kind(), 1
+	switch {
+	case kind.IsOp():
+		r.opPart(p)
+		return dst
 	case kind == KindOnce:
-		*op, count = Op{Kind: kind}, 1
-		op.Key, op.TTLMs = r.Once()
-	case kind.IsGroup():
-		*op = Op{}
-		op.Kind, count = r.Group()
+		p.Op = Op{Kind: kind}
+		p.Key, p.TTLMs = r.Once()
 	default:
-		r.Op(op)
+		p.Op = Op{}
+		p.Kind, count = r.Group()
 	}
 	for range count {
-		dst = r.appendParts(dst)
+		if last := len(dst); last < cap(dst) && r.Kind().IsOp() {
+			dst = dst[:last+1]
+			r.opPart(&dst[last])
+		} else {
+			dst = r.appendParts(dst)
+		}
 	}
-	p := &dst[first]
+	p = &dst[first]
 	p.Bytes, p.Count, p.inner = r.data[start:r.at], int32(count), int32(len(dst)-first-1)
 	return dst
+}
+
+// opPart reads a valid op.
+func (r *Reader) opPart(p *Part) {
+	start := r.at
+	r.at = opAt(r.data, start, &p.Op)
+	p.Bytes, p.Count, p.inner = r.data[start:r.at], 0, 0
 }
 
 // Kind is that of the outermost part.

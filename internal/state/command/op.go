@@ -277,21 +277,27 @@ func (op Op) Append(dst []byte) Command {
 }
 
 // Op decodes the Op that comes next.
-func (r *Reader) Op(op *Op) {
-	first := r.Byte()
-	*op = Op{}
-	data, at, has := r.data, r.at, shapes[first&kindMask].fields
+func (r *Reader) Op(op *Op) { r.moveTo(opAt(r.data, r.at, op)) }
+
+func opAt(data []byte, at int, op *Op) (next int) {
+	if *op = (Op{}); at >= len(data) {
+		return len(data) + 1
+	}
+	first := data[at]
+	has := shapes[first&kindMask].fields
 	op.Kind = Kind(first & kindMask)
-	op.Key, at = bytesAt(data, at)
-	var x uint64
+	x, at := uvarintAt(data, at+1)
+	op.Key, at = bytesAt(data, x, at)
 	if first&flagsBit != 0 {
 		x, at = uvarintAt(data, at)
 		if op.Flags = Flags(min(x, 1<<16-1)); op.Flags.Any(FlagFacts | FlagPlan) {
-			op.Facts, at = bytesAt(data, at)
+			x, at = uvarintAt(data, at)
+			op.Facts, at = bytesAt(data, x, at)
 		}
 	}
 	if has&HasHold != 0 {
-		op.Hold, at = bytesAt(data, at)
+		x, at = uvarintAt(data, at)
+		op.Hold, at = bytesAt(data, x, at)
 	}
 	if has&HasN != 0 {
 		x, at = uvarintAt(data, at)
@@ -311,5 +317,5 @@ func (r *Reader) Op(op *Op) {
 		x, at = uvarintAt(data, at)
 		op.TTLMs = signed(x)
 	}
-	r.moveTo(at)
+	return at
 }

@@ -81,7 +81,12 @@ func (r *Reader) Take(n uint64) []byte {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (r *Reader) Bytes() []byte { return r.Take(r.Uvarint()) }
+func (r *Reader) Bytes() []byte {
+	size, at := uvarintAt(r.data, r.at)
+	b, next := bytesAt(r.data, size, at)
+	r.moveTo(next)
+	return b
+}
 
 // AppendBytes appends a length, and then the bytes.
 func AppendBytes[T ~string | ~[]byte](dst []byte, b T) []byte {

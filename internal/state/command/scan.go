@@ -7,15 +7,13 @@ import (
 
 // These do the work of a Reader on the path of every command, where its fields would be loaded and stored for each number.
 // Each reads at a place in data, and returns the next. After anything malformed that is beyond the end, and stays so.
+// Each is small enough to be inlined.
 
 func uvarintAt(data []byte, at int) (x uint64, next int) {
-	if uint(at) < uint(len(data)) && data[at] < 0x80 { // most lengths and amounts
-		return uint64(data[at]), at + 1
-	}
 	for shift := uint(0); uint(at) < uint(len(data)) && shift < 64; shift += 7 {
 		b := data[at]
 		if x, at = x|uint64(b&0x7f)<<shift, at+1; b < 0x80 {
-			if b == 0 || b > 1 && shift == 63 {
+			if b == 0 && shift > 0 || b > 1 && shift == 63 {
 				break // padding, or bits beyond the 64th, would give one command two spellings
 			}
 			return x, at
@@ -26,13 +24,8 @@ func uvarintAt(data []byte, at int) (x uint64, next int) {
 
 func signed(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
 
-func bytesAt(data []byte, at int) (b []byte, next int) {
-	var n uint64
-	if uint(at) < uint(len(data)) && data[at] < 0x80 {
-		n, at = uint64(data[at]), at+1
-	} else {
-		n, at = uvarintAt(data, at)
-	}
+// bytesAt takes so many.
+func bytesAt(data []byte, n uint64, at int) (b []byte, next int) {
 	if at > len(data) || n > uint64(len(data)-at) {
 		return nil, len(data) + 1
 	}

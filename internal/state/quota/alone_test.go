@@ -120,3 +120,19 @@ func TestAChargeLeavesTheSameAloneAndInATransaction(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckSeesTheChargesBeforeItOnItsKey(t *testing.T) {
+	for _, check := range []string{"debit k 3", "take t 3 5 60000", "window w 3 5 60000", "slide s 3 5 60000"} {
+		m := NewMachine(capacity.Config{Chunks: 1})
+		apply(m, parse("set k 5"), epoch)
+		for _, try := range []struct {
+			checks  string
+			granted int64
+		}{{check + ", " + check, 0}, {check, 1}} {
+			_, elements, _ := apply(m, parse("all "+try.checks), epoch).CutArray()
+			if granted, _, _ := elements.CutInt(); granted != try.granted {
+				t.Errorf("%s: got %v", try.checks, elements)
+			}
+		}
+	}
+}

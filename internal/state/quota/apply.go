@@ -167,19 +167,20 @@ func (m *Machine) change(j *job) {
 }
 
 func (m *Machine) runWrite(j *job) {
-	stamp := m.txn.Stamp
-	m.txn.SparesTombstones = !j.closesNames && m.store.Rules.LeavesNamesOpen(j.Parts)
-	m.txn.Writing, m.txn.IsAlone = j.Parts, j.Kind() != command.KindMulti && j.Kind() != command.KindCommit
+	stamp, kind := m.txn.Stamp, j.Kind()
+	m.txn.Writing, m.txn.IsAlone = j.Parts, kind != command.KindMulti && kind != command.KindCommit
+	m.txn.SparesTombstones = !m.txn.IsAlone && !j.closesNames && m.store.Rules.LeavesNamesOpen(j.Parts)
 	switch m.txn.Stamp = m.txn.TimeOfJob(j.Parts); {
 	case m.evaluator.NeedsRunner(j.Parts):
 		m.txn.Out = command.AppendNeedsRunner(m.txn.Out)
-	case j.Kind() == command.KindCommit:
+	case kind == command.KindCommit:
 		m.committer.Commit(j.Parts)
 	default:
 		m.evaluator.Write(j.Parts)
 	}
-	m.txn.Stamp = stamp
-	m.txn.EndHolds()
+	if m.txn.Stamp = stamp; !m.txn.IsAlone {
+		m.txn.EndHolds()
+	}
 }
 
 // applyUpkeep runs a batch's i-th command, which is a valid one of a kind that IsUpkeep.

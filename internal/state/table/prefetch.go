@@ -1,16 +1,42 @@
 package table
 
 import (
-	"cmp"
+	"slices"
 	"unsafe"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 )
 
 // Expect notes a key that is about to be looked up. It must stay as it is until FetchExpected.
-func (t *Table) Expect(k *Key) { t.expected = append(t.expected, expectation{key: k}) }
+func (t *Table) Expect(k *Key) { t.expected = append(t.expected, k) }
 
-type expectation struct {
+// Name is Hash for a key that is given to Fetch before it is used.
+func (t *Table) Name(k *Key, space Space, name []byte) {
+	k.Name, k.space, k.version = name, space, 0
+}
+
+// Fetch hashes the names of some keys together, and brings in what finding them will read.
+func (t *Table) Fetch(keys []Key) {
+	var lanes keyed.Lanes
+	expected := slices.Grow(t.expected, len(keys))
+	for len(keys) > 0 {
+		some := keys[:min(len(keys), keyed.LaneCount)]
+		for i := range some {
+			lanes.Set(i, t.hashKeys[some[i].space%Spaces], some[i].Name)
+		}
+		lanes.Hash(len(some))
+		for i := range some {
+			some[i].position, expected = t.PositionOfHash(lanes.Sum(i)), append(expected, &some[i])
+		}
+		keys = keys[len(some):]
+	}
+	t.expected = expected
+	t.FetchExpected()
+}
+
+// stray is a key that may have passed its first row.
+type stray struct {
 	key *Key
 	way way
 }
@@ -24,48 +50,82 @@ func (t *Table) ExpectAt(k *Key, at Position) {
 // FetchExpected brings in what finding those keys will read. A lookup waits for three things in turn: the directory's
 // entry, a row and the record. Taking each step for all keys in one Burst makes those waits overlap.
 func (t *Table) FetchExpected() {
-	all, b := t.expected, &t.burst
-	t.expected = all[:0]
-	for i := range all {
-		p := all[i].key.position
-		if d := &t.chunks[p.chunk()]; int(p.tag()>>(d.shift&31)) < len(d.entries) {
-			b.Add(uintptr(unsafe.Pointer(&d.entries[p.tag()>>(d.shift&31)])))
-		}
+	keys := t.expected
+	t.expected, t.addresses = keys[:0], slices.Grow(t.addresses[:0], recordLines*len(keys))
+	addresses := t.addresses[:len(keys)]
+	for i, k := range keys {
+		d := &t.chunks[k.position.chunk()]
+		addresses[i] = uintptr(unsafe.Pointer(unsafe.SliceData(d.entries))) + uintptr(k.position.tag()>>(d.shift&31))*unsafe.Sizeof(entry{})
 	}
-	b.Fetch()
-	left := all[:0]
-	for i := range all {
-		k := all[i].key
-		if w, exists := t.wayTo(k.position); exists {
-			left = append(left, expectation{k, w})
-			b.Add(t.address(w.place()))
+	prefetch.Each(addresses)
+	for i, k := range keys {
+		var firstRow offset
+		if e := t.entryOf(k.position); e != nil {
+			firstRow = e.offset() + rowsBegin + offset(firstRowOf(k.position.tag()))*rowBytes
 		}
+		k.likelyAt, k.firstRow, addresses[i] = 0, firstRow, t.address(firstRow)
 	}
-	for b.Fetch(); len(left) > 0; b.Fetch() {
-		all, left = left, left[:0]
-		for i := range all {
-			if x := &all[i]; !t.expectRecord(x.key, &x.way) {
-				left = append(left, *x)
-			}
-		}
-	}
+	prefetch.Each(addresses)
+	t.fetchRecords(keys)
+	t.fetchStrays()
 }
 
-// expectRecord asks for a key's record, or else for the next row. It reports false if the record may be in that.
-func (t *Table) expectRecord(k *Key, w *way) (done bool) {
-	const typicalNameBytes, typicalValueBytes = 48, 33
-	r, tag := rowOn(t.memory, w), k.position.tag()
-	if k.likely = r.anyIn(slotsOfTags(tag, tag+1)); k.likely != 0 {
-		k.likelyAt = t.version
-		t.burst.AddRun(t.address(k.likely.offset()), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)
-		return true
+// recordLines of each record are asked for. The processor follows whoever reads on from there.
+const recordLines = 3
+
+func (t *Table) fetchRecords(keys []*Key) {
+	addresses := t.addresses[:0]
+	for _, k := range keys {
+		if k.firstRow == 0 {
+			continue
+		}
+		if k.likely = (*row)(unsafe.Pointer(&t.memory[k.firstRow])).anyOf(k.position.tag()); k.likely != 0 {
+			first, last := t.expectRecord(k)
+			addresses = append(addresses, first, first+(last-first)/2, last) // to name a line twice is cheaper than a branch
+		} else {
+			w, _ := t.wayTo(k.position)
+			t.expectNextRow(k, w)
+		}
 	}
-	k.likelyAt = 0
+	prefetch.Each(addresses)
+}
+
+// expectRecord follows the finding of a likely slot. It says where the record begins, and where it is likely to end.
+func (t *Table) expectRecord(k *Key) (first, last uintptr) {
+	const typicalNameBytes, typicalValueBytes = 48, 33
+	k.likelyAt, first = t.version, t.address(k.likely.offset())
+	nameBytes := len(k.Name)
+	if nameBytes == 0 {
+		nameBytes = typicalNameBytes
+	}
+	return first, first + uintptr(min(headerBytes+nameBytes+typicalValueBytes-1, (recordLines-1)*cacheLineBytes))
+}
+
+// expectNextRow is for a key that is not in its way's row. It may be in the next, or else be added there.
+func (t *Table) expectNextRow(k *Key, w way) {
+	r := rowOn(t.memory, &w)
 	searchesOn := w.stepBeyond(r)
 	if searchesOn || r.indexOf(0) < 0 && w.step() {
 		t.burst.Add(t.address(w.place()))
 	}
-	return !searchesOn
+	if searchesOn {
+		t.strays = append(t.strays, stray{k, w})
+	}
+}
+
+func (t *Table) fetchStrays() {
+	for t.burst.Fetch(); len(t.strays) > 0; t.burst.Fetch() {
+		strays := t.strays
+		t.strays = strays[:0]
+		for _, s := range strays {
+			if s.key.likely = rowOn(t.memory, &s.way).anyOf(s.key.position.tag()); s.key.likely != 0 {
+				first, last := t.expectRecord(s.key)
+				t.burst.AddRun(first, int(last-first)+1)
+			} else {
+				t.expectNextRow(s.key, s.way)
+			}
+		}
+	}
 }
 
 // expectMove asks for the row of a slab's last record, which the next move will change, and for the record before it.

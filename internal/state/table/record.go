@@ -1,6 +1,10 @@
 package table
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
 
 // record is the memory from a record's start onward: a header, the name, the value.
 //
@@ -64,6 +68,17 @@ func (r record) bounds() (name, value, end int) {
 	return headerBytes, value, value + lengths>>narrowNameBits
 }
 
+// boundsOf is bounds for a record in the table, of which eight bytes can always be read.
+func boundsOf(head uint64) (name, value, end int) {
+	lengths := int(uint16(head >> (8 * checkBytes)))
+	if head&wideBit != 0 {
+		value = wideHeaderBytes + lengths
+		return wideHeaderBytes, value, value + int(head>>(8*headerBytes))
+	}
+	value = headerBytes + lengths&(1<<narrowNameBits-1)
+	return headerBytes, value, value + lengths>>narrowNameBits
+}
+
 func (r record) nameBytes() int  { return len(r.name()) }
 func (r record) valueBytes() int { return len(r.value()) }
 func (r record) bytes() int      { return recordBytes(r.nameBytes(), r.valueBytes()) }
@@ -79,16 +94,16 @@ func (r record) value() []byte {
 	return r[start:end:end]
 }
 
-// firstWord is what the header must begin with, given where the value lies.
-func (r record) firstWord(value, end int) uint32 {
-	flags := uint32(r[0] & flagsMask)
-	return (CheckOfBytes(r[checkBytes:min(end, value+CheckedValueBytes)])+flags)<<flagBits | flags
+// firstWord is what the header must begin with, given its first byte and what the check covers.
+func firstWord(first byte, checked []byte) uint32 {
+	flags := uint32(first & flagsMask)
+	return (uint32(xxh3.Hash(checked))+flags)<<flagBits | flags
 }
 
 // seal must follow every change.
 func (r record) seal() {
 	_, value, end := r.bounds()
-	if le.PutUint32(r, r.firstWord(value, end)); end-value > CheckedValueBytes {
+	if le.PutUint32(r, firstWord(r[0], r[checkBytes:min(end, value+CheckedValueBytes)])); end-value > CheckedValueBytes {
 		le.PutUint32(r[end:], CheckOfBytes(r[value+CheckedValueBytes:end]))
 	}
 }
@@ -98,14 +113,22 @@ func (r record) void() { le.PutUint32(r, le.Uint32(r)^^uint32(flagsMask)) }
 
 // record returns a record that is as it was sealed, as far as CheckedValueBytes.
 func (t *Table) record(at offset) record {
+	t.open(at)
+	return t.memory[at:]
+}
+
+// open is record for a caller that wants its parts.
+func (t *Table) open(at offset) (space Space, name, value []byte) {
 	if at+wideHeaderBytes > offset(len(t.memory)) {
 		panic(Damage("the place of a record"))
 	}
-	r := record(t.memory[at:])
-	if _, value, end := r.bounds(); end > len(r) || r.firstWord(value, end) != le.Uint32(r) {
+	r := t.memory[at:len(t.memory):len(t.memory)]
+	head := le.Uint64(r)
+	start, middle, end := boundsOf(head)
+	if end > len(r) || firstWord(byte(head), r[checkBytes:min(end, middle+CheckedValueBytes)]) != uint32(head) {
 		panic(Damage("a record"))
 	}
-	return r
+	return Space(head & spaceMask), r[start:middle], r[middle:end:end]
 }
 
 // whole also checks the rest of a long value.

@@ -67,14 +67,15 @@ func (r *row) indexOf(wanted slot) int {
 	return at
 }
 
-// anyIn returns zero if the row has none.
-func (r *row) anyIn(wanted slotRange) (found slot) {
-	for _, s := range &r.slots {
-		if wanted.has(s) {
-			found = s
-		}
+// anyOf returns a slot with that tag, or zero if the row has none. It is written out, since a loop takes twice the steps.
+func (r *row) anyOf(tag uint32) slot {
+	s, wanted := &r.slots, newSlot(tag, 0)
+	// Only a slot with the tag is left with its place alone. One less makes the largest number of an empty one, where the tag is zero.
+	nearest := min(s[0]^wanted-1, s[1]^wanted-1, s[2]^wanted-1, s[3]^wanted-1, s[4]^wanted-1, s[5]^wanted-1, s[6]^wanted-1)
+	if nearest >= 1<<offsetBits-1 {
+		return 0
 	}
-	return found
+	return wanted | (nearest + 1)
 }
 
 func (r *row) passedOn(route uint8) uint32 { return r.passed >> (route % routes * 4) & manyPassed }
@@ -98,8 +99,10 @@ type way struct {
 // strides have no factor in common with segmentRows, so each route leads through all rows.
 var strides = [routes]uint8{1, 5, 11, 17, 23, 38, 47, 62}
 
+func firstRowOf(tag uint32) uint8 { return uint8(tag % segmentRows) }
+
 func wayIn(segment offset, seed uint64, tag uint32) way {
-	return way{first: segment + rowsBegin, firstSeed: seed, row: uint8(tag % segmentRows), route: uint8(tag / segmentRows % routes)}
+	return way{first: segment + rowsBegin, firstSeed: seed, row: firstRowOf(tag), route: uint8(tag / segmentRows % routes)}
 }
 
 func (w *way) place() offset { return w.first + offset(w.row)*rowBytes }

@@ -72,8 +72,11 @@ type Table struct {
 	crowding            crowding
 	filling             filling
 	watcher             Watcher
-	expected            []expectation
+	expected            []*Key
 	burst               prefetch.Burst
+	// addresses and strays are the working space of FetchExpected.
+	addresses []uintptr
+	strays    []stray
 	// page is the memory of what slotsFrom last returned.
 	page []slot
 	// fresh is where Put makes a record.
@@ -149,11 +152,13 @@ type Key struct {
 
 	version uint64 // of the table, when the two below were true
 	slot    slot   // zero if the key is absent
-	value   []byte
+	value   []byte // nil if it is
 
 	// likely is the slot that Expect found, when the version was likelyAt.
 	likely   slot
 	likelyAt uint64
+	// firstRow is where it looked first, or zero.
+	firstRow offset
 }
 
 // Hash readies k for name, which must not point into the table if k is to be changed.
@@ -184,8 +189,8 @@ func (k *Key) Equal(other *Key) bool {
 // Get returns the key's value, or nil. A caller that changes it must call Reseal, before any other use of the table.
 // To read more of it than CheckedValueBytes, call CheckWhole.
 func (t *Table) Get(k *Key) []byte {
-	if !t.locate(k) {
-		return nil
+	if k.version != t.version {
+		t.search(k)
 	}
 	return k.value
 }
@@ -193,7 +198,7 @@ func (t *Table) Get(k *Key) []byte {
 // GetAt is Get for a key from ExpectAt. It finds some record of that position.
 // The key then stands for that record, for a Delete that follows at once.
 func (t *Table) GetAt(k *Key) (Space, []byte) {
-	if k.slot = k.likely; !t.isUnmoved(k, k.likelyAt) {
+	if k.slot = k.likely; k.likelyAt < t.lastMoveNear(k) {
 		k.slot = 0
 		t.slotsAt(k.position, func(s slot) bool { k.slot = s; return false })
 	}
@@ -201,8 +206,8 @@ func (t *Table) GetAt(k *Key) (Space, []byte) {
 		return 0, nil
 	}
 	r := t.record(k.slot.offset())
-	k.version = t.version
-	return r.space(), r.value()
+	k.version, k.value = t.version, r.value()
+	return r.space(), k.value
 }
 
 // CheckWhole checks all of the key's value, if it has one.
@@ -224,7 +229,16 @@ func (t *Table) Put(k *Key, value []byte) {
 }
 
 // Reseal follows a change to the bytes that Get has just returned.
-func (t *Table) Reseal(k *Key) { record(t.memory[k.slot.offset():]).seal() }
+func (t *Table) Reseal(k *Key) {
+	at := k.slot.offset()
+	if len(k.value) > CheckedValueBytes {
+		record(t.memory[at:]).seal()
+		return
+	}
+	head := (*[wideHeaderBytes]byte)(t.memory[at : at+wideHeaderBytes])
+	_, _, end := boundsOf(le.Uint64(head[:]))
+	le.PutUint32(head[:], firstWord(head[0], t.memory[at+checkBytes:at+offset(end)]))
+}
 
 // putAnew makes a record for a key that has been located. It takes over the slot of any that the key has.
 func (t *Table) putAnew(k *Key, value []byte) {
@@ -307,10 +321,8 @@ func (t *Table) noteMove(p Position) {
 	t.movedAt[uint8(p)] = t.version
 }
 
-// isUnmoved reports that a key's record has not come, moved or gone since some version.
-func (t *Table) isUnmoved(k *Key, since uint64) bool {
-	return since >= max(t.allMovedAt, t.movedAt[uint8(k.position)])
-}
+// lastMoveNear is a version since which a key's record has not come, moved or gone.
+func (t *Table) lastMoveNear(k *Key) uint64 { return max(t.allMovedAt, t.movedAt[uint8(k.position)]) }
 
 // account is for a record that comes, with a sign of 1, or goes, with -1.
 func (t *Table) account(k *Key, r record, sign int64) {
@@ -329,29 +341,30 @@ func (t *Table) count(chunk int, r record, sign int64) {
 
 // locate brings k's memory of its place up to date, and reports whether it is present.
 func (t *Table) locate(k *Key) bool {
-	if !t.isUnmoved(k, k.version) {
+	if k.version != t.version {
 		t.search(k)
 	}
 	return k.slot != 0
 }
 
 func (t *Table) search(k *Key) {
-	k.version, k.slot = t.version, 0
-	if t.isUnmoved(k, k.likelyAt) && t.foundIn(k.likely, k) {
+	known, moved := k.version, t.lastMoveNear(k)
+	if k.version = t.version; known >= moved || k.likelyAt >= moved && t.foundIn(k.likely, k) {
 		return
 	}
+	k.slot, k.value = 0, nil
 	t.slotsAt(k.position, func(s slot) bool { return !t.foundIn(s, k) })
 }
 
 // foundIn reports whether a slot in use is the key's, and if so tells the key.
 func (t *Table) foundIn(s slot, k *Key) bool {
-	r := t.record(s.offset())
-	if r.space() != k.space || !bytes.Equal(r.name(), k.Name) {
-		if t.position(r.space(), r.name()) != k.position {
+	space, name, value := t.open(s.offset())
+	if space != k.space || !bytes.Equal(name, k.Name) {
+		if t.position(space, name) != k.position {
 			panic(Damage("a slot that leads to another key"))
 		}
 		return false
 	}
-	k.slot, k.value = s, r.value()
+	k.slot, k.value = s, value
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
@@ -62,7 +63,8 @@ func NewLog(large bool) (l Log) {
 // Begin starts a change whose entry takes at most the given size. The caller
 // appends that to the result, and stores it in open.
 func (l *Log) Begin(chunk, entryBytes int) []byte {
-	return l.tape.begin(chunk, entryBytes, &l.blockPool)
+	l.makeRoom(price.ChunkBytes+entryBytes, &l.blockPool)
+	return record.Le.AppendUint16(l.Open, uint16(chunk))
 }
 
 // Bytes is the size of what take would return.

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
 // tape is some full blocks of changes, and one that is open.
@@ -22,11 +20,6 @@ type tape struct {
 // Seal extends the checks over the latest changes.
 func (t *tape) Seal() {
 	t.openCheck, t.sealedBytes = crc32.Update(t.openCheck, Castagnoli, t.Open[t.sealedBytes:]), len(t.Open)
-}
-
-func (t *tape) begin(chunk, entryBytes int, pool *blockPool) []byte {
-	t.makeRoom(price.ChunkBytes+entryBytes, pool)
-	return record.Le.AppendUint16(t.Open, uint16(chunk))
 }
 
 // makeRoom readies open for a change of at most that size.

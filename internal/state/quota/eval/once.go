@@ -19,7 +19,7 @@ func (e *Evaluator) once(p command.Parts) {
 		if len(e.txn.Out)-start > record.MaxOnceReplyBytes { // only in a commit, and no runner makes such a one
 			e.txn.Out = command.AppendError(e.txn.Out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
 		}
-		first = record.Remembered{Deadline: now.PlusMs(ttlMs), Fingerprint: e.store.Fingerprint(cmd), Reply: e.txn.Out[start:]}
+		first = record.Remembered{Deadline: now.PlusMs(ttlMs), Fingerprint: e.store.FingerprintOfBody(&p[0].Op), Reply: e.txn.Out[start:]}
 		e.store.PutRemembered(key, first)
 		e.store.ChangedOnce(key, first)
 	case e.store.IsFingerprintOf(first.Fingerprint, cmd):

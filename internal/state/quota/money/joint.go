@@ -52,10 +52,10 @@ func (ck *Checker) Joint(p command.Parts) {
 	case p[2].Releases():
 		ck.release(j.record, &p[2].Op)
 	case !isTaken || stored.IsOpenHold():
-		j.run(p[1:], j.load(p[2:], stored, isTaken), latest, p[0].TTLMs)
+		j.run(p, j.load(p[2:], stored, isTaken), latest)
 	case body.Kind() == command.KindHold:
 		ck.txn.Out = command.AppendError(ck.txn.Out, command.CodeErr, TextNameTaken)
-	case stored.Fingerprint == ck.store.Fingerprint(body):
+	case stored.Fingerprint == ck.store.FingerprintOfBody(&p[0].Op):
 		ck.txn.Out = append(ck.txn.Out, stored.Reply...)
 	default:
 		ck.txn.Out = command.AppendError(ck.txn.Out, command.CodeErr, textOtherCost)
@@ -96,9 +96,9 @@ func (j *jointHold) copyRaises(checks command.Parts) {
 }
 
 // run follows load. An error changes nothing.
-func (j *jointHold) run(body command.Parts, sameKeys bool, arrival command.Time, lifeMs int64) {
-	e := j.e
-	j.open(body[1:])
+func (j *jointHold) run(p command.Parts, sameKeys bool, arrival command.Time) {
+	e, lifeMs := j.e, p[0].TTLMs
+	j.open(p[2:])
 	switch badPlan := j.openSpends(j.draws, j.ofFormat8); {
 	case !sameKeys:
 		e.txn.Out = command.AppendError(e.txn.Out, command.CodeErr, textOtherKeys)
@@ -106,11 +106,11 @@ func (j *jointHold) run(body command.Parts, sameKeys bool, arrival command.Time,
 		e.txn.Out = txn.AppendWrongType(e.txn.Out)
 	case badPlan != nil:
 		e.txn.Out = command.AppendError(e.txn.Out, command.CodeErr, badPlan.Error())
-	case body[0].Kind == command.KindHold:
+	case p[1].Kind == command.KindHold:
 		// Its life counts from its arrival, so a copy that was delayed extends nothing.
 		j.raise(max(j.end, min(arrival, j.now).PlusMs(lifeMs), j.now+1))
 	default:
-		j.close(e.store.Fingerprint(body[0].Bytes), lifeMs)
+		j.close(e.store.FingerprintOfBody(&p[0].Op), lifeMs)
 	}
 	j.save()
 }

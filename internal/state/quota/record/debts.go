@@ -13,6 +13,9 @@ type DebtMarks struct {
 // IsInDebt tells a SPEND's debt from a counter that is merely below zero, as those of Redis's limiters are.
 func (v *Value) IsInDebt() bool { return v.Owes && v.Balance.Less(int128.Int{}) }
 
+// HasFunds reports whether a counter would have anything if all its holds came back.
+func (v *Value) HasFunds() bool { return v.Balance.Add(v.Holds.Held()).Positive() }
+
 // The marks share a word with the expiry. One that is 70 million years away leaves them no room.
 const (
 	marksBit = 1 << (63 - iota)

@@ -146,19 +146,21 @@ func (b BudgetDraw) IsOf(key []byte) bool {
 }
 
 // Draws returns what an open hold's record has: its budgets, and behind them its limits. Any other record has none.
-func (first Remembered) Draws() (budgets int, b []byte) {
-	b = first.Contents(command.TypeDraws)
+func (first Remembered) Draws() (budgets int, b []byte) { return drawsOf(first.Reply) }
+
+func drawsOf(reply command.Reply) (budgets int, b []byte) {
+	b = contentsOf(reply, command.TypeDraws)
 	switch {
 	case len(b) == 0:
 		return 0, nil
-	case first.IsOfFormat8():
+	case areOfFormat8(b):
 		return int(b[0]), b[1:]
 	}
 	return int(b[0] &^ DrawsOfFormat9), b[drawsHeadBytes:]
 }
 
 func (first Remembered) CountBudgets() int64 {
-	budgets, _ := first.Draws()
+	budgets, _ := drawsOf(first.Reply)
 	return int64(budgets)
 }
 
@@ -170,7 +172,7 @@ func (first Remembered) HeldBudgets(yield func(BudgetDraw) bool) {
 // OpenBudgets yields the draws that held something, or had an advance, when the record was written. They point into it.
 func (first Remembered) OpenBudgets(yield func(BudgetDraw) bool) {
 	var b BudgetDraw
-	for left, rest := first.Draws(); left > 0; left-- {
+	for left, rest := drawsOf(first.Reply); left > 0; left-- {
 		if b, rest = CutBudgetDraw(rest); b == nil || (b.Held() > 0 || b.Advanced() > 0) && !yield(b) {
 			return
 		}
@@ -178,18 +180,21 @@ func (first Remembered) OpenBudgets(yield func(BudgetDraw) bool) {
 }
 
 // End is when an open hold lapses.
-func (first Remembered) End() command.Time {
-	if first.IsOfFormat8() {
-		return first.Deadline - LapsedLife
+func (first Remembered) End() command.Time { return endOf(first.Deadline, first.Reply) }
+
+func endOf(deadline command.Time, reply command.Reply) command.Time {
+	draws := contentsOf(reply, command.TypeDraws)
+	if areOfFormat8(draws) {
+		return deadline - LapsedLife
 	}
-	return first.Deadline - Retention(Le.Uint32(first.Contents(command.TypeDraws))>>8).Span()
+	return deadline - Retention(Le.Uint32(draws)>>8).Span()
 }
 
 // Pins reports whether some counter may still count on the record, at that agreed clock. A
 // command that does not write those counters may then neither remove nor replace it.
 func (first Remembered) Pins(clock command.Time) bool {
 	for range first.OpenBudgets {
-		return first.End() > clock
+		return endOf(first.Deadline, first.Reply) > clock
 	}
 	return false
 }
@@ -198,8 +203,11 @@ func (first Remembered) Pins(clock command.Time) bool {
 
 // IsOfFormat8 is for the record of an open hold.
 func (first Remembered) IsOfFormat8() bool {
-	b := first.Contents(command.TypeDraws)
-	return len(b) < drawsHeadBytes || b[0]&DrawsOfFormat9 == 0
+	return areOfFormat8(contentsOf(first.Reply, command.TypeDraws))
+}
+
+func areOfFormat8(draws []byte) bool {
+	return len(draws) < drawsHeadBytes || draws[0]&DrawsOfFormat9 == 0
 }
 
 // A joint hold (TH.HOLD, TH.CLOSE) has one record, under its name among the ids. While it is open, that

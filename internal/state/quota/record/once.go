@@ -74,8 +74,10 @@ const MarkedHeadBytes = 1 + 2
 const _ = uint(MaxOnceReplyBytes - MarkedHeadBytes - command.MaxPlanBytes)
 
 // Contents returns nil unless the record has that in place of a reply.
-func (first Remembered) Contents(of command.Type) []byte {
-	b := first.Reply
+func (first Remembered) Contents(of command.Type) []byte { return contentsOf(first.Reply, of) }
+
+// contentsOf lets one method do without another. A Remembered is too large for registers, and would be copied for that.
+func contentsOf(b command.Reply, of command.Type) []byte {
 	if len(b) < 2 || command.Type(b[0]) != of {
 		return nil
 	}

@@ -113,13 +113,11 @@ func Uint56(b []byte) uint64 {
 	return Le.Uint64(word[:])
 }
 
-// packs reports whether the value is a counter whose balance and expiry fit in
-// ten bytes together, and that has nothing else. That saves six bytes.
+// packs reports whether a counter's balance and expiry fit in ten bytes together, and it has nothing else. That saves six bytes.
 func (v *Value) packs() bool {
 	const spareBits = 64 - packedBalanceBits
 	balance := int64(v.Balance.Lo)
-	return v.ExpiresMs != 0 && uint64(v.ExpiresMs) < 1<<packedExpiryBits && v.DebtMarks == (DebtMarks{}) &&
-		v.Kind == KindCounter && v.Balance.Fits() && balance<<spareBits>>spareBits == balance
+	return uint64(v.ExpiresMs) < 1<<packedExpiryBits && v.DebtMarks == (DebtMarks{}) && v.Balance.Fits() && balance<<spareBits>>spareBits == balance
 }
 
 // IsPlainCounter reports whether an encoded value is a counter that time cannot change.
@@ -136,91 +134,89 @@ func TimeOfValue(b []byte) command.Time {
 	return command.Time(Le.Uint64(b[1:]))
 }
 
-// TableLayout is layout, or the packed form where that will do.
+// TableLayout says how the table has the value.
 func (v *Value) TableLayout() (tag byte, size int) {
-	if tag, size = tagPacked, packedValueBytes; !v.packs() {
-		tag, size = v.layout()
-	}
-	if v.Holds.Generation != 0 {
-		tag |= TagHolds
-	}
-	return tag, size
-}
-
-func (v *Value) layout() (tag byte, size int) {
 	tag, size = byte(v.Kind), PlainValueBytes
-	if v.Since != 0 {
-		tag, size = tag|TagSince, size+SinceBytes
-	}
-	if v.Turnover != 0 {
-		return tag | tagTurnover, size + 8 + 8 + TurnoverBytes
-	}
-	if v.Kind == KindBucket {
-		return tag, size + 8 + 8
-	}
-	if v.Kind == KindWindow || v.Kind == KindSliding {
-		return tag, size + 8 + len(v.Data)
-	}
-	if v.Kind.IsOpaque() {
+	switch v.Kind {
+	case KindCounter:
+		if v.Holds.Generation != 0 {
+			tag |= TagHolds
+		}
+		if v.ExpiresMs != 0 && v.packs() {
+			return tag | tagPacked, packedValueBytes
+		}
+		if !v.Balance.Fits() {
+			tag, size = tag|TagWide, size+8
+		}
+		if v.ExpiryWord() != 0 {
+			tag, size = tag|TagExpires, size+8
+		}
+		return tag, size
+	case KindBucket:
+		if size += 8 + 8; v.Turnover != 0 {
+			tag, size = tag|tagTurnover, size+TurnoverBytes
+		}
+	case KindWindow, KindSliding:
+		size += 8 + len(v.Data)
+	default:
 		return tag, size + len(v.Data)
 	}
-	if !v.Balance.Fits() {
-		tag, size = tag|TagWide, size+8
-	}
-	if v.ExpiryWord() != 0 {
-		tag, size = tag|TagExpires, size+8
+	if v.Since != 0 {
+		tag, size = tag|TagSince, size+SinceBytes
 	}
 	return tag, size
 }
 
 // Encode fills b, whose tag and size come from TableLayout. A counter with holds must have been put in the box.
 func (v *Value) Encode(b []byte, tag byte, box deadlines.Place) {
-	if b[0] = tag; v.Marked {
-		b[0] |= TagMarked
-	}
-	Le.PutUint64(b[1:], uint64(v.Last))
-	if v.Kind == KindNothing {
-		Le.PutUint64(b[9:], uint64(v.MarkEnds))
-		return
-	}
-	if v.EndsByItself() {
-		Le.PutUint64(b[9:], uint64(v.Amount))
-		if Le.PutUint64(b[17:], uint64(v.Ends)); v.Kind == KindBucket {
-			Le.PutUint64(b[25:], uint64(v.Worth))
+	head, rest := (*[PlainValueBytes]byte)(b), b[PlainValueBytes:]
+	word := v.Balance.Lo
+	switch {
+	case v.Kind == KindCounter:
+		if tag&TagHolds != 0 {
+			word = uint64(box)
+		}
+		if len(rest) > 0 {
+			word = v.encodeRestOfCounter(rest, tag, word)
+		}
+	case v.EndsByItself():
+		word = uint64(v.Amount)
+		if Le.PutUint64(rest, uint64(v.Ends)); v.Kind == KindBucket {
+			Le.PutUint64(rest[8:], uint64(v.Worth))
 		} else if v.Kind == KindSliding {
-			copy(b[25:], v.Data)
+			copy(rest[8:], v.Data)
 		}
 		if v.Turnover != 0 {
-			AppendUint56(b[:33], uint64(v.Turnover))
+			AppendUint56(rest[:16], uint64(v.Turnover))
 		}
 		if v.Since != 0 {
-			Le.PutUint64(b[len(b)-SinceBytes:], uint64(v.Since))
+			Le.PutUint64(rest[len(rest)-SinceBytes:], uint64(v.Since))
 		}
-		return
+	case v.Kind == KindNothing:
+		word = uint64(v.MarkEnds)
+	default:
+		word = uint64(v.ExpiresMs)
+		copy(rest, v.Data)
 	}
-	word := v.Balance.Lo
-	if tag&TagHolds != 0 {
-		word = uint64(box)
-	}
+	head[0] = tag | byte(OneIf(v.Marked))*TagMarked
+	Le.PutUint64(head[1:], uint64(v.Last))
+	Le.PutUint64(head[9:], word)
+}
+
+// encodeRestOfCounter returns the word, which a packed counter shares with its expiry.
+func (v *Value) encodeRestOfCounter(rest []byte, tag byte, word uint64) uint64 {
 	if tag&TagKindMask == tagPacked {
-		Le.PutUint64(b[9:], word<<(64-packedBalanceBits)|uint64(v.ExpiresMs)>>16)
-		Le.PutUint16(b[17:], uint16(v.ExpiresMs))
-		return
+		Le.PutUint16(rest, uint16(v.ExpiresMs))
+		return word<<(64-packedBalanceBits) | uint64(v.ExpiresMs)>>16
 	}
-	if v.Kind.IsOpaque() {
-		Le.PutUint64(b[9:], uint64(v.ExpiresMs))
-		copy(b[PlainValueBytes:], v.Data)
-		return
-	}
-	Le.PutUint64(b[9:], word)
-	b = b[PlainValueBytes:]
 	if tag&TagWide != 0 {
-		Le.PutUint64(b, uint64(v.Balance.Hi))
-		b = b[8:]
+		Le.PutUint64(rest, uint64(v.Balance.Hi))
+		rest = rest[8:]
 	}
 	if tag&TagExpires != 0 {
-		Le.PutUint64(b, v.ExpiryWord())
+		Le.PutUint64(rest, v.ExpiryWord())
 	}
+	return word
 }
 
 // BoxOf is zero unless an encoded value, which may be nil, is a counter with holds.
@@ -237,52 +233,48 @@ func BoxOf(b []byte) deadlines.Place {
 	return 0
 }
 
-// Decode reads what encode wrote. Nil is a missing key.
+// Decode reads what Encode wrote. Nil is a missing key.
 func (v *Value) Decode(b []byte, boxes *deadlines.Pool) {
 	*v = Value{}
 	if b == nil {
 		return
 	}
-	tag, word := b[0]&^TagMarked, int64(Le.Uint64(b[9:]))
-	v.Kind, v.Last, v.Marked = Kind(tag&TagKindMask), TimeOfValue(b), b[0]&TagMarked != 0
-	b = b[PlainValueBytes:]
-	if v.Kind == KindNothing {
-		v.MarkEnds = command.Time(word)
-		return
-	}
-	if v.EndsByItself() {
-		if rest := len(b) - SinceBytes; tag&TagSince != 0 {
-			v.Since, tag, b = command.Time(Le.Uint64(b[rest:])), tag&^TagSince, b[:rest]
+	head, rest := (*[PlainValueBytes]byte)(b), b[PlainValueBytes:]
+	tag, word := head[0]&^TagMarked, int64(Le.Uint64(head[9:]))
+	v.Kind, v.Last, v.Marked = Kind(tag&TagKindMask), command.Time(Le.Uint64(head[1:])), head[0]&TagMarked != 0
+	switch v.Kind {
+	case tagPacked:
+		v.ExpiresMs = (word<<16 | int64(Le.Uint16(rest))) & (1<<packedExpiryBits - 1)
+		v.Kind, word = KindCounter, word>>(64-packedBalanceBits)
+		fallthrough
+	case KindCounter:
+		if tag&TagHolds != 0 {
+			box := boxes.Box(deadlines.Place(word))
+			v.Holds.Generation, v.Holds.Borrowed = SplitHoldsWord(box.Generation)
+			v.Holds.Tree, v.Holds.Soonest, word = box.Tree, box.Soonest, int64(box.Balance)
 		}
-		if v.Amount, v.Ends = word, command.Time(Le.Uint64(b)); v.Kind == KindBucket {
-			v.Worth = Worth(Le.Uint64(b[8:]))
+		if v.Balance = int128.Of(word); tag&TagWide != 0 {
+			v.Balance.Hi, rest = int64(Le.Uint64(rest)), rest[8:]
+		}
+		if tag&TagExpires != 0 {
+			v.ExpiresMs, v.DebtMarks = SplitExpiryWord(Le.Uint64(rest))
+		}
+	case KindBucket, KindWindow:
+		if end := len(rest) - SinceBytes; tag&TagSince != 0 {
+			v.Since, tag, rest = command.Time(Le.Uint64(rest[end:])), tag&^TagSince, rest[:end]
+		}
+		if v.Amount, v.Ends = word, command.Time(Le.Uint64(rest)); v.Kind == KindBucket {
+			v.Worth = Worth(Le.Uint64(rest[8:]))
 		}
 		if tag == byte(KindSliding) {
-			v.Kind, v.Data = KindSliding, b[8:]
+			v.Kind, v.Data = KindSliding, rest[8:]
 		} else if tag&tagTurnover != 0 {
-			v.Turnover = Turnover(Uint56(b[16:]))
+			v.Turnover = Turnover(Le.Uint64(rest[15:]) >> 8)
 		}
-		return
-	}
-	if v.Kind.IsOpaque() {
-		v.ExpiresMs, v.Data = word, b
-		return
-	}
-	if v.Kind == tagPacked {
-		v.ExpiresMs = (word<<16 | int64(Le.Uint16(b))) & (1<<packedExpiryBits - 1)
-		v.Kind, word = KindCounter, word>>(64-packedBalanceBits)
-	}
-	if tag&TagHolds != 0 {
-		box := boxes.Box(deadlines.Place(word))
-		v.Holds.Generation, v.Holds.Borrowed = SplitHoldsWord(box.Generation)
-		v.Holds.Tree, v.Holds.Soonest, word = box.Tree, box.Soonest, int64(box.Balance)
-	}
-	v.Balance = int128.Of(word)
-	if tag&TagWide != 0 {
-		v.Balance.Hi, b = int64(Le.Uint64(b)), b[8:]
-	}
-	if tag&TagExpires != 0 {
-		v.ExpiresMs, v.DebtMarks = SplitExpiryWord(Le.Uint64(b))
+	case KindNothing:
+		v.MarkEnds = command.Time(word)
+	default:
+		v.ExpiresMs, v.Data = word, rest
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/meter"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -37,7 +38,7 @@ func (s *Store) Save(c *record.Cell) {
 	if c.Kind.IsOpaque() {
 		return // only PutOpaque writes one
 	}
-	if c.HadFunds && c.Kind == record.KindCounter && !s.HasFunds(c) {
+	if c.HadFunds && c.Kind == record.KindCounter && !c.HasFunds() {
 		s.NoteExhaustion(c.Key.Name, c.Now, s.BalanceWithHolds(&c.Value))
 	}
 	if c.Exists() || s.Table.Get(c.Key) != nil || c.Last > s.Clock {
@@ -59,7 +60,19 @@ func (s *Store) Put(c *record.Cell) {
 	if ends := c.FirstEnd(); ends < c.KnownEnd {
 		s.NoteEnd(c.Key.Position(), ends)
 	}
-	s.putLaidOut(c.Key, &c.Value, tag, size)
+	// The record changes where it is, unless it needs another size.
+	b, box := s.Table.Get(c.Key), deadlines.Place(0)
+	if c.Holds.Generation != 0 || record.BoxOf(b) != 0 {
+		box = s.Deadlines.boxFor(&c.Value, b)
+	}
+	if len(b) == size {
+		c.Encode(b, tag, box)
+		s.Table.Reseal(c.Key)
+		return
+	}
+	b = s.spaceToEncode(size)
+	c.Encode(b, tag, box)
+	s.Table.Put(c.Key, b)
 }
 
 // countExtras is for a cell that is about to be stored with those.
@@ -86,25 +99,6 @@ func (s *Store) countExtras(c *record.Cell, extras record.Extras) {
 	if more := extras.Since(c.Stored, record.ExtraSince); more != 0 {
 		s.Census.countDatedBucket(c.Key, more)
 	}
-}
-
-func (s *Store) putValue(key *table.Key, v *record.Value) {
-	tag, size := v.TableLayout()
-	s.putLaidOut(key, v, tag, size)
-}
-
-// putLaidOut changes the record where it is, unless it needs another size.
-func (s *Store) putLaidOut(key *table.Key, v *record.Value, tag byte, size int) {
-	b := s.Table.Get(key)
-	box := s.Deadlines.boxFor(v, b)
-	if len(b) == size {
-		v.Encode(b, tag, box)
-		s.Table.Reseal(key)
-		return
-	}
-	b = s.spaceToEncode(size)
-	v.Encode(b, tag, box)
-	s.Table.Put(key, b)
 }
 
 // spaceToEncode is valid until the next call.

@@ -6,13 +6,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
-
-func (s *Store) HasFunds(c *record.Cell) bool {
-	return c.Balance.Positive() || c.Holds.Any() && s.BalanceWithHolds(&c.Value).Positive()
-}
 
 // NoteExhaustion is for a write that has found a budget with something, and left it with nothing.
 func (s *Store) NoteExhaustion(key []byte, now command.Time, left int128.Int) {

@@ -15,9 +15,6 @@ func (s *Store) Get(key *table.Key) []byte { return s.Table.Get(key) }
 // CheckWhole must precede the use of a long value, of which Get checks only the start.
 func (s *Store) CheckWhole(key *table.Key) { s.Table.CheckWhole(key) }
 
-// FetchExpected brings the records of the commands in hand into the cache, all at once.
-func (s *Store) FetchExpected() { s.Table.FetchExpected() }
-
 // Records counts those of every space.
 func (s *Store) Records() int64 { return s.Table.Records() }
 

@@ -12,7 +12,9 @@ func (s *Store) ChangedKey(key *table.Key, v *record.Value) {
 		return
 	}
 	s.Changes.Open = s.appendKeyEntry(s.Changes.Begin(key.Chunk(), len(key.Name)+entry.KeyEntryBytes+entry.HoldSetEntryBytes+len(v.Data)), key.Name, v)
-	s.sumWrite(key, v)
+	if s.Writes.Ordered && v.Kind != record.KindNothing {
+		s.sumWrite(key, v)
+	}
 }
 
 func (s *Store) changedHold(key *table.Key, h record.Hold) {

@@ -26,26 +26,15 @@ type writeSums struct {
 // sumWrite leaves out a key's times, and whether it has holds. Those also
 // depend on what has been swept, which each replica does when it likes.
 func (s *Store) sumWrite(key *table.Key, v *record.Value) {
-	if v.Kind == record.KindNothing {
-		return
-	}
 	sum := s.BalanceWithHolds(v).Lo + uint64(v.Amount)
 	if len(v.Data) > 0 {
 		sum += uint64(crc32.Checksum(v.Data, changes.Castagnoli))
-	}
-	s.addToWriteSum(key, sum)
-}
-
-// addToWriteSum multiplies by an odd number, so that a difference in the value always makes one in the sum.
-func (s *Store) addToWriteSum(key *table.Key, value uint64) {
-	if !s.Writes.Ordered {
-		return
 	}
 	hash := uint64(key.Position())
 	if s.Format < format.Eight {
 		hash = formerWriteHash(key)
 	}
-	s.Writes.Sum += (hash<<1 | 1) * value
+	s.Writes.Sum += (hash<<1 | 1) * sum // which is odd, so that a difference in the value always makes one in the sum
 }
 
 // formerWriteHash is what stands for a key in the WriteSum of format 7.

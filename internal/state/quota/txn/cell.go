@@ -39,7 +39,7 @@ func (t *Txn) OpenForWrite(c *record.Cell, key *table.Key) {
 		t.passEnds(c)
 		return
 	}
-	c.HadFunds, c.Last = t.store.HasFunds(c), c.Now
+	c.HadFunds, c.Last = c.HasFunds(), c.Now
 }
 
 // passEnds is the rest of that for a key that is watched or missing, or of which something may have ended.
@@ -50,7 +50,7 @@ func (t *Txn) passEnds(c *record.Cell) {
 	if c.Holds.Any() && c.Holds.Soonest <= c.Now && t.store.HasFeed() {
 		t.store.NoteLapsesOf(c.Key.Name, c.Value, c.Now)
 	}
-	c.HadFunds = c.Deadline() > c.Now && t.store.HasFunds(c)
+	c.HadFunds = c.Deadline() > c.Now && c.HasFunds()
 	if !c.Marked || !t.store.KeepsMark(c) {
 		c.Change()
 	} else if c.Kind == record.KindBucket {

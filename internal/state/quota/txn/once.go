@@ -46,6 +46,11 @@ func (t *Txn) idEndedBetween(once command.Command, earliest, latest command.Time
 
 // HasHeldUpPart lets a transaction be refused as a whole.
 func (t *Txn) HasHeldUpPart(p command.Parts) bool {
+	const mayBe uint64 = 1<<command.KindMulti | 1<<command.KindOnce | 1<<command.KindAll | 1<<command.KindReserve
+	return mayBe>>p[0].Kind&1 != 0 && t.hasHeldUpPart(p)
+}
+
+func (t *Txn) hasHeldUpPart(p command.Parts) bool {
 	if p[0].Kind != command.KindMulti {
 		return t.IsHeldUp(p[0].Bytes)
 	}

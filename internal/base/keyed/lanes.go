@@ -1,0 +1,39 @@
+package keyed
+
+import "unsafe"
+
+// LaneCount is how many inputs Lanes takes.
+const LaneCount = 8
+
+// Lanes gives several inputs the hashes that Key.Sum would. A processor with wide registers works on all at
+// once, in the time of two or three. That goes by the longest, so they should be about equally long.
+type Lanes struct {
+	// lanes_amd64.s knows this layout.
+	low, high, sizes, sums [LaneCount]uint64
+	starts                 [LaneCount]*byte
+}
+
+// Set takes an input, which must stay as it is until Hash.
+func (l *Lanes) Set(lane int, k Key, input []byte) {
+	lane &= LaneCount - 1
+	l.low[lane], l.high[lane], l.sizes[lane], l.starts[lane] = k.low, k.high, uint64(len(input)), unsafe.SliceData(input)
+}
+
+// Hash hashes the inputs of the first so many lanes.
+func (l *Lanes) Hash(used int) {
+	const worthTheLanes = 3
+	if !hasLanes || used < worthTheLanes {
+		for lane := range used {
+			l.sums[lane] = Key{l.low[lane], l.high[lane]}.Sum(unsafe.Slice(l.starts[lane], l.sizes[lane]))
+		}
+		return
+	}
+	for lane := used; lane < LaneCount; lane++ {
+		l.sizes[lane], l.starts[lane] = 0, l.starts[0] // nothing is read there, but an address that is not mapped would be slow
+	}
+	s := &l.sizes
+	hashLanes(l, max(s[0], s[1], s[2], s[3], s[4], s[5], s[6], s[7])/8+1)
+}
+
+// Sum is the hash of an input, after Hash.
+func (l *Lanes) Sum(lane int) uint64 { return l.sums[lane&(LaneCount-1)] & keptBits }
