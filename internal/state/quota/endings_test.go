@@ -13,22 +13,24 @@ import (
 // Most holds are settled, and the rest linger.
 func TestTheMemoryOfSparseEndingsIsCounted(t *testing.T) {
 	m := NewMachine(feedConfig)
-	apply(m, parse("set k 1000000"), epoch)
-	const holds = 64_000
+	const holds, keys = 64_000, 500
+	for i := range keys {
+		apply(m, parse(fmt.Sprint("set k", i, " 1000000")), epoch)
+	}
 	for i := range holds {
-		apply(m, parse(fmt.Sprint("reserve k ", i, " 1 ", 1_000_000-i)), epoch)
+		apply(m, parse(fmt.Sprint("reserve k", i%keys, " ", i, " 1 ", 1_000_000-i)), epoch)
 	}
 	for i := range holds {
 		if i%32 >= 9 {
-			apply(m, parse(fmt.Sprint("settle k ", i, " 1")), epoch)
+			apply(m, parse(fmt.Sprint("settle k", i%keys, " ", i, " 1")), epoch)
 		}
 	}
 	var taken int64
-	for _, block := range m.store.OpenHolds.Blocks {
+	for _, block := range m.store.OpenHolds.Shared.Blocks {
 		taken += int64(cap(block))*int64(unsafe.Sizeof(store.Ending{})) + int64(unsafe.Sizeof(block)+unsafe.Sizeof(store.Ending{}))
 	}
 	with := m.Footprint().MemoryBytes
-	m.store.OpenHolds = store.Endings{}
+	m.store.OpenHolds = store.OpenHolds{}
 	if counted := with - m.Footprint().MemoryBytes; counted+64<<10 < taken {
 		t.Errorf("the endings take %d bytes, and count for %d", taken, counted)
 	}

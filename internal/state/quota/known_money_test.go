@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/events"
 )
 
 func errUnlessReplyBegins(m *Machine, line string, stamp command.Time, want string) error {
@@ -30,24 +29,6 @@ func TestSpendsOnExistingBooksGoOnInAShareThatWasLowered(t *testing.T) {
 	knownbug.Expect(t, "A share that is lowered below its use refuses spends under a plan.", `gets OOM`, func() error {
 		if reply := l.do(parse("spend 1 a:k=p")); reply.Code() != 0 {
 			return fmt.Errorf("a spend gets %v", reply)
-		}
-		return nil
-	})
-}
-
-func TestABarrierLooksAtFewHoldsOfADeletedKey(t *testing.T) {
-	const holds = 10 * events.MostAtABarrier
-	m := NewMachine(feedConfig)
-	apply(m, parse("mset k 99999, last 1"), epoch)
-	for i := range holds {
-		apply(m, parse(fmt.Sprint("reserve k ", i, " 1 5")), epoch)
-	}
-	apply(m, parse("multi reserve last h 1 6; del k"), epoch)
-	listed := m.store.OpenHolds.Count
-	m.Barrier(at(10))
-	knownbug.Expect(t, "Deleting a key just before very many of its holds end stalls all commands.", `all 20481 holds`, func() error {
-		if lapses, _ := feedOf(t, m); len(lapses) == 1 && listed > holds {
-			return fmt.Errorf("one barrier went through all %d holds", listed)
 		}
 		return nil
 	})

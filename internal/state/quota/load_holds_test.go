@@ -33,11 +33,11 @@ func TestALoadEntersManyHoldsInTheOrderOfTheirEnds(t *testing.T) {
 	defer live.Close()
 	loaded := restore(t, live.store.Config, snapshot(live))
 	defer loaded.Close()
-	if !slices.Equal(slices.Collect(live.store.OpenHolds.From(store.Ending{})), slices.Collect(loaded.store.OpenHolds.From(store.Ending{}))) {
-		t.Error("the endings differ")
+	if got, want := loaded.store.OpenHolds.Count(), live.store.OpenHolds.Count(); got != want {
+		t.Errorf("%d endings are listed, and not %d", got, want)
 	}
-	if blocks := len(loaded.store.OpenHolds.Blocks); blocks != holds/(store.BlockEndings/2) {
-		t.Errorf("the endings were split into %d blocks", blocks)
+	if blocks := len(loaded.store.OpenHolds.Shared.Blocks); blocks != counters*store.FewHolds/(store.BlockEndings/2) {
+		t.Errorf("the shared endings were split into %d blocks", blocks)
 	}
 	if got, want := loaded.store.Deadlines.Usage(), live.store.Deadlines.Usage(); got.UsedBytes != want.UsedBytes {
 		t.Errorf("the trees take %+v, and %+v when their holds come in order", got, want)

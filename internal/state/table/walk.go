@@ -52,3 +52,10 @@ func (t *Table) VisitAt(at Position, space Space, visit func(name, value []byte)
 		return true
 	})
 }
+
+// IsShared reports whether several records have a position. It reads none of them.
+func (t *Table) IsShared(at Position) bool {
+	records := 0
+	t.slotsAt(at, func(slot) bool { records++; return true })
+	return records > 1
+}

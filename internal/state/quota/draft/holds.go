@@ -56,10 +56,10 @@ func (d *Draft) loadHold(from *store.Store, op *command.Op) {
 	switch h, open := from.FindHold(&source, &c); {
 	case d.M.Store.Get(&key) != nil: // an earlier command has had it copied
 	case open:
-		d.M.Store.PutHold(&key, h)
+		d.M.Store.PutHold(&key, h, 0)
 		d.singleOut(from, &c, h)
 	case h.IsClosed(from.Clock):
-		d.M.Store.PutHold(&key, h)
+		d.M.Store.PutHold(&key, h, 0)
 	}
 }
 

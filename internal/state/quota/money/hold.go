@@ -35,7 +35,7 @@ func (ck *Checker) judgeRepeat(op *command.Op, held int64) meter.Verdict {
 func (ck *Checker) openHold(op *command.Op, c *record.Cell) {
 	key, h := ck.store.HoldKeyOf(op), ck.addHold(c, c.Now.PlusMs(op.TTLMs), op.N)
 	ck.txn.NoteOpened(op.Key, op.Hold, false)
-	ck.store.WriteHold(key, h)
+	ck.store.WriteHold(key, h, c.Holds.Count)
 	ck.store.NoteEnd(key.Position(), min(h.Deadline, c.Deadline()))
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"iter"
 	"math/bits"
 	"slices"
 
@@ -40,11 +39,14 @@ const (
 
 func (l *Endings) Bytes() int64 { return l.Count * EndingBytes }
 
-// sparseBytes is what blocks that removals have thinned take beyond that. The first few are left to the runtime's reserve.
+// sparseBytes is what its blocks take beyond that. It is positive only if removals have thinned them.
 func (l *Endings) sparseBytes() int64 {
-	const blockBytes, uncounted = 24 + 16, 64 << 10
-	return max(l.capacity*16+int64(len(l.Blocks))*blockBytes-l.Bytes()-uncounted, 0)
+	const blockBytes = 24 + 16
+	return l.capacity*16 + int64(len(l.Blocks))*blockBytes - l.Bytes()
 }
+
+// beyondReserve leaves the first few sparse bytes to the runtime's reserve.
+func beyondReserve(sparseBytes int64) int64 { return max(sparseBytes-64<<10, 0) }
 
 // setBlock is for a list that may be in other memory.
 func (l *Endings) setBlock(block int, list []Ending) {
@@ -58,10 +60,18 @@ func (l *Endings) insertBlock(block int, list []Ending, bound Ending) {
 
 // find returns where the first ending that is not before x is, or would be added to its block.
 func (l *Endings) find(x Ending) (block, at int) {
-	if last := len(l.bounds) - 1; last > 4 && l.bounds[last-4].before(x) {
-		block = last - 3
+	const near = 4 // most come near the end, and many leave near the start
+	switch bounds := l.bounds; {
+	case len(bounds) <= 2*near:
+		block = countBefore(bounds, x)
+	case bounds[len(bounds)-near].before(x):
+		block = len(bounds) - near + 1 + countBefore(bounds[len(bounds)-near+1:], x)
+	case !bounds[near-1].before(x):
+		block = countBefore(bounds[:near-1], x)
+	default:
+		block = countBefore(bounds, x)
 	}
-	if block += countBefore(l.bounds[block:], x); block < len(l.Blocks) {
+	if block < len(l.Blocks) {
 		at = countBefore(l.Blocks[block], x)
 	}
 	return block, at
@@ -114,16 +124,17 @@ func (l *Endings) add(x Ending) {
 	}
 }
 
-func (l *Endings) remove(x Ending) {
+func (l *Endings) remove(x Ending) (found bool) {
 	block, at := l.find(x)
 	if block < len(l.Blocks) && at == len(l.Blocks[block]) { // its twin was there
 		block, at = block+1, 0
 	}
-	if block < len(l.Blocks) && l.Blocks[block][at] == x {
+	if found = block < len(l.Blocks) && l.Blocks[block][at] == x; found {
 		l.Blocks[block] = slices.Delete(l.Blocks[block], at, at+1)
 		l.Count--
 		l.tidy(block)
 	}
+	return found
 }
 
 // tidy frees what a block no longer needs.
@@ -146,31 +157,49 @@ func without[T any](list []T, at int) []T {
 	return list[1:]
 }
 
-// From yields those that are not before x, in order. None may be added or removed meanwhile.
-func (l *Endings) From(x Ending) iter.Seq[Ending] {
-	return func(yield func(Ending) bool) {
-		for block, at := l.find(x); block < len(l.Blocks); block, at = block+1, 0 {
-			for _, each := range l.Blocks[block][at:] {
-				if !yield(each) {
-					return
-				}
-			}
-		}
+// firstFrom is the first that is not before x. If there is none, its time is Never.
+func (l *Endings) firstFrom(x Ending) Ending {
+	if c := l.cursorAt(x, command.Never); !c.done() {
+		return c.ending()
+	}
+	return Ending{time: command.Never}
+}
+
+// endingsCursor goes through a list up to a time. The list must not change meanwhile.
+type endingsCursor struct {
+	// The next ending is the first of block, which the others follow.
+	block  []Ending
+	blocks [][]Ending
+	last   command.Time
+}
+
+func (l *Endings) cursor(first, last command.Time) endingsCursor {
+	return l.cursorAt(Ending{time: first}, last)
+}
+
+func (l *Endings) cursorAt(first Ending, last command.Time) endingsCursor {
+	block, at := l.find(first)
+	c := endingsCursor{blocks: l.Blocks[block:], last: last}
+	if c.nextBlock(); at == len(c.block) {
+		c.nextBlock()
+	} else {
+		c.block = c.block[at:]
+	}
+	return c
+}
+
+func (c *endingsCursor) nextBlock() {
+	if c.block = nil; len(c.blocks) > 0 {
+		c.block, c.blocks = c.blocks[0], c.blocks[1:]
 	}
 }
 
-// blocksThrough yields all that end by a time, a few at once.
-func (l *Endings) blocksThrough(time command.Time) iter.Seq[[]Ending] {
-	return func(yield func([]Ending) bool) {
-		block, at := l.find(Ending{time: time + 1})
-		for _, list := range l.Blocks[:block] {
-			if !yield(list) {
-				return
-			}
-		}
-		if at > 0 {
-			yield(l.Blocks[block][:at])
-		}
+func (c *endingsCursor) done() bool     { return len(c.block) == 0 || c.block[0].time > c.last }
+func (c *endingsCursor) ending() Ending { return c.block[0] }
+
+func (c *endingsCursor) advance() {
+	if c.block = c.block[1:]; len(c.block) == 0 {
+		c.nextBlock()
 	}
 }
 
@@ -186,11 +215,4 @@ func (l *Endings) DropThrough(time command.Time) {
 		l.Blocks[0] = slices.Delete(l.Blocks[0], 0, at)
 		l.tidy(0)
 	}
-}
-
-func (l *Endings) anyBetween(first, last command.Time) bool {
-	for at := range l.From(Ending{time: first}) {
-		return at.time <= last
-	}
-	return false
 }

@@ -21,7 +21,7 @@ func TestEndingsAgainstASortedSlice(t *testing.T) {
 			list.DropThrough(x.time - 80)
 			want = slices.DeleteFunc(want, func(e Ending) bool { return e.time <= x.time-80 })
 		case draw < 20:
-			if got := slices.Collect(list.From(x)); !slices.Equal(got, want[at:]) || list.Count != int64(len(want)) {
+			if got := endingsFrom(&list, x); !slices.Equal(got, want[at:]) || list.Count != int64(len(want)) {
 				t.Fatalf("from %v it has %v of %d, and not %v", x, got, list.Count, want[at:])
 			}
 		case draw < 450:
@@ -33,4 +33,11 @@ func TestEndingsAgainstASortedSlice(t *testing.T) {
 			}
 		}
 	}
+}
+
+func endingsFrom(l *Endings, first Ending) (all []Ending) {
+	for c := l.cursorAt(first, command.Never); !c.done(); c.advance() {
+		all = append(all, c.ending())
+	}
+	return all
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"iter"
-	"slices"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -50,14 +49,17 @@ func (s *Store) expectToNoteEnd(key *table.Key) {
 	s.burst.Add(uintptr(unsafe.Pointer(s.quietUntil(key.Position()))))
 }
 
-// fetchedThrough yields the endings up to a time, once their records and those of their counters have been brought in.
-func (s *Store) fetchedThrough(list *Endings, last command.Time) iter.Seq[Ending] {
+// fetched yields endings, once their records and those of their counters have been brought in.
+func (s *Store) fetched(due dueEndings) iter.Seq[Ending] {
 	return func(yield func(Ending) bool) {
-		var keys []table.Key
-		for block := range list.blocksThrough(last) {
-			keys = slices.Grow(keys, len(block))
-			s.fetchEndings(block, keys[:len(block)])
-			for _, each := range block {
+		if len(due) == 0 {
+			return
+		}
+		const together = 32
+		for room, keys := make([]Ending, together), make([]table.Key, together); len(due) > 0; {
+			some := due.take(room)
+			s.fetchEndings(some, keys)
+			for _, each := range some {
 				if !yield(each) {
 					return
 				}

@@ -6,19 +6,21 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-func (s *Store) PutHold(key *table.Key, h record.Hold) {
-	s.listHold(key, h)
-	b := s.spaceToEncode(record.HoldBytes)
-	h.Encode(b)
-	s.Table.Put(key, b)
-	if h.IsTombstone() { // an open hold seldom lives to its end
+// PutHold stores a tombstone, or an open hold that is one of so many on its counter.
+func (s *Store) PutHold(key *table.Key, h record.Hold, among uint32) {
+	s.unlistHold(key)
+	var b [record.HoldBytes]byte
+	h.Encode(b[:])
+	if s.Table.Put(key, b[:]); h.IsTombstone() {
 		s.expectEnd(key.Position(), h.Deadline)
+	} else { // which seldom lives to its end
+		s.listHold(key, h, among)
 	}
 }
 
 // WriteHold is PutHold for a command, whose changes a checkpoint must hear of.
-func (s *Store) WriteHold(key *table.Key, h record.Hold) {
-	s.PutHold(key, h)
+func (s *Store) WriteHold(key *table.Key, h record.Hold, among uint32) {
+	s.PutHold(key, h, among)
 	s.changedHold(key, h)
 }
 
@@ -60,7 +62,7 @@ func (s *Store) CloseHold(key *table.Key, now command.Time) {
 	if s.Rules.forgetsSettledHolds {
 		s.Remove(record.SpaceHolds, key)
 	} else {
-		s.WriteHold(key, record.Tombstone(now.Plus(record.TombstoneLife)))
+		s.WriteHold(key, record.Tombstone(now.Plus(record.TombstoneLife)), 0)
 	}
 }
 

@@ -16,47 +16,6 @@ import (
 // MostLapsesAtAWrite keeps a command from waiting for the lapses of a gateway that has died.
 const MostLapsesAtAWrite = 256
 
-// In an ending, a few bits of a hash of the hold's key lie above the position of its record.
-const positionBits = 44
-
-func (e Ending) position() table.Position { return table.Position(e.place % (1 << positionBits)) }
-
-// ownerBits only spares a write some looks at other keys' holds that end in the same nanosecond. So a few words of the key will do.
-func ownerBits(key []byte) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	var mixed uint64
-	if last := len(key) - 8; last >= 0 {
-		mixed = (record.Le.Uint64(key)*odd+record.Le.Uint64(key[last/2:]))*odd + record.Le.Uint64(key[last:])
-	} else {
-		mixed = record.Uint56(key)
-	}
-	return mixed * odd >> positionBits << positionBits
-}
-
-func endingOf(held *table.Key, h record.Hold) Ending {
-	key, _ := record.SplitHoldName(held.Name)
-	return Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}
-}
-
-// listHold is for a hold's record that is about to be stored.
-func (s *Store) listHold(record *table.Key, h record.Hold) {
-	if s.unlistHold(record); s.Feed != nil && !h.IsTombstone() {
-		s.OpenHolds.add(endingOf(record, h))
-	}
-}
-
-// unlistHold is for one that is about to be replaced or deleted, if it exists.
-func (s *Store) unlistHold(held *table.Key) {
-	if s.Feed == nil {
-		return
-	}
-	if b := s.Table.Get(held); b != nil {
-		if h := record.DecodeHold(b); !h.IsTombstone() && h.Deadline > s.Clock {
-			s.OpenHolds.remove(endingOf(held, h))
-		}
-	}
-}
-
 // lapseCount bounds the reports of one barrier or write. It counts none for holds that were dropped, which another replica may have swept.
 type lapseCount struct {
 	left int
@@ -70,9 +29,8 @@ func (s *Store) noteLapsesAt(at Ending, count *lapseCount, ownerOf func(holdName
 		return
 	}
 	count.last = at
-	s.Table.VisitAt(at.position(), record.SpaceHolds, func(both, b []byte) {
-		key, name := record.SplitHoldName(both)
-		if h := record.DecodeHold(b); h.Deadline == at.time && ownerBits(key)>>positionBits == at.place>>positionBits && s.Serves(key) {
+	s.visitHoldsAt(at, func(both []byte, h record.Hold) {
+		if key, name := record.SplitHoldName(both); s.Serves(key) {
 			if v := ownerOf(both); v != nil && v.Owns(h, v.Last) && v.Deadline() > h.Deadline {
 				s.Feed.Note(&events.Event{Kind: events.Lapsed, Time: h.Deadline, Key: key, Hold: name, Amount: h.Amount})
 				count.left--
@@ -85,7 +43,7 @@ func (s *Store) noteLapsesAt(at Ending, count *lapseCount, ownerOf func(holdName
 func (s *Store) NoteLapsesThrough(clock command.Time) {
 	count := lapseCount{left: events.MostAtABarrier + 1}
 	var owner record.Value
-	for at := range s.fetchedThrough(&s.OpenHolds, clock) {
+	for at := range s.fetched(s.dueThrough(clock)) {
 		if count.left <= 0 {
 			break
 		}
@@ -96,7 +54,7 @@ func (s *Store) NoteLapsesThrough(clock command.Time) {
 	if !s.Rules.HasEventsOfFormat8 {
 		horizon = max(clock, s.Feed.Horizon())
 	}
-	for at := range s.fetchedThrough(&s.JointHolds, horizon) {
+	for at := range s.fetched(dueEndings{}.with(s.JointHolds.cursor(0, horizon))) {
 		if count.left <= 0 {
 			break
 		}
@@ -125,6 +83,7 @@ func (s *Store) noteJointLapsesAt(at Ending, clock command.Time, count *lapseCou
 		return
 	}
 	count.last = at
+	s.EndingsLookedAt++
 	s.Table.VisitAt(at.position(), record.SpaceOnce, func(name, b []byte) {
 		if record := record.DecodeRemembered(b); record.End() == at.time {
 			count.left -= s.noteLapsedBudgets(name, record, clock)
@@ -155,28 +114,22 @@ func (s *Store) noteLapsedBudgets(name []byte, record record.Remembered, now com
 
 // NoteLapsesOf is for a write, before it brings the counter up to its time.
 func (s *Store) NoteLapsesOf(key []byte, v record.Value, now command.Time) {
-	if !s.OpenHolds.anyBetween(v.Holds.Soonest, now) {
-		return // only joint holds have lapsed, if any
-	}
-	count, own := lapseCount{left: MostLapsesAtAWrite}, ownerBits(key)
+	count := lapseCount{left: MostLapsesAtAWrite}
 	ownerOf := func(name []byte) *record.Value {
 		if other, _ := record.SplitHoldName(name); !bytes.Equal(other, key) {
 			return nil
 		}
 		return &v
 	}
-	for n := range s.Deadlines.After(v.Holds.Tree, s.Clock) {
-		if n.Latest > now || n.Latest >= v.Deadline() {
-			return
-		}
-		for at := range s.OpenHolds.From(Ending{n.Latest, own}) {
-			if at.time != n.Latest || at.place>>positionBits != own>>positionBits {
-				break
-			}
-			if s.noteLapsesAt(at, &count, ownerOf); count.left <= 0 {
-				s.Feed.Lose(key)
-				return
+	s.visitEndingsOf(key, &v.Holds, s.OpenHolds.ownOf(key, v.Holds.Generation), min(now, v.Deadline()-1), func(at Ending, found bool) bool {
+		if left := count.left; found {
+			if s.noteLapsesAt(at, &count, ownerOf); count.left < left {
+				s.unlistShared(at)
 			}
 		}
+		return count.left > 0
+	})
+	if count.left <= 0 {
+		s.Feed.Lose(key)
 	}
 }

@@ -224,7 +224,7 @@ func (ld *Loader) loadDependent(chunk int, e *entry.Entry) error {
 		ld.loadHold(e)
 	} else if e.Kind == record.KindTombstone {
 		key := ld.store.HoldKey(e.Key, e.Hold)
-		ld.store.PutHold(&key, e.HoldRecord())
+		ld.store.PutHold(&key, e.HoldRecord(), 0)
 	} else if s := ld.sessions.Find(e.Session); s != nil && e.Number > s.Floor {
 		ld.sessions.Restore(s, entry.Outcome{Number: e.Number, Fingerprint: e.Fingerprint, Reply: e.Reply})
 	}
@@ -240,7 +240,7 @@ func (ld *Loader) loadHold(e *entry.Entry) {
 		return
 	}
 	key := ld.store.HoldKey(e.Key, e.Hold)
-	ld.store.PutHold(&key, h)
+	ld.store.PutHold(&key, h, 1+c.Holds.Count+ld.holds.count(e.Key))
 	ld.reenter(&c, h)
 }
 

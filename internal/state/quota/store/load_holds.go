@@ -44,6 +44,13 @@ func (g *gatheredHolds) add(key []byte, h record.Hold) {
 	g.counters[i].holds = append(g.counters[i].holds, gatheredHold{h.Deadline, h.Amount})
 }
 
+func (g *gatheredHolds) count(key []byte) uint32 {
+	if i, known := g.byKey[string(key)]; known {
+		return uint32(len(g.counters[i].holds))
+	}
+	return 0
+}
+
 // enterLoaded puts a hold in its counter's tree, now or in enterGathered.
 func (ld *Loader) enterLoaded(c *record.Cell, h record.Hold) {
 	if c.Holds.Count < smallTree {
@@ -55,12 +62,12 @@ func (ld *Loader) enterLoaded(c *record.Cell, h record.Hold) {
 
 // gatherEndings lasts until enterGathered.
 func (ld *Loader) gatherEndings() {
-	ld.store.OpenHolds.gathering, ld.store.JointHolds.gathering = true, true
+	ld.store.OpenHolds.Shared.gathering, ld.store.JointHolds.gathering = true, true
 }
 
 // enterGathered ends a load.
 func (ld *Loader) enterGathered() {
-	ld.store.OpenHolds.sortGathered()
+	ld.store.OpenHolds.changeAll((*Endings).sortGathered)
 	ld.store.JointHolds.sortGathered()
 	counters := ld.holds.counters
 	ld.holds = gatheredHolds{}

@@ -36,16 +36,18 @@ type Store struct {
 	Writes  writeSums
 
 	// Derived, and different from replica to replica.
-	Deadlines             DeadlineTrees
-	Advances              advances
-	RemovedKeys           int64 // records of KindNothing
-	Expiries              expiries
-	dropped               []droppedPages // oldest first
-	PagesPut              int            // since the sweeper last kept pace
-	OpenHolds, JointHolds Endings        // if there is a feed
-	SweepMap              sweepMap
-	PlanSum               *atomic.Uint64 // chunks are loaded side by side
-	Census                census
+	Deadlines       DeadlineTrees
+	Advances        advances
+	RemovedKeys     int64 // records of KindNothing
+	Expiries        expiries
+	dropped         []droppedPages // oldest first
+	PagesPut        int            // since the sweeper last kept pace
+	OpenHolds       OpenHolds      // if there is a feed
+	JointHolds      Endings        // likewise
+	EndingsLookedAt int64          // counts the work of finding lapses
+	SweepMap        sweepMap
+	PlanSum         *atomic.Uint64 // chunks are loaded side by side
+	Census          census
 
 	// Scratch space.
 	Lookahead         lookahead

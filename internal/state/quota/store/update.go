@@ -238,7 +238,7 @@ func (u *update) putIn(c change) {
 	case c.Kind == record.KindHold:
 		u.loader.loadHold(c.Entry)
 	case c.Kind == record.KindTombstone:
-		u.store.PutHold(&u.store.PartKey, c.HoldRecord())
+		u.store.PutHold(&u.store.PartKey, c.HoldRecord(), 0)
 	case c.Kind == record.KindPage && u.store.hasPage(c.name):
 		u.store.StorePage(&u.store.PartKey, c.Time, c.Data)
 	}

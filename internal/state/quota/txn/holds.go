@@ -50,9 +50,7 @@ func (t *Txn) dropHolds(c *record.Cell) {
 		return
 	}
 	t.noteDrop(c)
-	t.store.LoseHolds(c.Holds.Count)
-	t.store.Deadlines.Free(&c.Holds.Tree)
-	c.Holds = record.HoldSet{}
+	t.store.DropHolds(c)
 	others := t.opened[:0]
 	for _, h := range t.opened {
 		if !bytes.Equal(h.Key, c.Key.Name) {

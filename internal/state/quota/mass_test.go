@@ -1,0 +1,113 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+)
+
+// work counts the endings that a machine looks at, and the records and deadlines that it frees.
+func work(m *Machine, step func()) int64 {
+	size := func() int64 { return m.store.Records() + m.store.Deadlines.Usage().Leaves - m.store.EndingsLookedAt }
+	before := size()
+	step()
+	return before - size()
+}
+
+// withMassOfHolds has holds that all end between 1,000 and 2,000 ms, and one more that ends behind them.
+func withMassOfHolds(holds, keys int, joint bool) *Machine {
+	m := NewMachine(capacity.Config{Chunks: 64, FeedBytes: feedConfig.FeedBytes, MaxMemoryBytes: 1 << 30})
+	m.Barrier(epoch)
+	for i := range keys {
+		apply(m, parse(fmt.Sprintf("set k%d 9999999", i)), epoch)
+	}
+	for i := range holds {
+		line := fmt.Sprintf("reserve k%d h%d 1 %d", i%keys, i, 1000+i%900)
+		if joint {
+			line = fmt.Sprintf("hold h%d %d debit k%d 1", i, 1000+i%900, i%keys)
+		}
+		apply(m, parse(line), epoch+command.Time(i))
+	}
+	apply(m, parse("multi set last 1; reserve last h 1 2000"), epoch)
+	return m
+}
+
+// The limits do not depend on how many holds there are.
+func TestNobodyWaitsForAMassOfHolds(t *testing.T) {
+	const holds = 30_000
+	const mostForACommand, mostForABarrier, mostForASweep = 4 * store.FewHolds, events.MostAtABarrier + store.FewHolds, 3 * store.MostReclaimed
+	for _, keys := range []int{1, 200, holds / 2} {
+		for _, fate := range []string{"", "debit k%d 1", "del k%d", "set k%d 5", "multi del k%d; set k%[1]d 9; reserve k%[1]d new 1 99999"} {
+			for _, way := range []string{"alone", "joint", "loaded"} {
+				if way != "alone" && keys != 1 {
+					continue
+				}
+				t.Run(fmt.Sprint(way, " on ", keys, " keys: ", fate), func(t *testing.T) {
+					t.Parallel()
+					m := withMassOfHolds(holds, keys, way == "joint")
+					if way == "loaded" {
+						m = restore(t, m.store.Config, snapshot(m))
+					}
+					limit := func(what string, most int64, step func()) {
+						if done := work(m, step); done > most {
+							t.Fatalf("%s does %d pieces of work", what, done)
+						}
+					}
+					for i := 0; i < keys && fate != ""; i++ {
+						limit("a command", mostForACommand, func() { apply(m, parse(fmt.Sprintf(fate, i)), at(1950)) })
+					}
+					limit("the barrier", mostForABarrier, func() { m.Barrier(at(2500)) })
+					limit("a later barrier", mostForABarrier, func() { m.Barrier(at(90_000)) })
+					for range 2000 {
+						limit("a step of the sweeper", mostForASweep, func() { m.Sweep() })
+					}
+					if left := m.store.Records(); left > 2*int64(keys)+1 {
+						t.Errorf("%d records are left", left)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestTheLapsesBehindADeletedKeysHoldsAreReported(t *testing.T) {
+	m := withMassOfHolds(10*events.MostAtABarrier, 1, false)
+	apply(m, parse("del k0"), at(1))
+	m.Barrier(at(2500))
+	if got, dropped := feedOf(t, m); len(got) != 1 || dropped {
+		t.Errorf("the feed has %q, and has dropped some: %t", got, dropped)
+	}
+}
+
+// A load puts other holds of a counter in its own list than the commands did.
+func TestLapsesDoNotDependOnWhichListHasAHold(t *testing.T) {
+	for seed := range uint64(12) {
+		w, live := newWorld(seed), withMassOfHolds(3000+500*int(seed), 1+int(seed%6), false)
+		loaded := restore(t, live.store.Config, snapshot(live))
+		for ms := int64(900); ms < 2100; ms += 1 + w.Int64N(20) {
+			key, hold := w.IntN(1+int(seed%6)), w.IntN(3000)
+			line := pick(w, "debit k%d 1%.0s", "settle k%d h%s 1", "reserve k%d n%s 1 50", "get k%d%.0s")
+			if w.IntN(40) == 0 {
+				line = pick(w, "del k%d%.0s", "expire k%d 100%.0s")
+			}
+			passes := w.IntN(30) == 0
+			for _, m := range []*Machine{live, loaded} {
+				if apply(m, parse(fmt.Sprintf(line, key, fmt.Sprint(hold))), at(ms)); passes {
+					m.Barrier(at(ms - 10))
+				}
+			}
+			loaded.Sweep()
+		}
+		live.Barrier(at(3000))
+		loaded.Barrier(at(3000))
+		want, _ := feedOf(t, live)
+		if got, _ := feedOf(t, loaded); !slices.Equal(got, want) || len(want) == 0 {
+			t.Fatalf("seed %d: %d events, and after a load %d others", seed, len(want), len(got))
+		}
+	}
+}

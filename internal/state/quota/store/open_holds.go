@@ -1,0 +1,275 @@
+package store
+
+import (
+	"bytes"
+	"container/heap"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// OpenHolds lists the holds of TH.RESERVE by their ends, so that a barrier finds those that lapse.
+//
+// A command can take any number of holds from their counter in one step, by deleting it or by passing their ends. No barrier
+// should have to look at those. So the command takes a few out of the shared list, and a counter with
+// more than a few has the rest in a list of its own, which one look at the counter settles.
+type OpenHolds struct {
+	Shared Endings
+	// own is by key. ownCount and ownSparseBytes are its totals.
+	own                      map[string]*ownEndings
+	ownCount, ownSparseBytes int64
+}
+
+// FewHolds of a counter go in the shared list.
+const FewHolds = MostLapsesAtAWrite
+
+// ownEndings are those of one set of holds.
+type ownEndings struct {
+	Endings
+	generation uint64
+}
+
+// Count is how many are listed.
+func (o *OpenHolds) Count() int64 { return o.Shared.Count + o.ownCount }
+
+// Bytes is what their prices allow for them.
+func (o *OpenHolds) Bytes() int64 { return o.Count() * EndingBytes }
+
+// sparseBytes is what the lists take beyond that.
+func (o *OpenHolds) sparseBytes() int64 {
+	return beyondReserve(o.Shared.sparseBytes() + o.ownSparseBytes)
+}
+
+// count adds a list to the totals, or with a sign of -1 takes it off.
+func (o *OpenHolds) count(l *ownEndings, keyBytes int, sign int64) {
+	const listBytes = 256
+	o.ownCount, o.ownSparseBytes = o.ownCount+sign*l.Count, o.ownSparseBytes+sign*(l.sparseBytes()+listBytes+int64(keyBytes))
+}
+
+// ownOf returns nil unless the set has a list.
+func (o *OpenHolds) ownOf(key []byte, generation uint64) *ownEndings {
+	if l := o.own[string(key)]; l != nil && l.generation == generation {
+		return l
+	}
+	return nil
+}
+
+// addOwn replaces the list of any earlier set, which will never own a hold again.
+func (o *OpenHolds) addOwn(key []byte, generation uint64, x Ending) {
+	l := o.own[string(key)]
+	if l != nil {
+		o.count(l, len(key), -1)
+	}
+	if l == nil || l.generation != generation {
+		if l = (&ownEndings{generation: generation}); o.own == nil {
+			o.own = map[string]*ownEndings{}
+		}
+		o.own[string(key)] = l
+	}
+	l.gathering = o.Shared.gathering
+	l.add(x)
+	o.count(l, len(key), 1)
+}
+
+func (o *OpenHolds) removeOwn(key []byte, generation uint64, x Ending) (found bool) {
+	l := o.ownOf(key, generation)
+	if l == nil {
+		return false
+	}
+	o.count(l, len(key), -1)
+	found = l.remove(x)
+	o.count(l, len(key), 1)
+	return found
+}
+
+// changeAll changes every list, and forgets those that are empty.
+func (o *OpenHolds) changeAll(change func(*Endings)) {
+	change(&o.Shared)
+	for key, l := range o.own {
+		o.count(l, len(key), -1)
+		if change(&l.Endings); l.Count > 0 {
+			o.count(l, len(key), 1)
+		} else {
+			delete(o.own, key)
+		}
+	}
+	if len(o.own) == 0 {
+		o.own = nil // a map never shrinks by itself
+	}
+}
+
+// DropThrough removes all that end by a time.
+func (o *OpenHolds) DropThrough(time command.Time) {
+	o.changeAll(func(l *Endings) { l.DropThrough(time) })
+}
+
+// In an ending, a few bits of a hash of the hold's key lie above the position of its record.
+const positionBits = 44
+
+func (e Ending) position() table.Position { return table.Position(e.place % (1 << positionBits)) }
+
+func (e Ending) ownerBits() uint64 { return e.place >> positionBits << positionBits }
+
+// ownerBits only spares a write some looks at other keys' holds that end in the same nanosecond. So a few words of the key will do.
+func ownerBits(key []byte) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	var mixed uint64
+	if last := len(key) - 8; last >= 0 {
+		mixed = (record.Le.Uint64(key)*odd+record.Le.Uint64(key[last/2:]))*odd + record.Le.Uint64(key[last:])
+	} else {
+		mixed = record.Uint56(key)
+	}
+	return mixed * odd >> positionBits << positionBits
+}
+
+// listHold is for an open hold that has just been stored, and is one of so many on its counter.
+func (s *Store) listHold(held *table.Key, h record.Hold, among uint32) {
+	if s.Feed == nil {
+		return
+	}
+	key, _ := record.SplitHoldName(held.Name)
+	if x := (Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}); among > FewHolds {
+		s.OpenHolds.addOwn(key, h.Generation, x)
+	} else {
+		s.OpenHolds.Shared.add(x)
+	}
+}
+
+// unlistHold is for a record that is about to be replaced or deleted, if it exists.
+func (s *Store) unlistHold(held *table.Key) {
+	b := s.Table.Get(held)
+	if b == nil || s.Feed == nil {
+		return
+	}
+	if h := record.DecodeHold(b); !h.IsTombstone() && h.Deadline > s.Clock {
+		key, _ := record.SplitHoldName(held.Name)
+		if x := (Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}); !s.OpenHolds.removeOwn(key, h.Generation, x) {
+			s.unlistShared(x)
+		}
+	}
+}
+
+// unlistShared leaves an ending that two holds may share, since that of one may be gone already. One too many only costs a barrier a look.
+func (s *Store) unlistShared(x Ending) {
+	holds := 0
+	if s.Table.IsShared(x.position()) {
+		s.visitHoldsAt(x, func([]byte, record.Hold) { holds++ })
+	}
+	if holds <= 1 {
+		s.OpenHolds.Shared.remove(x)
+	}
+}
+
+// visitHoldsAt shows the records that have an ending. There is seldom more than one.
+func (s *Store) visitHoldsAt(x Ending, visit func(holdName []byte, h record.Hold)) {
+	s.EndingsLookedAt++
+	s.Table.VisitAt(x.position(), record.SpaceHolds, func(name, b []byte) {
+		key, _ := record.SplitHoldName(name)
+		if h := record.DecodeHold(b); h.Deadline == x.time && ownerBits(key) == x.ownerBits() {
+			visit(name, h)
+		}
+	})
+}
+
+// visitEndingsOf shows, in order and once each, the endings that may be of a set's holds, from the agreed clock up to a time.
+// It looks in the shared list, and in own unless that is nil, and visit may change them. Where it finds none, it calls visit with false.
+func (s *Store) visitEndingsOf(key []byte, set *record.HoldSet, own *ownEndings, last command.Time, visit func(x Ending, found bool) (goOn bool)) {
+	owner := ownerBits(key)
+	for next, goOn := (Ending{s.Clock + 1, owner}), true; goOn && next.time <= last; {
+		deadline := s.Deadlines.FirstAfter(set.Tree, next.time-1)
+		if deadline > last {
+			return
+		} else if deadline > next.time {
+			next = Ending{deadline, owner}
+		}
+		x := s.OpenHolds.Shared.firstFrom(next)
+		if own != nil {
+			if other := own.firstFrom(next); other.before(x) {
+				x = other
+			}
+		}
+		found := x.time == deadline && x.ownerBits() == owner
+		if next = (Ending{max(x.time, deadline+1), owner}); found {
+			next = Ending{deadline, x.place + 1}
+		}
+		goOn = visit(x, found)
+	}
+}
+
+// DropHolds forgets a counter's holds, and leaves their records to the sweeper.
+func (s *Store) DropHolds(c *record.Cell) {
+	if s.OpenHolds.Shared.Count > 0 && !s.SetsWithoutStep() { // in format 8 a later set may own them again
+		steps := 0
+		s.visitEndingsOf(c.Key.Name, &c.Holds, nil, c.Holds.Latest, func(x Ending, found bool) bool {
+			if found && s.isOfSet(x, c) {
+				s.unlistShared(x)
+			}
+			steps++
+			return steps < 2*FewHolds // one for each hold, and one to leave its deadline
+		})
+	}
+	s.LoseHolds(c.Holds.Count)
+	s.Deadlines.Free(&c.Holds.Tree)
+	c.Holds = record.HoldSet{}
+}
+
+func (s *Store) isOfSet(x Ending, c *record.Cell) (is bool) {
+	s.visitHoldsAt(x, func(name []byte, h record.Hold) {
+		key, _ := record.SplitHoldName(name)
+		is = is || h.Generation == c.Holds.Generation && bytes.Equal(key, c.Key.Name)
+	})
+	return is
+}
+
+// dueEndings goes through several lists as if they were one. It is a heap of those that have any left.
+type dueEndings []endingsCursor
+
+// dueThrough is for the endings up to a time. Of a counter's own list it takes only those that the counter has until then, and has not passed.
+func (s *Store) dueThrough(last command.Time) (due dueEndings) {
+	due = due.with(s.OpenHolds.Shared.cursor(0, last))
+	for key, l := range s.OpenHolds.own {
+		if l.Count == 0 || l.Blocks[0][0].time > last {
+			continue
+		}
+		if v := s.ValueOf([]byte(key)); v.Holds.Generation == l.generation {
+			due = due.with(l.cursor(v.Last+1, min(last, v.Deadline()-1)))
+		}
+	}
+	heap.Init(&due)
+	return due
+}
+
+func (d dueEndings) with(c endingsCursor) dueEndings {
+	if c.done() {
+		return d
+	}
+	return append(d, c)
+}
+
+// take fills some room with the next endings, as far as there are any.
+func (d *dueEndings) take(room []Ending) []Ending {
+	for i := range room {
+		if len(*d) == 0 {
+			return room[:i]
+		}
+		first := &(*d)[0]
+		room[i] = first.ending()
+		if first.advance(); first.done() {
+			heap.Pop(d)
+		} else {
+			heap.Fix(d, 0)
+		}
+	}
+	return room
+}
+
+func (d dueEndings) Len() int           { return len(d) }
+func (d dueEndings) Less(i, j int) bool { return d[i].ending().before(d[j].ending()) }
+func (d dueEndings) Swap(i, j int)      { d[i], d[j] = d[j], d[i] }
+func (d *dueEndings) Push(c any)        { *d = append(*d, c.(endingsCursor)) }
+
+func (d *dueEndings) Pop() any {
+	*d = (*d)[:len(*d)-1]
+	return nil
+}
