@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
@@ -110,4 +111,22 @@ func TestLapsesDoNotDependOnWhichListHasAHold(t *testing.T) {
 			t.Fatalf("seed %d: %d events, and after a load %d others", seed, len(want), len(got))
 		}
 	}
+}
+
+func TestABarrierLooksAtFewHoldsOfExpiredKeys(t *testing.T) {
+	const holds = 10 * events.MostAtABarrier
+	looksFor := func(keys int) error {
+		m := withMassOfHolds(holds, keys, false)
+		for i := range keys {
+			apply(m, parse(fmt.Sprintf("expire k%d 500", i)), at(1))
+		}
+		if looks := work(m, func() { m.Barrier(at(2500)) }); looks > events.MostAtABarrier {
+			return fmt.Errorf("one barrier went through %d holds", looks)
+		}
+		return nil
+	}
+	if err := looksFor(1); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "Very many holds whose keys have expired can stall all commands.", `through 20481 holds`, func() error { return looksFor(1000) })
 }

@@ -139,7 +139,8 @@ func (p *player) count() {
 	}
 	p.note("the numbers of keys and sessions", p.Keys(), p.Sessions())
 	p.note("the room on disk", p.Footprint().SnapshotBytes)
-	p.note("the room in memory", p.FootprintWithFullSessions().MemoryBytes) // the slack of their logs goes by how commands were grouped
+	// The slack of sessions' logs goes by how commands were grouped, and 0.3 lists a hold for a while after a write has passed its end.
+	p.note("the room in memory", p.FootprintWithFullSessions().MemoryBytes-p.LapseListFootprint().MemoryBytes)
 	p.note("the room of tenants", used)
 	for t, verdicts := range p.config.Usage.Own {
 		p.note("the verdicts of tenant "+t.Name, verdicts)
