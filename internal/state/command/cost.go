@@ -12,3 +12,12 @@ func (c Command) Cost() int {
 	}
 	return max(ops, 1) + len(c)/BytesPerCost
 }
+
+// Cost is that of the command.
+func (d *Decoded) Cost() int {
+	ops := 0
+	for range d.Parts.Ops {
+		ops++
+	}
+	return max(ops, 1) + len(d.Command)/BytesPerCost
+}

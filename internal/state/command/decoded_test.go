@@ -24,6 +24,8 @@ func FuzzBothDecodersAgree(f *testing.F) {
 		got := nested.Decoded() // so that its memory has been used
 		if err := got.DecodeForLog(c); err == nil && !reflect.DeepEqual(got, Command(c).Decoded()) {
 			t.Fatalf("%x is %+v, and also %+v", c, got, Command(c).Decoded())
+		} else if err == nil && got.Cost() != Command(c).Cost() {
+			t.Fatalf("%x costs %d, and also %d", c, got.Cost(), Command(c).Cost())
 		}
 	})
 }

@@ -12,7 +12,7 @@
 // Each part alone changes its fields:
 //
 //	clients   clients.go   the queue, the runner of scripts (calls.go), and the delivery of replies
-//	intake    intake.go    from the queue into batches, as credit and room (unsettled.go) allow
+//	intake    intake.go    from the queue's runs (runs.go) into batches, as credit and room (unsettled.go) allow
 //	lookups   lookups.go   commands that wait for a look at their keys, near a bound or a share
 //	waiting   waiting.go   those that wait for a claim on a share (claiming.go), or for a probe (probes.go)
 //	yielding  yielding.go  writes that wait for a script

@@ -24,9 +24,9 @@ const maxCostInFlight = 16384
 // flight is a proposed batch of which some commands are not yet applied.
 type flight struct {
 	batch      *paxos.Batch
-	waiters    []waiter // by command; the source is nil if nobody waits
-	cost       int      // of all its commands
-	parts      []part   // of that cost, until it begins to be answered
+	waiters    []waiter // by command
+	parts      []part
+	cost       int // of all its commands
 	unapplied  int
 	answering  bool
 	proposedAt time.Duration
@@ -37,28 +37,41 @@ type flight struct {
 	probes    *probes
 }
 
-type waiter struct {
+// origin is what the commands of one run have in common. The source is nil if nobody waits for them.
+type origin struct {
 	source    *admit.Source
-	tag       uint64
+	holding   *admit.Holding
 	arrivedAt time.Duration
 	sentFor   command.Owner
 	date      command.Time // as in admit.Command
 }
 
-// part is the cost of a run of one user's commands in a flight.
+func originOf(c *admit.Command) origin {
+	return origin{c.Source, c.Holding, c.ArrivedAt, c.For, c.Date}
+}
+
+// part is neighbouring commands of one origin.
 type part struct {
-	holding *admit.Holding
-	cost    int
+	origin
+	cost int
+}
+
+// waiter is a command's tag, and its place among the parts.
+type waiter struct {
+	tag      uint64
+	part     int32
+	answered bool
 }
 
 // add counts a command against its user at once, so that a batch takes no more
 // than that user's part of the credit.
-func (f *flight) add(w waiter, holding *admit.Holding, cost int) {
-	if len(f.parts) == 0 || f.parts[len(f.parts)-1].holding != holding {
-		f.parts = append(f.parts, part{holding: holding})
+func (f *flight) add(from origin, tag uint64, cost int) {
+	if len(f.parts) == 0 || f.parts[len(f.parts)-1].origin != from {
+		f.parts = append(f.parts, part{origin: from})
 	}
-	f.parts[len(f.parts)-1].cost += cost
-	f.waiters, f.cost, holding.Cost = append(f.waiters, w), f.cost+cost, holding.Cost+cost
+	last := len(f.parts) - 1
+	f.parts[last].cost += cost
+	f.waiters, f.cost, from.holding.Cost = append(f.waiters, waiter{tag, int32(last), from.source == nil}), f.cost+cost, from.holding.Cost+cost
 }
 
 // flights follows this replica's own batches from their proposal until all their commands
@@ -111,10 +124,10 @@ func (t *flights) of(b *paxos.Batch) *flight {
 	return t.byPosition[b.Position]
 }
 
-func (t *flights) passToRunner(cmd command.Command, w *waiter) {
+func (t *flights) passToRunner(cmd command.Command, w *origin, tag uint64) {
 	t.trace.Print("passed a command to the runner")
 	t.runner.Add(script.Request{
-		Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.host.TurnTime() + t.timeout, Date: w.date,
+		Command: cmd, Source: w.source, Tag: tag, Deadline: t.host.TurnTime() + t.timeout, Date: w.date,
 		For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.host.TenantOf(cmd), Caller: w.sentFor,
 	})
 }
@@ -128,20 +141,7 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 	if count > f.unapplied {
 		panic(fmt.Sprintf("propose: %d commands of batch %d were applied, and only %d were still to be", count, f.batch.Position, f.unapplied))
 	}
-	for i := range commands.All() {
-		switch w, r, cmd := &f.waiters[i], replies[0], claim.Bare(f.batch.Command(i)); {
-		case w.source == nil:
-		case r.IsAgain():
-			t.trace.Print("sent a command again as a write")
-			t.queue.Resubmit(t.host.TurnTime(), w.source, submit.Pack(nil).Append(w.tag, cmd.Strict()))
-		case r.NeedsRunner() && !cmd.IsCommit():
-			t.passToRunner(cmd, w)
-		default:
-			t.queue.Reply(w.source, w.tag, r)
-			t.totals.Latency.Observe(t.host.TurnTime() - w.arrivedAt)
-		}
-		f.waiters[i].source, replies = nil, replies[1:]
-	}
+	t.reply(f, commands, replies)
 	if fast {
 		t.totals.Fast += uint64(count)
 	} else {
@@ -157,6 +157,34 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 		t.release(f)
 	}
 }
+
+func (t *flights) reply(f *flight, commands paxos.Bits, replies []command.Reply) {
+	// Neighbours have mostly waited equally long, and are counted together.
+	var arrivedAt time.Duration
+	var alike int
+	for i := range commands.All() {
+		w, r := &f.waiters[i], replies[0]
+		switch from := &f.parts[w.part].origin; {
+		case w.answered:
+		case r.IsAgain():
+			t.trace.Print("sent a command again as a write")
+			t.queue.Resubmit(t.host.TurnTime(), from.source, submit.Pack(nil).Append(w.tag, f.command(i).Strict()))
+		case r.NeedsRunner() && !f.command(i).IsCommit():
+			t.passToRunner(f.command(i), from, w.tag)
+		default:
+			t.queue.Reply(from.source, w.tag, r)
+			if from.arrivedAt != arrivedAt {
+				t.totals.Latency.ObserveMany(t.host.TurnTime()-arrivedAt, alike)
+				arrivedAt, alike = from.arrivedAt, 0
+			}
+			alike++
+		}
+		w.answered, replies = true, replies[1:]
+	}
+	t.totals.Latency.ObserveMany(t.host.TurnTime()-arrivedAt, alike)
+}
+
+func (f *flight) command(i int) command.Command { return claim.Bare(f.batch.Command(i)) }
 
 func (t *flights) beginLanding(f *flight) {
 	if !f.answering {
@@ -181,6 +209,7 @@ func (t *flights) release(f *flight) {
 }
 
 func (t *flights) recycle(f *flight) {
+	clear(f.parts)
 	*f = flight{waiters: f.waiters[:0], parts: f.parts[:0], allotment: f.allotment}
 	if len(t.spare) < 256 {
 		t.spare = append(t.spare, f)
@@ -197,13 +226,13 @@ func (t *flights) giveUpBefore(limit time.Duration) {
 		if f.proposedAt >= limit {
 			return
 		}
-		for _, w := range f.waiters {
-			if w.source != nil {
+		for i := range f.waiters {
+			if w := &f.waiters[i]; !w.answered {
 				t.totals.Unknown++
-				t.queue.Reply(w.source, w.tag, replyUnknown)
+				t.queue.Reply(f.parts[w.part].source, w.tag, replyUnknown)
+				w.answered = true
 			}
 		}
-		clear(f.waiters)
 		t.beginLanding(f)
 		f.givenUp = true
 		t.awaited--

@@ -19,7 +19,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
@@ -213,7 +212,7 @@ func (in *intake) proposeBatch() (more bool) {
 		if found := in.findSender(mostInFlight - in.queue.InFlight() - f.cost); !found {
 			break
 		}
-		more = in.addNext(f, stamp)
+		more = in.addRun(f, stamp, mostInFlight)
 	}
 	in.admission.End()
 	if in.builder.Len() == 0 {
@@ -235,67 +234,6 @@ func (in *intake) noteProposed(batch *paxos.Batch) {
 func (in *intake) batchFull() bool {
 	return in.builder.Len() == paxos.MaxBatchCommands || in.builder.Bytes() >= min(maxBatchBytes, in.bounds.LaneBytes/4) ||
 		in.unsettled.batchFull()
-}
-
-// addNext adds the next command to the batch or refuses it, and reports false if that must
-// wait. It then keeps its turn, or small commands would starve a large one.
-func (in *intake) addNext(f *flight, stamp command.Time) bool {
-	c, ok := in.queue.Next(in.host.TurnTime())
-	if !ok {
-		return false
-	}
-	if in.waiting.holdsBack(c.Source) {
-		in.queue.Postpone()
-		return true
-	}
-	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
-	hasCall := cmd.HasCall()
-	refusal := in.checkValid(cmd, hasCall)
-	if refusal == nil && in.host.Ownership() != nil {
-		if turnedAway := in.turnAway(&c); turnedAway {
-			return true
-		}
-	}
-	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.leaps.Since(c.Earliest)))
-	if refusal == nil && c.ReservesLate(stamp) {
-		refusal = command.HeldUp
-	}
-	if refusal == nil && txn.IsStaleCommit(cmd, stamp, in.leaps.Landing()) {
-		refusal = command.AppendNeedsRunner(nil)
-	}
-	in.date(cmd, c.ArrivedAt, stamp)
-	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
-		return true
-	}
-	taken := true
-	switch {
-	case refusal != nil:
-		in.queue.Reply(c.Source, c.Tag, refusal)
-		in.queue.Served(c.Cost)
-	case !hasCall && in.yield(&c, stamp):
-		return true
-	case heldBack, !hasCall && in.lookups.hasPredecessorOf(&in.inHand):
-		taken = in.lookups.add(c)
-	case hasCall:
-		in.run(&c)
-	default:
-		taken = in.admit(f, &c)
-	}
-	if taken {
-		in.queue.Take()
-	}
-	return taken
-}
-
-// checkValid refuses what a front end should have, and the log cannot take. A call gets there only as a commit.
-func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command.Reply) {
-	if hasCall {
-		return nil
-	}
-	if err := in.inHand.DecodeForLog(cmd); err != nil {
-		return command.AppendError(nil, command.CodeErr, err.Error())
-	}
-	return nil
 }
 
 // admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.
@@ -326,7 +264,7 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 	return in.follow(d, f, c)
 }
 
-// addLookedUp is addNext for a command that was set aside.
+// addLookedUp is take for a command that was set aside.
 func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 	switch {
 	case in.lookups.isLate(c):
@@ -400,27 +338,27 @@ func (in *intake) run(c *admit.Command) {
 
 // follow does what the admission has decided, and reports false if the command must wait.
 func (in *intake) follow(d room.Decision, f *flight, c *admit.Command) bool {
-	w := waiter{c.Source, c.Tag, c.ArrivedAt, c.For, c.Date}
+	from := originOf(c)
 	switch {
 	case d.Unsure:
 		in.trace.Print("waited to look at the machine")
 		in.awaitsMachine = true
 		return false
 	case d.Refusal.NeedsRunner() && !command.Command(c.Body).IsCommit():
-		in.flights.passToRunner(c.Body, &w)
+		in.flights.passToRunner(c.Body, &from, c.Tag)
 		in.queue.Served(c.Cost)
 	case d.Refusal != nil:
 		in.countRefusal(d.Refusal)
 		in.queue.Reply(c.Source, c.Tag, d.Refusal)
 		in.queue.Served(c.Cost)
-		w.source = nil
+		from.source = nil
 	case d.Propose == nil:
 		return false
 	}
 	if d.Propose != nil {
 		weight := in.conflicts.Add(&in.builder, d.Propose, in.decodeProposal(d.Propose))
 		in.unsettled.fillingBytes += max(weight, d.GrowthBytes)
-		f.add(w, c.Holding, c.Cost)
+		f.add(from, c.Tag, c.Cost)
 	}
 	return true
 }

@@ -39,7 +39,7 @@ func (in *intake) probe(f *flight, w *waitingCommand) {
 		in.trace.Print(tracelog.Probed, slog.Any("read", read))
 	}
 	in.builder.Add(read)
-	f.add(waiter{}, w.Holding, w.Cost)
+	f.add(origin{holding: w.Holding}, 0, w.Cost)
 	if f.probes == nil {
 		f.probes = &probes{awaited: true}
 	}

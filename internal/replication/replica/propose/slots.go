@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
 
-// turnAway takes a command from the queue if the machine would only refuse it, which spares the log and the runner.
+// turnAway answers a command if the machine would only refuse it, which spares the log and the runner.
 func (in *intake) turnAway(c *admit.Command) (turnedAway bool) {
 	cmd, source, tag, cost := command.Command(c.Body), c.Source, c.Tag, c.Cost
 	refusal := in.host.Ownership().Refusal(cmd)
@@ -31,6 +31,5 @@ func (in *intake) turnAway(c *admit.Command) (turnedAway bool) {
 		})
 	}
 	in.queue.Served(cost)
-	in.queue.Take()
 	return true
 }

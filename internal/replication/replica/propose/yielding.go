@@ -35,33 +35,31 @@ func yieldsUntil(c *admit.Command) time.Duration {
 	return c.ArrivedAt + (c.Deadline-c.ArrivedAt)/script.YieldShare
 }
 
-// yield reports whether the queue's next command has been made to wait.
-func (in *intake) yield(c *admit.Command, stamp command.Time) bool {
-	cmd, contests := command.Command(c.Body), in.executor.Summary().Contests
+// yield reports whether the queue's next command has been made to wait, and where.
+func (in *intake) yield(c *admit.Command, stamp command.Time) (_ fate, yields bool) {
+	cmd, contests := command.Command(c.Body), &in.executor.Summary().Contests
 	if !contests.Any(stamp) || in.host.TurnTime() >= yieldsUntil(c) || cmd.IsCommit() || cmd.IsStrict() {
-		return false
+		return blocked, false
 	}
 	in.touches = cmd.Touches(in.touches[:0])
 	i := slices.IndexFunc(in.touches, func(t command.Touch) bool {
 		return t.Mode != command.ModeRead && !t.Once && contests.Has(t.Key, stamp)
 	})
 	if i < 0 {
-		return false
+		return blocked, false
 	}
 	if leads(cmd) {
-		in.queue.Postpone()
 		in.yielding.postponed = true
-		return true
+		return postponed, true
 	}
 	w := yieldingWrite{*c, in.touches[i].Key}
 	if most := in.bounds.LookupBytes(); in.yielding.bytes+w.bytes() > most/2 || in.lookups.bytes+w.bytes() > most {
-		return false
+		return blocked, false
 	}
 	w.Body, w.key = slices.Clone(w.Body), slices.Clone(w.key)
 	in.yielding.writes = append(in.yielding.writes, w)
 	in.countYielding(&w, +1)
-	in.queue.Take()
-	return true
+	return taken, true
 }
 
 func (w *yieldingWrite) bytes() int { return len(w.Body) + len(w.key) + lookupOverheadBytes }
