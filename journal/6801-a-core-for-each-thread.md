@@ -41,7 +41,18 @@ Those are the two calm runs of each. Two guesses were wrong:
 
 **Second design: a thread claims a core, and all others keep off it.**
 
-- A loop, an executor or a log claims the least busy core if it runs for 4% of the time and waits for a tenth of that, and if the common cores are left a quarter idle. Three eighths of the cores, and at least two, always stay common.
+- A loop, an executor or a log claims the least busy core if it runs for 4% of the time and waits for a tenth of that, and if the common cores are left a quarter idle. A quarter of the cores, and at least two, always stay common.
 - It gives the core back when it is quiet, when it waits no less than before, or when the common cores are full. So a full machine is as it was.
 - A claim is a socket with an abstract name. The kernel gives that to one process at a time and ends it with the process, so there is no file, lease or cleanup. Other replicas, edges and `bench` on the machine keep off it.
 - The core follows the goroutine from thread to thread. `LockOSThread` is no way: the loop's coroutines move between threads, which Go then forbids, and each preemption would cost two wake-ups.
+
+These runs are of a later commit, with the first parts of the lean edge, and three eighths of the cores kept common:
+
+| | `norrland`: p50 | p99 | missed | `metered`: p50 | p99 | missed | replicas waited for |
+|---|---|---|---|---|---|---|---|
+| `--pin-threads=false` | 5.1-6.9 | 11-19 | 0.01-0.7% | 8.5-11 | 25-885 | 2.8-33% | 3.5-4.2 cores |
+| **claims** | 3.8-4.2 | 7.3-9.0 | 0-0.009% | 5.3-5.5 | 13 | 0.05-0.16% | 1.1-1.6 |
+| claims, and [quicker paces](../experiments/pins/paces.patch): packs of 25, and 100 µs between batches and between extensions | 4.0-5.0 | 7.8-12 | 0.001-0.2% | 6.5-8.5 | 20-28 | 0.9-4.5% | 1.1-3.2 |
+
+That is nearly what pinning by hand gave. Under `metered` the 20 cores that could be claimed ran out, and some threads had none, so only a quarter is now kept common.
+It costs a tenth more processor time, since threads that no longer wait make more and smaller rounds. We had guessed that quicker paces would win once threads no longer waited. They lost again, for the same reason.

@@ -33,7 +33,7 @@ type commonCores struct {
 }
 
 // leastCommon is how many of so many cores always stay common.
-func leastCommon(allowed int) int { return max(2, allowed*3/8) }
+func leastCommon(allowed int) int { return max(2, allowed/4) }
 
 func (c commonCores) areFull() bool { return c.idle < fullShare*float64(c.count) }
 
