@@ -207,13 +207,13 @@ storms-known:
 p99: build
 	scripts/scenario promise $(ARGS)
 
-# The miss share, p99 and peak of metered and norrland, beside the skeleton. It fails if one is much worse than
-# in docs/benchmarks.md. It takes four minutes, and needs a calm 32-core machine, redis-cli, curl and jq.
+# The miss share, p99 and peak of calls, metered and norrland, beside the skeleton. It fails if one is much worse than
+# in docs/benchmarks.md. It takes six minutes, and needs a calm 32-core machine, redis-cli, curl and jq.
 main-job: build
 	go run ./test/benchmarks $(ARGS) main-job
 
 # Three runs of everything in docs/benchmarks.md, and then that page's tables and
-# plots; 11 minutes on a calm 32-core machine. It needs redis-cli, curl and jq.
+# plots; 25 minutes on a calm 32-core machine. It needs redis-cli, curl and jq.
 # For one step, name it: make benchmarks ARGS=measure, or ARGS=render
 benchmarks: build
 	go run ./test/benchmarks $(ARGS)

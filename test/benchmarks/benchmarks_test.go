@@ -94,7 +94,7 @@ func TestEvenABadRunFitsItsLimit(t *testing.T) {
 		result.Traffic.Timeline = append(result.Traffic.Timeline, step)
 	}
 	m := &measurer{plotted: map[string]*workload.Result{"catch-up": result, "freezes": result}}
-	for range 10 {
+	for range 16 {
 		m.lines = append(m.lines, "long-keys keys=21 p50=2000 p99=2000 max=2000 miss=100 cores=10.5 failed=1234567")
 	}
 	text := m.text("run commit=1a2b3c4-dirty rate=300000 cores=32 cpu=Intel_Xeon_Platinum_8581C took=240")

@@ -11,7 +11,7 @@ const toleratedExcess, toleratedCores = 1.5, 1.15
 
 var crowds = []int{16_000, 40_000}
 
-var mainWorkloads = []string{"norrland", "metered"}
+var mainWorkloads = []string{"norrland", "metered", "calls"}
 
 // checkMainJob measures the main targets once, and fails if they have fallen behind the recorded runs.
 func checkMainJob() error {
@@ -29,7 +29,7 @@ func checkMainJob() error {
 	}
 	var misses []target
 	for _, name := range mainWorkloads {
-		misses = append(misses, missShare(name, "`"+name+"`", mostMissWhenCalm))
+		misses = append(misses, missShare(name, "`"+name+"`", mostMissOf(name)))
 	}
 	for _, connections := range crowds {
 		misses = append(misses, crowdTargets(connections)...)

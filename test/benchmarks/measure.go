@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,13 +18,25 @@ import (
 
 // series are the runs without faults. Each has a cluster of its own, loaded
 // with one workload's keys; those of holds are norrland's and a million more.
-// A run lasts ten seconds, the span of the miss share. Holds needs longer to
-// open its million.
+// A run lasts ten seconds, the span of the miss share, or until ids and holds end as fast as they come.
 var series = []struct{ keysOf, runs string }{
 	{"holds", "steady:norrland:10 steady:flat:10 steady:holds:27 saturated:norrland:10"},
-	{"metered", "steady:metered:10 saturated:metered:10"},
+	{"metered", "steady:metered:40 saturated:metered:10"},
+	{"requests", "steady:requests:40 saturated:requests:10"},
+	{"calls", "steady:calls:40 saturated:calls:10"},
+	{"plans", "steady:plans:40 saturated:plans:10"},
 	{"combined", "steady:combined:10"},
 	{"long-keys", "steady:long-keys:10"},
+}
+
+// wholeCalls are the workloads in which a request is two commands, each over five limits. They are sent at two thirds of the rate.
+var wholeCalls = []string{"calls", "plans"}
+
+func rateOf(workload string) int {
+	if slices.Contains(wholeCalls, workload) {
+		return *rate * 2 / 3
+	}
+	return *rate
 }
 
 // A fault is a scenario that is audited and plotted.
@@ -84,7 +97,7 @@ func (m *measurer) everything() {
 
 // text draws the plots as finely as mostRunBytes allows.
 func (m *measurer) text(first string) (text string) {
-	for _, tenths := range []int{5, 10, 20} {
+	for _, tenths := range []int{5, 10, 20, 40} {
 		text = first + "\n" + strings.Join(m.lines, "\n") + "\n"
 		for _, f := range faults {
 			if result := m.plotted[f.name]; result != nil {
@@ -131,7 +144,7 @@ func (m *measurer) skeleton() {
 }
 
 func (m *measurer) series(keysOf, runs string) {
-	script([]string{"OUT=" + m.dir, "WORKLOAD=" + keysOf, "SERIES=" + runs}, "scripts/scenario", "series")
+	script([]string{"OUT=" + m.dir, "WORKLOAD=" + keysOf, "SERIES=" + runs, fmt.Sprint("RATE=", rateOf(keysOf))}, "scripts/scenario", "series")
 	for run := range strings.FieldsSeq(runs) {
 		parts := strings.Split(run, ":")
 		kind, name := parts[0], parts[1]

@@ -112,8 +112,13 @@ func (p *page) introduction() {
 	fmt.Fprint(p, "\n", cmp.Or(strings.Join(troubles, ""), "No answer was wrong.\n"))
 }
 
+const atLowerRate = ", at two thirds of that rate"
+
 // timed lists the lines that have waits, in the page's order.
 var timed = []struct{ line, label string }{
+	{"calls", "`calls`" + atLowerRate},
+	{"plans", "`plans`" + atLowerRate},
+	{"requests", "`requests`"},
 	{"metered", "`metered`"},
 	{"norrland", "`norrland`"},
 	{"flat", "`flat`"},
@@ -145,7 +150,7 @@ func (p *page) peaks() {
 	p.table("The peak", "workload", "keys, millions", "answers a second, thousands", "failed, in all runs")
 	for _, t := range timed {
 		if line := "peak " + t.line; len(p.figures(line, "rate")) > 0 {
-			p.row(t.label, p.figures(line, "keys").span(""), p.figures(line, "rate").span(""), p.figures(line, "failed").sum())
+			p.row("`"+t.line+"`", p.figures(line, "keys").span(""), p.figures(line, "rate").span(""), p.figures(line, "failed").sum())
 		}
 	}
 }

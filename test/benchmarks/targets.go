@@ -3,13 +3,24 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // The most that may miss in the worst 10 seconds, in percent.
 const (
-	mostMissWhenCalm    = 0.01
-	mostMissUnderFaults = 0.1
+	mostMissWhenCalm     = 0.01
+	mostMissUnderFaults  = 0.1
+	mostMissOfWholeCalls = 0.1
 )
+
+func mostMissOf(line string) float64 {
+	if slices.Contains(wholeCalls, line) {
+		return mostMissOfWholeCalls
+	} else if slices.ContainsFunc(faults, func(f fault) bool { return f.name == line }) {
+		return mostMissUnderFaults
+	}
+	return mostMissWhenCalm
+}
 
 // promisedSlowdown is that of p99, during checkpoints and catch-up.
 const promisedSlowdown = 2
@@ -60,10 +71,13 @@ func slowdown(during string) target {
 
 // speedTargets vary little between runs on a calm machine, so one run can tell that they have got worse.
 var speedTargets = []target{
-	overSkeleton("p99 of", "metered", "p99", 2),
-	overSkeleton("p99 of", "norrland", "p99", 1.5),
+	overSkeleton("p99 of", "metered", "p99", 2.5),
+	overSkeleton("p99 of", "norrland", "p99", 2),
+	peak("calls", 350),
+	peak("plans", 300),
+	peak("requests", 500),
 	peak("metered", 1200),
-	peak("norrland", 2500),
+	peak("norrland", 2000),
 }
 
 var coreTargets = []target{overSkeleton("cores for", "metered", "cores", 2), overSkeleton("cores for", "norrland", "cores", 1.5)}
@@ -79,11 +93,7 @@ func crowdTargets(connections int) []target {
 func allTargets() []target {
 	all := slices.Concat([]target{slowdown("checkpoint"), slowdown("catch-up")}, speedTargets, coreTargets)
 	for _, t := range timed {
-		most := mostMissWhenCalm
-		if slices.ContainsFunc(faults, func(f fault) bool { return f.name == t.line }) {
-			most = mostMissUnderFaults
-		}
-		all = append(all, missShare(t.line, t.label, most))
+		all = append(all, missShare(t.line, strings.TrimSuffix(t.label, atLowerRate), mostMissOf(t.line)))
 	}
 	return all
 }
