@@ -8,7 +8,7 @@ import (
 
 func TestAFullLoopPassesAllItsClientsToOneThreadAndGetsThemBack(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
-	l := &Loop{newPin: noPin}
+	l := new(Loop)
 	e := newSystem(l).(*epoll)
 	l.system = e
 	l.stopping.Store(true) // so the test plays each thread

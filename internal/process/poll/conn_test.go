@@ -186,7 +186,7 @@ func TestNoWakeIsLost(t *testing.T) {
 
 // startPortable returns the loop of a system that is not Linux.
 func startPortable() *Loop {
-	l := &Loop{system: newPortable(), stopped: make(chan struct{}), newPin: noPin}
+	l := &Loop{system: newPortable(), stopped: make(chan struct{})}
 	go l.run()
 	return l
 }

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	scheduling "github.com/tallyhouse/tallyhouse/internal/process/thread"
 )
 
 const (
@@ -32,21 +34,7 @@ type Loop struct {
 	wanted, sleeping atomic.Bool
 	stopping         atomic.Bool
 	stopped          chan struct{}
-	newPin           func() Pin
 }
-
-// Pin keeps one of a loop's threads on a core. That calls Follow in each round, and Remove at its end.
-type Pin interface {
-	Follow()
-	Remove()
-}
-
-type unpinned struct{}
-
-func (unpinned) Follow() {}
-func (unpinned) Remove() {}
-
-func noPin() Pin { return unpinned{} }
 
 type backend struct {
 	turn  Turn
@@ -68,11 +56,8 @@ type system interface {
 }
 
 // Start returns a running loop, which has a thread of its own if the system allows.
-func Start() *Loop { return StartPinned(noPin) }
-
-// StartPinned is Start, and gives each of the threads a Pin.
-func StartPinned(newPin func() Pin) *Loop {
-	l := &Loop{stopped: make(chan struct{}), newPin: newPin}
+func Start() *Loop {
+	l := &Loop{stopped: make(chan struct{})}
 	l.system = newSystem(l)
 	go l.run()
 	return l
@@ -129,7 +114,7 @@ func (l *Loop) Close() {
 func (l *Loop) run() {
 	defer close(l.stopped)
 	defer l.system.release()
-	pin := l.newPin()
+	pin := scheduling.NewPin()
 	defer pin.Remove()
 	for due := now() + idleSleep; !l.stopping.Load(); {
 		pin.Follow()

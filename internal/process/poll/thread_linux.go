@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	scheduling "github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"golang.org/x/sys/unix"
 )
 
@@ -152,7 +153,7 @@ func (t *thread) sleep(d time.Duration) {
 
 // run is an extra thread. It ends when another has time for its sets.
 func (t *thread) run() {
-	pin := t.system.loop.newPin()
+	pin := scheduling.NewPin()
 	defer pin.Remove()
 	t.meter, t.pacer, t.wasFull = meter{began: now()}, pacer{pace: clientPace}, false
 	for !t.system.loop.stopping.Load() {

@@ -28,7 +28,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
-	"github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
@@ -135,7 +134,7 @@ func open(config Config, tenantBytes int64) (_ *node, err error) {
 		n.respPort.Close()
 		return nil, err
 	}
-	n.loop = poll.StartPinned(func() poll.Pin { return thread.NewPin() })
+	n.loop = poll.Start()
 	n.life, n.end = context.WithCancel(context.Background())
 	n.audit = audit.Start(cmp.Or(config.Audit, n.Log.Handler()))
 	n.usage = usage.NewMeter(n.guard.Users.Tenants)
