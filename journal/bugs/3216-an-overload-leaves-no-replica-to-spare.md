@@ -11,6 +11,6 @@
 - Admit less while only a bare majority keeps up. A replica that is catching up would then slow the rest, against P39.
 - Let a replica that is behind vote for commands that it cannot apply yet. Its log would have to hold them beside all that it has missed, within the same bound.
 
-The second may be possible, so this stays a known issue, and is no assumption.
+The second may be possible, so this stays a known issue, and is no assumption. The first [was built later](../6403-an-understudy.md), for five voters or more.
 
 **The test.** `sim.TestAKillAfterAnOverloadThatLeftAReplicaBehind` is expected to fail.

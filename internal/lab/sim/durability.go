@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -169,11 +170,15 @@ func (w *world) aftermath() *world {
 
 // copyFor leaves out the learners whose era has ended, since whoever ends it again is compared with that.
 func (o *oracle) copyFor(w *world) *oracle {
+	byLane := map[paxos.LaneID][]*proposal{}
+	for lane, commands := range o.byLane {
+		byLane[lane] = slices.Clone(commands)
+	}
 	return &oracle{
 		w: w, submitted: maps.Clone(o.submitted), appliedAt: maps.Clone(o.appliedAt), attempts: maps.Clone(o.attempts),
 		acknowledged: o.acknowledged, commands: maps.Clone(o.commands), eras: maps.Clone(o.eras),
 		digests: maps.Clone(o.digests), captures: maps.Clone(o.captures), origins: maps.Clone(o.origins), reigns: slices.Clone(o.reigns),
-		times:    o.times.clone(),
+		times: o.times.clone(), byLane: byLane,
 		learners: slices.DeleteFunc(slices.Clone(o.learners), func(l *learner) bool { return o.eras[l.eraStart] != nil }),
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ type oracle struct {
 	// origins has the identities of the commands that each commit was made of.
 	origins  map[string][]string
 	commands map[place]*proposal
+	// byLane has the same, in the order in which they were proposed.
+	byLane map[paxos.LaneID][]*proposal
 	// eras is by the base at which each begins.
 	eras    map[uint64]*era
 	digests map[uint64]uint64
@@ -86,7 +89,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{}, attempts: map[attempt]bool{},
 		commands: map[place]*proposal{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{}, captures: map[uint64]learner{},
-		times: newTimes(), acknowledged: map[acknowledgement]bool{}, origins: map[string][]string{},
+		byLane: map[paxos.LaneID][]*proposal{}, times: newTimes(), acknowledged: map[acknowledgement]bool{}, origins: map[string][]string{},
 	}
 }
 
@@ -98,6 +101,18 @@ func identity(c command.Command) string {
 
 func history(commands []*proposal) cstruct.History[*proposal] {
 	return cstruct.New(func(a, b *proposal) bool { return conflicts(a.Command, b.Command) }, commands...)
+}
+
+// checkLaneOrder takes a command that nobody had applied. Edges rely on no later rival in its lane having overtaken it.
+func (o *oracle) checkLaneOrder(c *proposal) {
+	lane := o.byLane[c.lane]
+	at := len(lane)
+	for ; at > 0 && cmp.Or(cmp.Compare(lane[at-1].position, c.position), lane[at-1].index-c.index) > 0; at-- {
+		if conflicts(lane[at-1].Command, c.Command) {
+			o.w.failf("%v has overtaken %v in their lane", lane[at-1], c)
+		}
+	}
+	o.byLane[c.lane] = slices.Insert(lane, at, c)
 }
 
 // learner is the observer that holds one Node to what the others have learned.
@@ -133,6 +148,7 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 			c = &proposal{at, slices.Clone(claim.Bare(b.Command(i))), l.eraStart, command.Time(chosen.Time)}
 			l.commands[at] = c
 			l.firstApplied(c)
+			l.checkLaneOrder(c)
 			l.checkStamp(command.Time(b.Stamp))
 			if !c.Kind().IsUpkeep() { // which has no keys, and does the same at any time
 				l.checkTime(c, b)

@@ -52,7 +52,7 @@ func (n *Node) accept() {
 func (n *Node) sendAcceptance(again bool) {
 	if a, ok := n.acceptor.takeAcceptance(again); ok {
 		n.learner.hearAcceptance(n.sender(), a)
-		n.peers.broadcast(&a)
+		n.peers.broadcast(&acceptance{a.ballot, a.length}) // a copy, so that only news is put on the heap
 	}
 }
 

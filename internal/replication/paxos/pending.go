@@ -12,10 +12,15 @@ type pendingSet struct {
 	barriers int
 	// byHash counts the batches by their description's hashName. There is more than one only while the format changes, or a replica catches up.
 	byHash map[uint64]int
+	// unlisted are the batches for whose keys there was no room, as in a bulk load. They count as barriers.
+	unlisted map[*Batch]bool
 	// mostKeys is the most that it had to hold in the last few batches, which number batches.
 	mostKeys, batches int
 	fetched           uint32 // means nothing; see fetch
 }
+
+// maxPendingKeys bounds the table, whose growing holds up the loop. It is a tenth of a second of the heaviest traffic.
+const maxPendingKeys = 1 << 18
 
 // cell is all zeros while it is free.
 type cell struct {
@@ -35,16 +40,20 @@ func isZero(n uint32) uint32 { return uint32((uint64(n) - 1) >> 63) }
 // was in the pending set before them. A barrier is never clean, and nor is any command
 // while a barrier is in the pending set, or a batch whose hashes cannot be compared with its own.
 func (p *pendingSet) admit(b *Batch) (clean Bits) {
+	if p.byHash == nil {
+		p.byHash, p.unlisted = map[uint64]int{}, map[*Batch]bool{}
+	}
 	if b.barrier() {
 		p.barriers++
 		return Bits{}
 	}
-	if p.byHash == nil {
-		p.byHash = map[uint64]int{}
+	if p.used+len(b.uses) > maxPendingKeys {
+		p.unlisted[b] = true
+		return Bits{}
 	}
 	p.byHash[b.hashName]++
 	clean = p.admitKeys(b.uses).without(p.numbers.admit(b.numbers))
-	if p.barriers > 0 || len(p.byHash) > 1 {
+	if p.barriers > 0 || len(p.unlisted) > 0 || len(p.byHash) > 1 {
 		return Bits{}
 	}
 	return clean
@@ -74,6 +83,10 @@ func (p *pendingSet) admitKeys(uses []use) (clean Bits) {
 func (p *pendingSet) release(b *Batch) {
 	if b.barrier() {
 		p.barriers--
+		return
+	}
+	if p.unlisted[b] {
+		delete(p.unlisted, b)
 		return
 	}
 	if p.byHash[b.hashName]--; p.byHash[b.hashName] == 0 {
@@ -131,12 +144,12 @@ func (p *pendingSet) closeGap(gap uint32) {
 	}
 }
 
-// fit keeps the table at most a quarter full, and gives back what a burst took. A busy
+// fit keeps the table at most a quarter full, or half at its largest, and gives back what a burst took. A busy
 // pending set fills and empties all the time, so it shrinks only by what a long stretch has needed.
 func (p *pendingSet) fit(keys int) {
 	const stretchBatches = 1024
 	size := max(len(p.cells), 16)
-	for size < 4*keys {
+	for size < min(4*keys, 2*maxPendingKeys) {
 		size *= 2
 	}
 	p.mostKeys = max(p.mostKeys, keys)

@@ -122,6 +122,24 @@ func TestPendingSetGivesBackWhatABurstTook(t *testing.T) {
 	}
 }
 
+func TestNothingIsCleanBesideABatchThatFoundNoRoom(t *testing.T) {
+	var w pendingSet
+	debit := func(key string) *Batch { return batchOf(Ordinary, commandOn(command.KindDebit, key)) }
+	load, unlisted := &Batch{description: description{hashName: debit("k").hashName}}, debit("k")
+	for key := range use(maxPendingKeys) {
+		load.uses = append(load.uses, key*2654435761<<3|use(Write))
+	}
+	w.admit(load)
+	first := w.admit(unlisted)
+	w.release(load)
+	if rival := w.admit(debit("k")); !first.empty() || !rival.empty() || len(w.cells) > 2*maxPendingKeys {
+		t.Errorf("the votes are %x and %x, with %d cells", first, rival, len(w.cells))
+	}
+	if w.release(unlisted); w.admit(debit("other")).empty() {
+		t.Error("it still counts after it is settled")
+	}
+}
+
 // BenchmarkPendingSet gives the time for one use of a key, with so many others pending. A third are of hot keys.
 func BenchmarkPendingSet(b *testing.B) {
 	const batchUses = 128
