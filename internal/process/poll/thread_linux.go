@@ -10,6 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// An extra thread that has more connections than crowded, and has just found busyRound of work, hears nothing until gather
+// is over. Woken for each lot of replies, it would answer half a millisecond sooner. But those wake-ups
+// made twice as many requests late, once lone requests had nearly filled the machine (journal/6601).
+const (
+	crowded   = 128
+	busyRound = 6 * firstCost
+	gather    = time.Millisecond
+)
+
 // thread serves the sets that it owns. It is the loop's, or an extra one that runs only while it has some.
 type thread struct {
 	system *epoll
@@ -151,6 +160,21 @@ func (t *thread) sleep(d time.Duration) {
 	await(t.waits, d)
 }
 
+// doze is a sleep that nothing ends.
+func (t *thread) doze(d time.Duration) {
+	if d > 0 {
+		defer t.meter.idledSince(t.breath.take(breathEvery))
+		await(nil, d)
+	}
+}
+
+func (t *thread) connections() (count int) {
+	for _, s := range t.sets {
+		count += int(s.count.Load())
+	}
+	return count
+}
+
 // run is an extra thread. It ends when another has time for its sets.
 func (t *thread) run() {
 	pin := scheduling.NewPin()
@@ -162,7 +186,8 @@ func (t *thread) run() {
 		t.await(idleSleep)
 		t.sleeping.Store(false)
 		began := now()
-		if !t.system.balance(t, began, t.lineUp(began)) {
+		cost := t.lineUp(began)
+		if !t.system.balance(t, began, cost) {
 			return
 		}
 		for _, s := range t.sets {
@@ -170,6 +195,8 @@ func (t *thread) run() {
 		}
 		if t.isBehind() {
 			t.breath.take(breathWhenBusy)
+		} else if cost >= busyRound && t.connections() > crowded {
+			t.doze(began + gather - now())
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (b bell) use(call uintptr) {
 // await sleeps until one of the descriptors is ready, for so long at most. Like peek, it passes over a negative one.
 func await(descriptors []unix.PollFd, d time.Duration) {
 	timeout := unix.NsecToTimespec(int64(d))
-	if _, err := unix.Ppoll(descriptors, &timeout, nil); err != nil {
+	if _, err := unix.Ppoll(descriptors, &timeout, nil); err != nil && len(descriptors) > 0 {
 		peek(descriptors)
 	}
 }
