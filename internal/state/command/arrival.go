@@ -54,10 +54,16 @@ func arrivalField(part Command) []byte {
 
 // Arrival returns that of a TH.ONCE or a call without a number, and otherwise zero.
 func (c Command) Arrival() Time {
+	arrival, _ := c.ArrivalAndDoubt()
+	return arrival
+}
+
+// ArrivalAndDoubt returns both for the price of one.
+func (c Command) ArrivalAndDoubt() (arrival Time, doubt time.Duration) {
 	if field := arrivalField(c); field != nil {
-		return max(0, Time(le.Uint64(field)))
+		return max(0, Time(le.Uint64(field))), time.Duration(le.Uint16(field[dateBytes:])) * time.Millisecond
 	}
-	return 0
+	return 0, 0
 }
 
 // TakesArrival is a quick test of whether SetArrival could change the command. It never changes one that
@@ -128,10 +134,8 @@ func correctionIn(field []byte) time.Duration {
 
 // Doubt returns how long before its Arrival a TH.ONCE or a call may have come.
 func (c Command) Doubt() time.Duration {
-	if field := arrivalField(c); field != nil {
-		return time.Duration(le.Uint16(field[dateBytes:])) * time.Millisecond
-	}
-	return 0
+	_, doubt := c.ArrivalAndDoubt()
+	return doubt
 }
 
 // AddDoubt adds to the Doubt of each part, if that counts, and rounds up.

@@ -14,7 +14,7 @@ import (
 // account is a key's books while a command works on them.
 type account struct {
 	books.Books
-	record *table.Key // nil until it is loaded
+	record *table.Key
 	// found is the record's deadline, or zero if there is none.
 	found command.Time
 	// hadPeriod is false if the record is missing or empty.
@@ -44,7 +44,7 @@ func (a *account) load(ks *store.Store, op *command.Op, c *record.Cell, p *comma
 		held = record.Remembered{}
 	}
 	a.Decode(held.Contents(command.TypeBooks))
-	a.InFormat8, a.repaid = ks.Format < format.Nine, false
+	a.InFormat8, a.repaid, a.changed = ks.Format < format.Nine, false, false
 	a.found, a.hadPeriod, a.tried = held.Deadline, a.Open.End != 0, 0
 	longestMs := a.LongestMs
 	if ks.Rules.PeriodsRunToTheirEnds {

@@ -19,8 +19,8 @@ func (s *spending) keepDebts() {
 	if s.e.store.Rules.DebtsExpire {
 		return
 	}
-	for i := range s.all.checks {
-		if c := s.cell(i); s.all.checks[i].IsSource() && s.sources[i].hasPaid && c.Exists() {
+	for _, i := range s.indexes {
+		if c := s.cell(i); s.sources[i].hasPaid && c.Exists() {
 			if owes := c.Balance.Less(int128.Int{}); owes || c.Owes {
 				c.Change()
 				c.Owes = owes

@@ -43,13 +43,12 @@ func (src *source) hasFunds(owned int128.Int) bool {
 
 // hasMoreThanItsCounter reports a source whose counter alone does not say whether it has run out.
 func (s *spending) hasMoreThanItsCounter(i int) bool {
-	op := &s.all.checks[i]
-	return op.UsesBooks() || op.IsSource() && s.sources[i].overdraft > 0 && !s.e.store.Rules.HasEventsOfFormat8
+	return s.all.checks[i].UsesBooks() || s.sources[i].overdraft > 0 && !s.e.store.Rules.HasEventsOfFormat8
 }
 
 // noteFunds takes over from the cells of those.
 func (s *spending) noteFunds() {
-	for i := range s.all.checks {
+	for _, i := range s.indexes {
 		if src := &s.sources[i]; s.hasMoreThanItsCounter(i) {
 			src.hadFunds, s.cell(i).HadFunds = src.hasFunds(src.owned), false
 		}
@@ -58,7 +57,7 @@ func (s *spending) noteFunds() {
 
 // noteUse follows the entries in the books.
 func (s *spending) noteUse() {
-	for i := range s.all.checks {
+	for _, i := range s.indexes {
 		src, c := &s.sources[i], s.cell(i)
 		if !s.hasMoreThanItsCounter(i) || !s.e.store.HasFeed() {
 			continue

@@ -14,7 +14,7 @@ func (src *source) roomBeside(held int128.Int) int64 {
 
 // adoptOrphans follows a review, and reports whether any budget lacked this hold.
 func (j *jointHold) adoptOrphans() (adopted bool) {
-	for _, i := range j.order.budgets {
+	for _, i := range j.order.budgets.all() {
 		if h := j.holdOn(i); h.Amount > 0 {
 			adopted = j.e.store.AdoptOrphan(j.checks[i].cell, h) || adopted
 		}

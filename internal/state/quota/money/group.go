@@ -20,7 +20,7 @@ import (
 type group struct {
 	e      *Checker
 	checks []check
-	// cells has one for each key. Only if the checks would change them while they are judged are they tried on copies.
+	// cells has each key's at the index of its first check. Only if the checks would change them while they are judged are they tried on copies.
 	cells, copies []record.Cell
 
 	// flags are those of all the checks together.
@@ -29,7 +29,7 @@ type group struct {
 	hasReserve, sharesKeys bool
 	// wellTyped means that each check suits its key, and the other checks on that key.
 	wellTyped bool
-	// changesRates means that judging has found a limit that gets another rate or period.
+	// changesRates means that some limit may get another rate or period.
 	changesRates bool
 	// repeat means that an earlier try has charged all the checks, so that this one changes nothing.
 	repeat bool
@@ -42,8 +42,8 @@ type check struct {
 	meter.Meter
 	cell    *record.Cell
 	verdict meter.Verdict
-	// place is that of its cell, and first the index of the first check on its key.
-	place, first int
+	// first is the index of the first check on its key.
+	first int
 }
 
 func (g *group) hasSpend() bool { return g.flags.Any(command.SourceFlags) }
@@ -53,37 +53,41 @@ func (g *group) open(ops command.Parts) {
 	if len(ops) > cap(g.checks) {
 		g.checks, g.cells = make([]check, len(ops)), make([]record.Cell, len(ops))
 	}
-	g.checks, g.cells = g.checks[:len(ops)], g.cells[:0]
-	g.flags, g.hasReserve, g.sharesKeys, g.wellTyped = 0, false, false, true
+	g.checks = g.checks[:len(ops)]
+	g.flags, g.hasReserve, g.sharesKeys, g.wellTyped, g.changesRates = 0, false, false, true, false
 	var seen uint64 // a bit for the hash of each key
 	for i := range ops {
-		k, op := &g.checks[i], &ops[i].Op
-		key, kind := g.e.store.KeyOf(op), record.Needs[op.Kind]
-		bit := uint64(1) << (key.Position() % 64)
-		if k.first = i; seen&bit != 0 {
-			k.first = g.firstOn(key, i)
-		}
-		if k.first == i {
-			k.place, g.cells = len(g.cells), g.cells[:len(g.cells)+1]
-			k.cell = &g.cells[k.place]
-			g.e.txn.OpenForWrite(k.cell, key)
-			g.wellTyped = g.wellTyped && (k.cell.Kind == kind || g.e.store.Suits(k.cell, kind))
-		} else {
-			first := &g.checks[k.first]
-			k.place, k.cell, g.sharesKeys = first.place, first.cell, true
-			g.wellTyped = g.wellTyped && record.Needs[first.Kind] == kind
-		}
-		k.Set(op, k.cell.Now)
-		seen, g.flags, g.hasReserve = seen|bit, g.flags|op.Flags, g.hasReserve || op.Kind == command.KindReserve
+		seen = g.openCheck(i, &ops[i].Op, seen)
 	}
 }
 
-// firstOn returns the index of the first check on a key, which is the one being opened unless an earlier one has it.
-func (g *group) firstOn(key *table.Key, opened int) (first int) {
-	for first < opened && !g.checks[first].cell.Key.Equal(key) {
-		first++
+func (g *group) openCheck(i int, op *command.Op, seen uint64) (seenNow uint64) {
+	k, c, key := &g.checks[i], &g.cells[i], g.e.store.KeyOf(op)
+	bit := uint64(1) << (key.Position() % 64)
+	if k.first = i; seen&bit != 0 && g.findEarlier(k, key, op) {
+		c = &g.cells[k.first]
+	} else if g.e.txn.OpenForWrite(c, key); c.Kind != record.Needs[op.Kind] && !g.e.store.Suits(c, record.Needs[op.Kind]) {
+		g.wellTyped = false
 	}
-	return first
+	k.cell, g.flags = c, g.flags|op.Flags
+	if k.Set(op, c.Now); op.Kind == command.KindReserve {
+		g.hasReserve = true
+	} else if op.Kind != command.KindDebit && g.wellTyped && k.ChangesRate(c) {
+		g.changesRates = true
+	}
+	return seen | bit
+}
+
+// findEarlier reports whether a check that is being opened shares the cell of an earlier one.
+func (g *group) findEarlier(k *check, key *table.Key, op *command.Op) (shares bool) {
+	for i := range k.first {
+		if first := &g.checks[i]; first.cell.Key.Equal(key) {
+			k.first, g.sharesKeys = i, true
+			g.wellTyped = g.wellTyped && record.Needs[first.Kind] == record.Needs[op.Kind]
+			return true
+		}
+	}
+	return false
 }
 
 // judge judges each check as if those before it that had room were charged. It changes no cell, since the command may yet fail.
@@ -92,7 +96,7 @@ func (g *group) judge() (granted bool) {
 	granted, g.repeat = true, false
 	for i := range g.checks {
 		k := &g.checks[i]
-		c := &cells[k.place]
+		c := &cells[k.first]
 		if k.IsSource() {
 			k.verdict = g.spending.judge(i, cells)
 		} else {
@@ -111,22 +115,17 @@ func (g *group) judge() (granted bool) {
 
 // cellsToTry returns the cells at their checks' rates. They are copies if that is a change, or if one check must see another's charge.
 func (g *group) cellsToTry() []record.Cell {
-	g.changesRates = false
-	for i := range g.checks {
-		k := &g.checks[i]
-		g.changesRates = g.changesRates || k.ChangesRate(k.cell)
-	}
 	if !g.changesRates && !g.sharesKeys {
 		return g.cells
 	}
-	g.copies = append(g.copies[:0], g.cells...)
+	g.copies = append(g.copies[:0], g.cells[:len(g.checks)]...)
 	g.adoptRates(g.copies)
 	return g.copies
 }
 
 func (g *group) adoptRates(cells []record.Cell) {
 	for i := range g.checks {
-		g.checks[i].AdoptRate(&cells[g.checks[i].place])
+		g.checks[i].AdoptRate(&cells[g.checks[i].first])
 	}
 }
 
@@ -232,7 +231,9 @@ func (g *group) report(verdict bool) {
 
 // save ends the command, even one that has failed: its keys have been brought up to its time.
 func (g *group) save() {
-	for i := range g.cells {
-		g.e.store.Save(&g.cells[i])
+	for i := range g.checks {
+		if k := &g.checks[i]; k.first == i {
+			g.e.store.Save(k.cell)
+		}
 	}
 }

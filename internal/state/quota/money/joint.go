@@ -118,7 +118,7 @@ func (j *jointHold) run(p command.Parts, sameKeys bool, arrival command.Time) {
 // retention is for how long the limits may count the hold.
 func (j *jointHold) retention(end command.Time) record.Retention {
 	life := record.LapsedLife
-	for _, i := range j.order.limits {
+	for _, i := range j.order.limits.all() {
 		life = max(life, j.checks[i].cell.Ends-end)
 	}
 	return record.RetentionOf(life, end)
@@ -127,20 +127,20 @@ func (j *jointHold) retention(end command.Time) record.Retention {
 // saveDraws writes the record, whose size depends only on the keys and their kinds. So a raise needs no room for it.
 func (j *jointHold) saveDraws(end command.Time) {
 	b, deadline := record.BeginContents(j.scratch), end+record.LapsedLife
-	if budgets := uint32(len(j.order.budgets)); j.ofFormat8 {
+	if budgets := uint32(j.order.budgets.count); j.ofFormat8 {
 		b = append(b, byte(budgets))
 	} else {
 		life := j.retention(end)
 		b, deadline = record.Le.AppendUint32(b, uint32(life)<<8|record.DrawsOfFormat9|budgets), end+life.Span()
 	}
-	for _, i := range j.order.budgets {
+	for _, i := range j.order.budgets.all() {
 		b = j.e.store.AppendBudgetDraw(b, &j.draws[i].Draw, j.checks[i].Op, len(j.checks), j.ofFormat8)
 	}
 	limitsAt := len(b)
-	for _, i := range j.order.limits {
+	for _, i := range j.order.limits.all() {
 		b = j.appendLimitDraw(b, i, end)
 	}
-	receiptBytes := record.ReceiptHeadBytes + len(j.order.budgets)*spendReplyBytes + len(j.order.limits)*record.LimitReceiptBytes
+	receiptBytes := record.ReceiptHeadBytes + j.order.budgets.count*spendReplyBytes + j.order.limits.count*record.LimitReceiptBytes
 	j.scratch = append(b, make([]byte, max(record.MarkedHeadBytes+receiptBytes-len(b), 0))...) // the room for its receipt
 	if !j.e.txn.IsAlone {
 		j.noteDrawnLimits(len(j.scratch) - limitsAt)
@@ -158,7 +158,7 @@ func (j *jointHold) appendLimitDraw(dst []byte, i int, end command.Time) []byte 
 // noteDrawnLimits is for a later part of the command, which may remove one. They begin so far from the end of the record.
 func (j *jointHold) noteDrawnLimits(fromEnd int) {
 	j.e.txn.ForgetDrawn(j.record.Name)
-	for _, i := range j.order.limits {
+	for _, i := range j.order.limits.all() {
 		if !j.ofFormat8 {
 			j.e.txn.Drawn = append(j.e.txn.Drawn, txn.DrawnLimit{Key: j.checks[i].Key, Name: j.record.Name, FromEnd: fromEnd})
 		}
@@ -176,14 +176,14 @@ func (j *jointHold) replaceRecord(next record.Remembered) {
 
 // review finds out how much of each draw is still held.
 func (j *jointHold) review() {
-	for _, i := range j.order.limits {
+	for _, i := range j.order.limits.all() {
 		k, d := &j.checks[i], &j.draws[i]
 		if j.ofFormat8 && j.e.store.Format >= format.Nine && meter.CountsInRewoundWindow(&d.Draw, k.Op, k.cell) {
 			continue
 		}
 		k.Review(d, k.cell, j.ofFormat8)
 	}
-	for _, i := range j.order.budgets {
+	for _, i := range j.order.budgets.all() {
 		k, d := &j.checks[i], &j.draws[i]
 		if !k.cell.Owns(j.holdOn(i), k.cell.Now) {
 			d.Held, d.Generation = 0, 0
@@ -304,7 +304,7 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	if j.hasSpend() {
 		j.spending.settle()
 	}
-	for _, i := range j.order.budgets {
+	for _, i := range j.order.budgets.all() {
 		if !j.settledBalance(i).Fits() {
 			e.txn.Out = txn.AppendOverflow(e.txn.Out)
 			return

@@ -11,7 +11,7 @@ import (
 
 // DrawOrder lists the checks of a joint command as its record has them, so that the order in which they were given does not matter.
 type DrawOrder struct {
-	budgets, limits []int
+	budgets, limits sortedChecks
 	// Hash stands for the keys and kinds of the limits.
 	Hash    uint64
 	spelled []byte
@@ -21,46 +21,59 @@ type DrawOrder struct {
 
 // Arrange sorts the budgets by their keys, and the limits too.
 func (o *DrawOrder) Arrange(ks *store.Store, checks command.Parts) {
-	budgets, limits, slides := o.budgets[:0], o.limits[:0], false
+	var slides bool
+	o.budgets.count, o.limits.count, o.RaisesBytes = 0, 0, 0
 	for i := range checks {
+		list := &o.budgets
 		if kind := checks[i].Kind; kind.IsLimit() {
-			limits, slides = insertByKey(limits, checks, i), slides || kind == command.KindSlide
-		} else {
-			budgets = insertByKey(budgets, checks, i)
+			list, slides = &o.limits, slides || kind == command.KindSlide
 		}
+		list.insert(checks, i)
 	}
 	spelled := append(o.spelled[:0], 0) // no command starts so, and so none has its fingerprint
-	for _, i := range limits {
-		spelled = command.AppendBytes(append(spelled, byte(record.Needs[checks[i].Kind])), checks[i].Key)
+	for _, i := range o.limits.all() {
+		op := &checks[i].Op
+		spelled = command.AppendBytes(append(spelled, byte(record.Needs[op.Kind])), op.Key)
 	}
-	o.budgets, o.limits, o.spelled, o.Hash, o.RaisesBytes = budgets, limits, spelled, ks.Fingerprint(spelled), 0
+	o.spelled, o.Hash = spelled, ks.Fingerprint(spelled)
 	if slides {
-		var room record.RaisesRoom
-		for op := range checks.Ops {
-			room.Add(op, len(checks))
-		}
-		o.RaisesBytes = room.Bytes()
+		o.RaisesBytes = raisesBytes(checks)
 	}
 }
 
-func insertByKey(sorted []int, checks command.Parts, added int) []int {
-	at := len(sorted)
-	for sorted = append(sorted, 0); at > 0 && bytes.Compare(checks[sorted[at-1]].Key, checks[added].Key) > 0; at-- {
-		sorted[at] = sorted[at-1]
+func raisesBytes(checks command.Parts) int {
+	var room record.RaisesRoom
+	for op := range checks.Ops {
+		room.Add(op, len(checks))
 	}
-	sorted[at] = added
-	return sorted
+	return room.Bytes()
+}
+
+// sortedChecks has the indexes of some checks, in the order of their keys.
+type sortedChecks struct {
+	count   int
+	indexes [command.MaxChecks]int
+}
+
+func (s *sortedChecks) all() []int { return s.indexes[:s.count] }
+
+func (s *sortedChecks) insert(checks command.Parts, added int) {
+	at := s.count
+	for s.count++; at > 0 && bytes.Compare(checks[s.indexes[at-1]].Key, checks[added].Key) > 0; at-- {
+		s.indexes[at] = s.indexes[at-1]
+	}
+	s.indexes[at] = added
 }
 
 // Read reports whether an open hold has the same keys and kinds. If so it has filled in
 // the draw of each check, whose Raises then point into the record. draws may be nil.
 func (o *DrawOrder) Read(draws []meter.Draw, held record.Remembered, checks command.Parts) (fits bool) {
 	budgets, rest := held.Draws()
-	if budgets != len(o.budgets) || held.Fingerprint != o.Hash {
+	if budgets != o.budgets.count || held.Fingerprint != o.Hash {
 		return false
 	}
 	var b record.BudgetDraw
-	for _, i := range o.budgets {
+	for _, i := range o.budgets.all() {
 		if b, rest = record.CutBudgetDraw(rest); b == nil || !b.IsOf(checks[i].Key) {
 			return false
 		}
@@ -76,7 +89,7 @@ func (o *DrawOrder) Read(draws []meter.Draw, held record.Remembered, checks comm
 
 func (o *DrawOrder) readLimits(draws []meter.Draw, held record.Remembered, checks command.Parts, limits []byte) {
 	r, end := command.NewReader(limits), held.End()
-	for _, i := range o.limits {
+	for _, i := range o.limits.all() {
 		draws[i].Decode(&r, record.Needs[checks[i].Kind], end)
 		if checks[i].Kind == command.KindSlide && !held.IsOfFormat8() {
 			draws[i].Raises = r.Take(uint64(o.RaisesBytes))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -26,9 +27,10 @@ const _ = uint(record.PartReplyBytes - spendReplyBytes)
 type spending struct {
 	e   *Checker
 	all *group
-	// sources go by check, and accounts by cell.
-	sources  []source
-	accounts []account
+	// sources go by check, and accounts by cell. indexes are those of the checks that are sources, and loaded those of the accounts in use.
+	sources         []source
+	accounts        []account
+	indexes, loaded []int
 	// draws are nil unless the command is a TH.HOLD or a TH.CLOSE.
 	draws []meter.Draw
 	// ofFormat8 means that the command goes by the rules of that format.
@@ -74,10 +76,7 @@ func (s *spending) openAll(draws []meter.Draw, ofFormat8 bool) error {
 	if len(s.sources) < len(all.checks) {
 		s.sources, s.accounts = make([]source, cap(all.checks)), make([]account, cap(all.checks))
 	}
-	s.draws, s.ofFormat8 = draws, ofFormat8
-	for i := range all.cells {
-		s.accounts[i].record, s.accounts[i].changed = nil, false
-	}
+	s.draws, s.ofFormat8, s.indexes, s.loaded = draws, ofFormat8, s.indexes[:0], s.loaded[:0]
 	for i := range all.checks {
 		if all.checks[i].Flags.Any(command.FlagSpend) {
 			if err := s.open(i); err != nil {
@@ -100,7 +99,8 @@ func (s *spending) open(first int) error {
 	var firstAccount *account
 	for i := first; i < end; i++ {
 		src := &s.sources[i]
-		if *src = (source{asked: ops[i].N, end: end}); !ops[i].UsesBooks() {
+		*src, s.indexes = source{}, append(s.indexes, i)
+		if src.asked, src.end = ops[i].N, end; !ops[i].UsesBooks() {
 			continue
 		}
 		if s.all.sharesKeys && s.hadOtherPlan(i) {
@@ -110,7 +110,8 @@ func (s *spending) open(first int) error {
 		if err != nil {
 			return err
 		}
-		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.checks[i].place]; src.account.record == nil {
+		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.checks[i].first]; !slices.Contains(s.loaded, ops[i].first) {
+			s.loaded = append(s.loaded, ops[i].first)
 			if err := src.account.load(s.e.store, ops[i].Op, s.cell(i), &plan.Plan, calendar); err != nil {
 				return err
 			}
@@ -136,7 +137,7 @@ var errMixedPlans = errors.New("two checks give one key different plans; use a k
 // hadOtherPlan reports that an earlier check would count its use in the same books.
 func (s *spending) hadOtherPlan(i int) bool {
 	for earlier := range i {
-		if op := &s.all.checks[earlier]; s.all.checks[earlier].place == s.all.checks[i].place && op.UsesBooks() && !bytes.Equal(op.Facts, s.all.checks[i].Facts) {
+		if op := &s.all.checks[earlier]; s.all.checks[earlier].first == s.all.checks[i].first && op.UsesBooks() && !bytes.Equal(op.Facts, s.all.checks[i].Facts) {
 			return true
 		}
 	}
@@ -150,11 +151,9 @@ func (s *spending) cell(i int) *record.Cell { return s.all.checks[i].cell }
 
 // reckon notes what each source owns, while the counters' holds are in step with their balances.
 func (s *spending) reckon() {
-	for i := range s.all.checks {
-		if s.all.checks[i].IsSource() {
-			s.sources[i].owned = s.e.store.BalanceWithHolds(&s.cell(i).Value)
-			s.sources[i].inBalance = s.ofFormat8 || s.cell(i).Holds.Borrowed
-		}
+	for _, i := range s.indexes {
+		src, c := &s.sources[i], s.cell(i)
+		src.owned, src.inBalance = s.e.store.BalanceWithHolds(&c.Value), s.ofFormat8 || c.Holds.Borrowed
 	}
 }
 
@@ -193,7 +192,7 @@ func (s *spending) divide(first int, cells []record.Cell) (short int64) {
 	}
 	for i := range sources {
 		op := &s.all.checks[first+i]
-		op.N = min(short, max(sources[i].room(&cells[s.all.checks[first+i].place])-sources[i].claimed, 0))
+		op.N = min(short, max(sources[i].room(&cells[s.all.checks[first+i].first])-sources[i].claimed, 0))
 		short -= op.N
 	}
 	return short
@@ -239,7 +238,7 @@ func (s *spending) try(i int, c *record.Cell) {
 }
 
 func (s *spending) forgetTries() {
-	for i := range s.all.cells {
+	for _, i := range s.loaded {
 		s.accounts[i].tried = 0
 	}
 }
@@ -295,7 +294,7 @@ func (s *spending) enter(i int, cost int64) (due int64) {
 // settle divides the real costs of a TH.CLOSE, and leaves as each source's N what its counter must pay.
 // What was held pays first, so a refund goes to the keys that were drawn on last.
 func (s *spending) settle() {
-	for first := range s.all.checks {
+	for _, first := range s.indexes {
 		if !s.all.checks[first].Flags.Any(command.FlagSpend) {
 			continue
 		}
@@ -351,23 +350,21 @@ func (s *spending) claim(i int) {
 
 // save writes the books that have changed.
 func (s *spending) save() {
-	for i := range s.all.checks {
+	for _, i := range s.indexes {
 		if src := &s.sources[i]; s.all.checks[i].UsesBooks() && src.asked > 0 && src.account.wasLowered {
 			src.account.changed = true // even a refusal then raises the alerts, and none raises them again
 		}
 	}
 	s.noteUse()
-	for i := range s.all.cells {
-		if a := &s.accounts[i]; a.record != nil {
-			a.save(s.e.store, &s.all.cells[i])
-		}
+	for _, i := range s.loaded {
+		s.accounts[i].save(s.e.store, &s.all.cells[i])
 	}
 }
 
 // keepBooksUntil is for a close, or a hold that has been granted. It leaves out the books that save writes.
 func (s *spending) keepBooksUntil(deadline command.Time) {
-	for i := range s.all.cells {
-		if a := &s.accounts[i]; a.record != nil && !a.changed {
+	for _, i := range s.loaded {
+		if a := &s.accounts[i]; !a.changed {
 			a.keepUntil(s.e.store, deadline)
 		}
 	}

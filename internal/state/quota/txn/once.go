@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"cmp"
-
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -13,8 +11,11 @@ const TextOtherCommand = "this TH.ONCE id was used for another command"
 
 // ArrivalOf trusts no date beyond the stamp, since a client may have made it up.
 func (t *Txn) ArrivalOf(once command.Command) (earliest, latest command.Time) {
-	latest = min(cmp.Or(once.Arrival(), t.Stamp), t.Stamp)
-	return latest - command.Time(once.Doubt()), latest
+	latest, doubt := once.ArrivalAndDoubt()
+	if latest == 0 || latest > t.Stamp {
+		latest = t.Stamp
+	}
+	return latest - command.Time(doubt), latest
 }
 
 // IsHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace, or cannot be judged. A late

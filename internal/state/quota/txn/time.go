@@ -61,10 +61,14 @@ func (t *Txn) TimeOfJob(p command.Parts) command.Time {
 
 // TimeOf is the time of a command that takes at least that step.
 func (t *Txn) TimeOf(p command.Parts, step command.Time) command.Time {
-	latest := t.store.Clock
-	for op := range p.Ops {
-		if !op.Kind.NamesID() {
-			latest, step = max(latest, record.TimeOfValue(t.store.Get(t.store.KeyOf(op)))), max(step, t.stepOf(op))
+	ks := t.store
+	latest := ks.Clock
+	for i := range p {
+		if op := &p[i].Op; op.Kind.IsOp() && !op.Kind.NamesID() {
+			latest = max(latest, record.TimeOfValue(ks.Get(ks.KeyOf(op))))
+			if step < RemovalStep {
+				step = t.stepOf(op)
+			}
 		}
 	}
 	return max(t.Stamp, latest+step)
