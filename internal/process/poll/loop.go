@@ -11,6 +11,8 @@ import (
 const (
 	// clientPace is the mean time between a busy thread's looks at its clients.
 	clientPace = 250 * time.Microsecond
+	// longestRest keeps the date of their input within what counts as exact.
+	longestRest = time.Millisecond
 	// quickPace is about what a round with a few system calls takes anyway.
 	quickPace = 50 * time.Microsecond
 	// idleSleep is how long a loop with no backend sleeps at a time.
@@ -49,6 +51,7 @@ type system interface {
 	// serve runs them.
 	serve()
 	quicken()
+	lengthenRest(time.Duration)
 	ring()
 	// hangUp closes the connections and waits for them. release follows the last round.
 	hangUp()
@@ -96,6 +99,10 @@ func (l *Loop) Wake() {
 
 // Quicken is for a backend that paces its own work, and whose clients should not wait for a rest. Only a turn may call it.
 func (l *Loop) Quicken() { l.system.quicken() }
+
+// NeedsNoInputFor says that what clients send could not be passed on any sooner. The loop may then read them
+// just before that, and so only once for each pack. Only a turn may call it.
+func (l *Loop) NeedsNoInputFor(d time.Duration) { l.system.lengthenRest(min(d, longestRest)) }
 
 func (l *Loop) rouse() {
 	if l.sleeping.Load() && l.sleeping.Swap(false) {

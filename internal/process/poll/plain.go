@@ -144,6 +144,7 @@ type portable struct {
 func newPortable() system { return portable{make(chan struct{}, 1), time.NewTimer(idleSleep)} }
 
 func (portable) adopt(socket net.Conn, _ bool) *Conn { return Plain(socket) }
+func (portable) lengthenRest(time.Duration)          {}
 func (portable) serve()                              {}
 func (portable) quicken()                            {}
 func (p portable) ring()                             { signal(p.bell) }

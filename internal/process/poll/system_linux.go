@@ -76,6 +76,12 @@ func (e *epoll) emptiest() *set {
 func (e *epoll) await(limit time.Duration) { e.home.await(limit) }
 func (e *epoll) quicken()                  { e.home.pacer.pace = quickPace }
 
+// lengthenRest counts from the last look at the clients, so that no run of calls keeps them from being read.
+func (e *epoll) lengthenRest(d time.Duration) {
+	t := &e.home
+	t.restsUntil = max(t.restsUntil, min(now()+d, t.heardAt+longestRest))
+}
+
 // serve gives the loop's connections one slice together.
 func (e *epoll) serve() {
 	t, began := &e.home, now()

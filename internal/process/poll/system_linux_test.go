@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -110,6 +111,30 @@ func TestARestHoldsUpRequestsButNotRepliesOrLinks(t *testing.T) {
 	expect(client, "reply")
 	rest(0)
 	expect(client, "request")
+}
+
+func TestClientsAreReadThoughTheBackendNeverNeedsInput(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	l := Start()
+	defer l.Close()
+	c, client := connect(t, l)
+	echo(c)
+	var answered atomic.Bool
+	go func() {
+		defer answered.Store(true)
+		client.SetDeadline(time.Now().Add(timeout))
+		for range 10 {
+			client.Write([]byte{1})
+			if _, err := client.Read(make([]byte, 1)); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	}()
+	l.Drive(func() (time.Duration, bool) {
+		l.NeedsNoInputFor(time.Hour)
+		return longestRest / 10, !answered.Load()
+	})
 }
 
 func TestWithOneThreadTheLoopRunsEveryConnection(t *testing.T) {

@@ -37,9 +37,9 @@ type thread struct {
 	// Its clients' sockets are not looked at before restsUntil, so that their input gathers.
 	pacer      pacer
 	restsUntil time.Duration
-	// lookedAt is when its last look began.
-	lookedAt time.Duration
-	meter    meter
+	// lookedAt is when its last look began, and heardAt when the last one ended that had the clients in it.
+	lookedAt, heardAt time.Duration
+	meter             meter
 	// wasFull is as of the meter's last period.
 	wasFull bool
 	breath  breath
@@ -79,7 +79,9 @@ func (t *thread) await(limit time.Duration) {
 	if limit > 0 && now()-t.lookedAt > closeLookEvery/2 && t.look(0) {
 		return
 	}
-	t.look(limit)
+	if t.look(limit); t.heardAt < t.restsUntil && t.restsUntil <= now() {
+		t.look(0) // before the backend's turn, which may be due too
+	}
 }
 
 func (t *thread) listSets() {
@@ -112,9 +114,10 @@ func (t *thread) look(limit time.Duration) (found bool) {
 			s.lookedAt = t.lookedAt
 		}
 	}
-	if hasClients {
-		at := now()
-		t.restsUntil = at + t.pacer.charge(at)
+	if rest <= 0 {
+		if t.heardAt = now(); hasClients {
+			t.restsUntil = t.heardAt + t.pacer.charge(t.heardAt)
+		}
 	}
 	if !t.isLoop() && t.waits[len(t.sets)].Revents != 0 {
 		t.bell.silence()

@@ -13,6 +13,8 @@ type Loop interface {
 	// Drive calls turn after each Wake, and otherwise after the wait that it last returned, until it returns false.
 	Drive(turn func() (wait time.Duration, more bool))
 	Wake()
+	// NeedsNoInputFor is for a turn after which no new command could leave for so long.
+	NeedsNoInputFor(time.Duration)
 	// Serve takes a socket over, and returns when serve has.
 	Serve(socket net.Conn, serve func(Conn))
 }
@@ -49,6 +51,8 @@ func (woken goroutines) Wake() {
 	default:
 	}
 }
+
+func (goroutines) NeedsNoInputFor(time.Duration) {}
 
 func (goroutines) Serve(socket net.Conn, serve func(Conn)) {
 	conn := upstream.NewSocket(socket)
