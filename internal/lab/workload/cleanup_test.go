@@ -33,7 +33,8 @@ type saver struct {
 	manager *saving.Manager
 	cuts    uint64
 	clock   time.Duration
-	worked  time.Duration
+	// worked is the worker's time, and longestCut the executor's.
+	worked, longestCut time.Duration
 }
 
 func newSaver(b *testing.B, name string) *saver {
@@ -94,6 +95,7 @@ func (s *saver) cycle() {
 			s.cut(i == deltas-1)
 		}
 	})
+	s.b.ReportMetric(float64(s.longestCut.Microseconds()), "longest-cut-µs")
 	s.catchUp()
 	perCommand("merge", func() { s.advanceWhile(func() bool { return s.manager.Status().Active }) })
 }
@@ -101,7 +103,11 @@ func (s *saver) cycle() {
 func (s *saver) cut(isCheckpoint bool) {
 	s.cuts++
 	s.executor.Barrier(s.now)
-	s.manager.Cut(s.cuts, nil, isCheckpoint, 0, 1)
+	s.executor.Flush()
+	s.longestCut = max(s.longestCut, timed(func() {
+		s.manager.Cut(s.cuts, nil, isCheckpoint, 0, 1)
+		s.executor.Flush()
+	}))
 	s.advanceWhile(s.manager.Saving)
 }
 

@@ -56,9 +56,8 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 	d.writer.suit(bytes)
 	for until := d.work + bytes*foldWork; d.chunk < s.Chunks && d.work < until; {
 		if !d.bands.Dealt() {
-			readBytes, replacedBytes, intact := d.bands.Deal(until - d.work)
-			if d.work += readBytes*dealWork + replacedBytes*(listWork+foldWork); !intact {
-				return errDamagedChanges
+			if err := d.deal(s, until-d.work); err != nil {
+				return err
 			}
 		} else if d.block < d.bands.BlocksThrough(d.chunk) {
 			if !d.bands.Intact(d.block) {
@@ -76,6 +75,19 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 	d.committed = true
 	d.bands.Release()
 	return s.commitSegment(d.writer, d.enter)
+}
+
+// deal writes nothing, so a disk that needs short steps is no reason for them here. Each costs three wake-ups, and begins with cold caches.
+func (d *delta) deal(s *Store, bytes int64) error {
+	const leastBytes, bytesAtOnce = 1 << 20, 128 << 10
+	for bytes = max(bytes, min(leastBytes, d.changes.Bytes()/32)); bytes > 0 && !d.bands.Dealt(); s.giveWay() {
+		readBytes, replacedBytes, intact := d.bands.Deal(min(bytes, bytesAtOnce))
+		if !intact {
+			return errDamagedChanges
+		}
+		bytes, d.work = bytes-readBytes, d.work+readBytes*dealWork+replacedBytes*(listWork+foldWork)
+	}
+	return nil
 }
 
 // addRun takes the next chunk, or if the delta is late, all whose changes have been listed.

@@ -24,6 +24,8 @@ func (r *Reader) pack(entries []byte) folded {
 	start := len(r.packed)
 	if len(entries) > 0 {
 		r.packed = Compress(r.packed, entries)
+	}
+	if len(entries) > usualStepBytes/4 { // a delta's chunks take microseconds each
 		r.store.giveWay()
 	}
 	return folded{compressed: r.packed[start:], rawBytes: len(entries)}
