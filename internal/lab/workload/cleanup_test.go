@@ -2,6 +2,7 @@ package workload
 
 import (
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
-// BenchmarkCleanup saves what BenchmarkReplay's commands change, from one checkpoint to the next, with the default bounds.
+// BenchmarkCleanup saves what BenchmarkReplay's commands change, from one checkpoint to the next, on a disk that is as full as the default one.
 // It reports the processor's time and the bytes written for each command, and the time that a peer's catch-up
 // takes for each key. Run it with -benchtime 1x.
 func BenchmarkCleanup(b *testing.B) {
@@ -28,6 +29,7 @@ func BenchmarkCleanup(b *testing.B) {
 
 type saver struct {
 	*replay
+	dir     string
 	plan    bounds.Bounds
 	store   *saving.Store
 	manager *saving.Manager
@@ -40,8 +42,9 @@ type saver struct {
 func newSaver(b *testing.B, name string) *saver {
 	s := &saver{replay: newReplay(b, name), cuts: 1}
 	b.Cleanup(s.executor.Close)
-	s.plan, _ = bounds.Plan(4<<30, 4<<30, proposers)
-	s.store = s.newStore()
+	s.plan, _ = bounds.Plan(int64(*replayScale*(4<<30)), 4<<30, proposers)
+	s.dir = b.TempDir()
+	s.store = s.openStore(s.dir)
 	m := s.executor.Borrow()
 	m.Barrier(s.now)
 	m.Recycle(m.TakeChanges())
@@ -68,8 +71,8 @@ func (s *saver) must(err error) {
 	}
 }
 
-func (s *saver) newStore() *saving.Store {
-	folder, err := disk.OpenOS(s.b.TempDir())
+func (s *saver) openStore(dir string) *saving.Store {
+	folder, err := disk.OpenOS(dir)
 	s.must(err)
 	store, err := saving.Open(folder, s.plan.StoreOptions())
 	s.must(err)
@@ -79,7 +82,8 @@ func (s *saver) newStore() *saving.Store {
 
 // cycle has as many deltas as come between two checkpoints of a full store.
 func (s *saver) cycle() {
-	commands, deltas := 0, int(50**replayScale)
+	commands, deltas := 0, int(110**replayScale)
+	stale := s.b.TempDir()
 	perCommand := func(part string, work func()) {
 		written := s.store.WrittenBytes()
 		s.worked = 0
@@ -92,11 +96,14 @@ func (s *saver) cycle() {
 			for ; s.executor.ChangedBytes() < s.plan.ChangesBytes/3; commands += roundCommands {
 				s.round()
 			}
+			if i == deltas-1 {
+				s.must(os.CopyFS(stale, os.DirFS(s.dir)))
+			}
 			s.cut(i == deltas-1)
 		}
 	})
 	s.b.ReportMetric(float64(s.longestCut.Microseconds()), "longest-cut-µs")
-	s.catchUp()
+	s.catchUp(s.openStore(stale))
 	perCommand("merge", func() { s.advanceWhile(func() bool { return s.manager.Status().Active }) })
 }
 
@@ -118,9 +125,8 @@ func (s *saver) advanceWhile(unfinished func() bool) {
 	}
 }
 
-// catchUp fills another store and a machine, when the deltas are at their largest.
-func (s *saver) catchUp() {
-	peer := s.newStore()
+// catchUp replaces all of a peer's state and loads that, when the deltas are at their largest.
+func (s *saver) catchUp(peer *saving.Store) {
 	giver, taker := s.store.NewReader(), peer.NewReader()
 	var giving, taking time.Duration
 	for want := (saving.Want{End: peer.Chunks, Until: s.cuts}); want.First < want.End; {

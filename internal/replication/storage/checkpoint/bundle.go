@@ -269,14 +269,20 @@ func (r *Reader) wellFormed(entries []byte) bool {
 // merge, or it could not be merged once it is installed. These are tried in turn, until one is
 // enough:
 //
-//  1. Fold what has been fetched, so that each chunk has one segment.
-//  2. Give up the replica's own state, and with it whatever was fetched as changes to that. Fold again.
-//  3. Drop the oldest of what has been fetched, to fetch it again later.
+//  1. If all chunks have come whole, stop building on the replica's own state. The rest will come whole too.
+//  2. Fold what has been fetched, so that each chunk has one segment.
+//  3. Give up the replica's own state, and with it whatever was fetched as changes to that. Fold again.
+//  4. Drop the oldest of what has been fetched, to fetch it again later.
 func (r *Reader) makeRoom(w *segmentWriter) error {
 	s := r.store
 	roomy := func() bool { return s.fitsIncoming(w.bytes()) && s.staysMergeable(w) }
 	if v := s.View(); !v.Fetching() && v.trimmableBytes > 0 { // once the two states share a segment, it stays whole
 		if err := s.commit(func(v *View) { v.trim(v.trimmableBytes, s.blockBytes()) }); err != nil {
+			return err
+		}
+	}
+	if !s.staysMergeable(w) && w.isImage() && s.View().isBeingReplaced() {
+		if err := s.commit(func(v *View) { v.incoming = v.fetched() }); err != nil {
 			return err
 		}
 	}
@@ -288,7 +294,7 @@ func (r *Reader) makeRoom(w *segmentWriter) error {
 	}
 	if !roomy() && s.View().hasState() {
 		err := s.commit(func(v *View) {
-			v.incoming = v.incoming.without(func(s *segment) bool { return slices.Contains(v.current, s) })
+			v.incoming = v.fetched()
 			v.current, v.Hollow = nil, true
 		})
 		if err != nil {
@@ -314,6 +320,18 @@ func (r *Reader) makeRoom(w *segmentWriter) error {
 	}
 	return cmp.Or(s.ForgetAfter(0),
 		fmt.Errorf("the other replicas' state does not fit in the %d bytes that --max-disk leaves for it: raise it", s.Bytes))
+}
+
+// fetched is the state that is being fetched, without what it shares with the replica's own.
+func (v *View) fetched() layers {
+	return v.incoming.without(func(s *segment) bool { return slices.Contains(v.current, s) })
+}
+
+// isBeingReplaced reports a transfer that still builds on the replica's own state, though it has brought only whole chunks.
+func (v *View) isBeingReplaced() bool {
+	fetched := v.fetched()
+	onlyImages := !slices.ContainsFunc(fetched, func(s *segment) bool { return !s.isImage() })
+	return len(fetched) > 0 && len(fetched) < len(v.incoming) && onlyImages
 }
 
 func (v *View) hasState() bool { return v.Head.ID != 0 && !v.Hollow }

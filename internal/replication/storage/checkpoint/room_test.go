@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -146,4 +147,29 @@ func TestOneChunksChangesNeverPileUp(t *testing.T) {
 	}
 	behind.install()
 	c.requireLive(behind)
+}
+
+// The replica has been away for so long that every chunk comes whole. To fold its own would take as long as a merge, and all be for nothing.
+func TestAStateThatIsBeingReplacedIsNotFolded(t *testing.T) {
+	t.Parallel()
+	c := newCrafter(t, 1)
+	c.replace(0, len(c.byChunk), c.padded)
+	stale := newNode(t, c.history).merge(c.last())
+	for stale.manager.pressure() < steadyPressure {
+		c.cut(setString(c.live[c.IntN(len(c.live))], c.padded()))
+		stale.follow(c.last())
+	}
+	c.cut()
+	donor := newNode(t, c.history).merge(c.last())
+	giver, taker := donor.NewReader(), stale.NewReader()
+	for want := (Want{End: donor.Chunks, Until: donor.applied}); want.First < want.End; stale.requireBound() {
+		bundle, end, err := giver.Bundle(want, 1)
+		check(t, errors.Join(err, taker.Receive(bundle)))
+		want.First = end
+	}
+	if taker.Folded > 0 || stale.View().Hollow {
+		t.Errorf("it has written %d images to make room, and hollow is %t", taker.Folded, stale.View().Hollow)
+	}
+	stale.install()
+	c.requireLive(stale)
 }
