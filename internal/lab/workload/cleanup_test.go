@@ -82,7 +82,7 @@ func (s *saver) openStore(dir string) *saving.Store {
 
 // cycle has as many deltas as come between two checkpoints of a full store.
 func (s *saver) cycle() {
-	commands, deltas := 0, int(110**replayScale)
+	commands, deltas := 0, int(50**replayScale)
 	stale := s.b.TempDir()
 	perCommand := func(part string, work func()) {
 		written := s.store.WrittenBytes()
