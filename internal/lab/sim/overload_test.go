@@ -33,7 +33,8 @@ func slowShape() shape {
 // frontEnd is where gateways connect: an edge, or replica 1.
 type frontEnd struct {
 	*world
-	edge *edge
+	edge  *edge
+	pipes *admit.Pipes
 }
 
 func newFrontEnd(t *testing.T, seed uint64, viaEdge bool) frontEnd {
@@ -43,7 +44,11 @@ func newFrontEnd(t *testing.T, seed uint64, viaEdge bool) frontEnd {
 func newFrontEndIn(t *testing.T, f format.Number, seed uint64, viaEdge bool) frontEnd {
 	s := slowShape()
 	s.foundedIn = f
-	d := frontEnd{world: newWorld(s, rand.New(rand.NewPCG(seed, 0)), nil)}
+	return newFrontEndOf(t, s, seed, viaEdge)
+}
+
+func newFrontEndOf(t *testing.T, s shape, seed uint64, viaEdge bool) frontEnd {
+	d := frontEnd{world: newWorld(s, rand.New(rand.NewPCG(seed, 0)), nil), pipes: new(admit.Pipes)}
 	d.heal(d.machines)
 	d.requireAnswers(d.machines)
 	if viaEdge {
@@ -64,23 +69,19 @@ type line struct {
 	reset  func()
 }
 
-// open marks a deep pipeline, as the RESP server does.
+// open finds a pipe, as the RESP server does.
 func (d frontEnd) open(hear func(submit.Pack)) line {
-	var inflow admit.Inflow
+	var pipe admit.Pipe
 	var owed admit.Backlog
 	l := d.openSource(func(replies submit.Pack) {
 		owed.Commands -= replies.Count()
 		hear(replies)
 	})
 	return line{func(commands submit.Pack, terms submit.Terms) {
-		if owed.Commands == 0 {
-			owed.Since = d.now
-		}
-		inflow.Begin(d.now, owed)
+		pipe.Begin(d.now, owed)
+		pipe.Add(admit.Backlog{Commands: commands.Count(), Bytes: len(commands)})
 		owed.Commands += commands.Count()
-		inflow.Add(d.now, commands.Count(), len(commands), false)
-		inflow.End(d.now)
-		inflow.Describe(&terms)
+		terms.Patient = terms.Patient || terms.Timeout == 0 && pipe.Judge(d.now, d.pipes, terms.User, false)
 		l.submit(commands, terms)
 	}, l.reset}
 }
@@ -346,7 +347,7 @@ func TestLoadersAreSlowedAndAnotherUserIsServed(t *testing.T) {
 		other := d.newGateways(2, gateways{terms: submit.Terms{User: "other"}})
 		other.offer(0, 2500*ms, capacity/10)
 		d.runFor(200 * ms)
-		loaders, start := d.newGateways(16, gateways{loaders: true}), d.now
+		loaders, start := d.newGateways(16, gateways{loaders: true, terms: submit.Terms{Patient: true}}), d.now
 		loaders.load(int(capacity * 1.5 / 16))
 		d.runFor(2500 * ms)
 		sent, _, good := other.outcome(start+400*ms, d.now, 20*ms)

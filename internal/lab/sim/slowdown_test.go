@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -104,7 +105,7 @@ func TestAFailoverOnSlowDisksLeavesNoBacklog(t *testing.T) {
 	s := &story{world: newWorld(shape, rand.New(rand.NewPCG(1, 0)), nil)}
 	s.heal(s.machines)
 	s.requireAnswers(s.machines)
-	front := frontEnd{s.world, s.newEdge()}
+	front := frontEnd{s.world, s.newEdge(), new(admit.Pipes)}
 	front.edge.loss = 0
 	g := front.newGateways(12, gateways{})
 	g.offer(0, 1600*ms, perSecond)

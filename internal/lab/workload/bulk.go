@@ -125,6 +125,11 @@ func (w *sweeper) finish(ctx context.Context, p *plan, batch keyRange) (tally Ta
 			if w.client, _, err = w.run.dialFirst(ctx, w.address); err != nil && tally.Keys == 0 && w.run.connections.Load() == 0 {
 				return tally, err // Nothing has ever answered, so the addresses are wrong.
 			}
+			if w.client != nil && !w.run.Echo {
+				if err = w.client.declarePatience(); err != nil {
+					w.hangUp()
+				}
+			}
 		}
 		if w.client != nil {
 			if todo, err = w.attempt(p, todo, &tally); len(todo) == 0 {

@@ -64,6 +64,9 @@ func (r *run) dialAny(ctx context.Context, from int) (arrival, error) {
 	return r.detach(c, address)
 }
 
+// declarePatience asks the store to slow the connection, and refuse nothing. A server that does not know the command has no need of it.
+func (c *Client) declarePatience() error { return c.ask(2*time.Second, "TH.DEADLINE", "0") }
+
 // detach readies a connection for traffic, and takes its socket away
 // from the Go runtime, whose poller would otherwise wake for it too. It stays non-blocking.
 func (r *run) detach(c *Client, address int) (arrival, error) {
@@ -78,6 +81,10 @@ func (r *run) detach(c *Client, address int) (arrival, error) {
 			return arrival{}, err
 		} else if c.frame.kind == '-' {
 			return arrival{}, fmt.Errorf("TH.DEADLINE: %s", c.frame.text)
+		}
+	} else if r.Depth > 0 && r.GiveUp == 0 && !r.Echo {
+		if err := c.declarePatience(); err != nil {
+			return arrival{}, err
 		}
 	}
 	raw, err := socket.(syscall.Conn).SyscallConn()

@@ -11,7 +11,7 @@ const (
 	callsForgotten = 100 * time.Millisecond
 )
 
-// CallLimit limits the calls that one user's deep pipelines have in flight from an edge.
+// CallLimit limits the calls that one user's patient callers have in flight from an edge.
 //
 // The credit cannot, since it counts a script as one command, and a script may take as long
 // as a thousand. Calls would then pile up in a runner, which refuses those that wait too long.

@@ -1,255 +1,302 @@
 package admit
 
-import "time"
-
-const (
-	// tightTrip is the round trip that credit allows for while a backlog stands. Two
-	// of them, for a command that follows another on its key, fit in a gateway's 20 ms.
-	tightTrip = 7 * time.Millisecond
-	// usualTrip is for other times. It holds nothing back while answers are in time.
-	usualTrip = 20 * time.Millisecond
-	// standingIntervals of backlog make the credit tight. What a stall leaves is
-	// mostly gone by then, and drains faster with more in flight.
-	standingIntervals = 16
-	// leastCredit keeps a few commands moving, whatever has been measured.
-	leastCredit = 32
-	// A tight limit grows by a 16th in an interval, at least, while round trips are
-	// short. More would overshoot before a long round trip could show it.
-	creditGrowth = 16
-
-	// The baseline round trip falls by a quarter of the difference in an interval. It rises
-	// by a 64th and a step, and only to longestBaseline, lest a growing queue be taken for distance.
-	baselineFall, baselineRise    = 4, 64
-	baselineStep, longestBaseline = 50 * time.Microsecond, 33 * time.Millisecond
-	// A tight limit is too low once it has left under keptRate of the rate in
-	// starvedIntervals more intervals than not. One hiccup shows in steadyIntervals of them.
-	keptRate, starvedIntervals = 0.75, steadyIntervals + 2
-	// A slow round trip counts up to longestSlow, and is forgotten by a 64th in each
-	// interval, so by half in a second.
-	longestSlow, slowFade = 100 * time.Millisecond, 64
-	// While no backlog stands, a slowed round trip is half forgotten in a few seconds. It
-	// is allowed for at slowedGrowth times the present rate.
-	slowedFade, slowedGrowth = 4 * slowFade, 1.5
-	// A backlog that is served at leapFactor times the usual rate is a leap, for leapLasts.
-	leapFactor, leapLasts = 4, 2 * verdictLasts
+import (
+	"math"
+	"time"
 )
 
-// interval is what happened in one period of measurement. It lasts until something
-// is answered, so a stall is one long interval.
+const (
+	// tightTrip is the least round trip that the credit allows for: half of a gateway's 20 ms.
+	tightTrip = 10 * time.Millisecond
+	// calmSlack is added under the usual load, so that a hiccup holds nothing back.
+	calmSlack = 15 * time.Millisecond
+	// mostJitter keeps a stall from counting for much.
+	mostJitter = 30 * time.Millisecond
+	// leastCredit keeps a few commands moving, whatever has been measured.
+	leastCredit = 16
+	// steadyIntervals make one measurement of the rate, since replies come in bursts.
+	steadyIntervals = 4
+	// steadyFade is what the rate for the formula keeps of the past in each interval.
+	steadyFade = 7.0 / 8
+)
+
+// interval is what happened in one period of measurement. It holds a round trip,
+// and lasts until something is answered. So a stall is one long interval.
 type interval struct {
 	began, ended time.Duration
+	// overtime is how far it has lasted beyond twice its due length.
+	overtime time.Duration
 	// answered is in units of cost.
 	answered int
 	// trips is the sum of timed round trips.
-	trips time.Duration
-	timed int
-	// limited says that commands waited for credit, and deep that a deep pipeline sent some.
-	// idle says that at some moment nothing waited, and nothing was in flight.
-	limited, deep, idle bool
-	// overloaded says that some user was, throughout. pressed says that one was
-	// at least ahead of its share.
-	overloaded, pressed bool
-	// prompt says that commands met no queue inside the cluster. If they waited
-	// here, that was only because the credit was still growing. congested says
-	// that they did wait, here or there, and not for that reason.
-	prompt, congested bool
+	trips, lastTrip time.Duration
+	timed           int
+	// limited says that the credit was used up.
+	limited bool
+	// drained says that a drain held commands back.
+	drained bool
 }
 
-func (w *interval) seconds() float64    { return (w.ended - w.began).Seconds() }
-func (w *interval) rate() float64       { return float64(w.answered) / w.seconds() }
-func (w *interval) trip() time.Duration { return w.trips / time.Duration(max(w.timed, 1)) }
+func (w *interval) length() time.Duration { return w.ended - w.began }
+func (w *interval) rate() float64         { return float64(w.answered) / max(w.length(), 1).Seconds() }
+func (w *interval) trip() time.Duration   { return w.trips / time.Duration(max(w.timed, 1)) }
 
-// credit limits the cost of the commands in flight.
-//
-// By Little's law, a cluster that answers r commands a second keeps each for t if
-// it is given r×t at once. So the limit is a measured rate times the round trip
-// that is wanted. It grows while commands return sooner than that, and shrinks
-// while they return later.
+// pressure is how much is being asked of a queue.
+type pressure byte
+
+const (
+	// surging is more than usual, or a bulk load. It is also how a process begins.
+	surging pressure = iota
+	calm
+	overloaded
+)
+
+// credit limits the cost of the commands in flight, to the best recent rate times two and a half baselines.
+// By Little's law, that limit grows while commands return sooner than that, and shrinks while they return later.
 type credit struct {
 	inFlight, limit int
-	starting        int // Config.StartingCredit
+	// boarding has left the queue, and Fly has yet to be told of it.
+	boarding int
+	starting int // Config.StartingCredit
 
-	// recent holds the latest intervals, newest first. rate and trip are the means over
-	// steadyIntervals of them, and sustained is the rate over all: replies come in bursts,
-	// and the best of many short means would flatter the cluster. bests holds the highest
-	// sustained rate in this stretch of memory and in the one before.
-	recent          [standingIntervals]interval
-	intervals       int // how much of recent is filled
-	rate, sustained float64
-	trip            time.Duration
-	bests           [2]float64
-	forgetAt        time.Duration
+	// current is being measured, and recent holds those before it, newest first.
+	current interval
+	recent  [steadyIntervals]interval
+	// short counts the latest intervals in a row that were limited.
+	short    int
+	baseline baseline
+	// jitter is the mean change of the round trip from one interval to the next. A queue that stands has little.
+	jitter   time.Duration
+	pressure pressure
+	// steady is the mean of many intervals, and bests holds its highest rate since the last moment for a drain, and before it.
+	steady struct{ answered, seconds float64 }
+	bests  [2]float64
 
-	// baseline is the round trip without a backlog.
-	baseline time.Duration
-	// standing counts the latest intervals in a row that had a backlog.
-	standing int
-
-	// If round trips stay long however little is sent, as on a busy host, the limit
-	// shrinks the rate, and the rate the limit. So when the rate is too low, the round
-	// trip is accepted as slow, and allowed for like the baseline. Too low is under usual,
-	// the best rate from before the backlog, or well under peak, the best since.
-	// starved counts the intervals that speak for it.
-	usual, peak float64
-	slow        time.Duration
-	starved     int
-	// calmAt is when there last was no backlog.
-	calmAt time.Duration
-
-	// slowed is the round trip of a cluster that has become slower with no more to do, as when its disks
-	// are busy or a replica is lost. It needs more in flight for the same rate, and long before the
-	// baseline could follow. Holding back would add a backlog to every wait, and then tighten the limit for it.
-	slowed time.Duration
-
-	trial trial
+	// now is the latest Tend's, and now+offset is the cluster's time. period counts drainPeriods of that.
+	now, offset time.Duration
+	period      int64
 }
 
-func (c *credit) best() float64 { return max(c.bests[0], c.bests[1], c.rate) }
-
-// unqueuedTrip is the round trip that holding back would not shorten.
-func (c *credit) unqueuedTrip() time.Duration { return max(c.baseline, c.slow, c.slowed) }
-
-// tight leaves half a round trip of work waiting, so that a far cluster never idles.
-func (c *credit) tight() time.Duration { return max(tightTrip, c.unqueuedTrip()*3/2) }
-
-// tighten does not wait for a backlog to stand.
-func (c *credit) tighten() { c.standing = standingIntervals }
-
-// measure takes an interval that has ended, and completes it.
-func (c *credit) measure(w *interval) {
-	c.measureRate(w)
-	c.measureSlowed(w)
-	trip := w.trip()
-	switch backlog := w.limited || w.deep && trip > c.tight(); {
-	case w.overloaded:
-	case w.idle || !backlog:
-		c.standing = 0
-	case w.deep:
-		c.tighten() // a deep pipeline is a backlog by itself
-	default:
-		c.standing = min(c.standing+1, standingIntervals)
+// allowed is the round trip that the limit is for.
+func (c *credit) allowed() time.Duration {
+	tight, slack := c.tight(), c.trips()+calmSlack
+	switch c.pressure {
+	case calm:
+		return slack
+	case surging: // the rate may be no more than a quiet process has been asked for
+		return min(max(c.timeFor(c.starting), tight), slack)
 	}
-	if w.timed > 0 {
-		c.measureBaseline(trip)
-	}
-	c.measureSlow(w)
-	c.followTrial(w)
-	w.prompt = w.timed > 0 && trip < (c.baseline+max(tightTrip, c.baseline*3/2))/2
-	w.congested = w.limited && !w.prompt || trip > c.tight()
+	return tight
 }
 
-func (c *credit) measureRate(w *interval) {
-	copy(c.recent[1:], c.recent[:])
-	c.recent[0], c.intervals = *w, min(c.intervals+1, len(c.recent))
-	short, long := c.latest(steadyIntervals), c.latest(len(c.recent))
-	c.rate, c.trip, c.sustained = short.rate(), short.trip(), long.rate()
-	if w.pressed {
-		return // a growing backlog is served in large batches, at a rate that no prompt caller gets
-	}
-	if w.ended >= c.forgetAt {
-		c.bests, c.forgetAt = [2]float64{1: c.bests[0]}, w.ended+memory
-	}
-	c.bests[0] = max(c.bests[0], c.sustained)
+func (c *credit) trips() time.Duration { return max(c.baseline.trip*5/2, 2*c.jitter) }
+func (c *credit) tight() time.Duration { return max(c.trips(), tightTrip) }
+
+// isPrompt reports that commands met little or no queue inside the cluster.
+func (c *credit) isPrompt(w *interval) bool { return w.timed > 0 && w.trip() < c.allowed()*3/4 }
+
+// isFull reports that commands have been queueing inside the cluster, by a baseline that has been measured.
+func (c *credit) isFull(w *interval) bool {
+	b := &c.baseline
+	return c.short > steadyIntervals && !b.guessed && b.drain == notDraining && w.trip() >= c.tight() && w.rate() > c.best()*3/4 && c.best() > 0
 }
 
-// latest joins so many of the latest intervals.
-func (c *credit) latest(intervals int) (sum interval) {
-	for _, w := range c.recent[:min(intervals, c.intervals)] {
-		sum.began, sum.ended = w.began, max(sum.ended, w.ended)
-		sum.answered, sum.trips, sum.timed = sum.answered+w.answered, sum.trips+w.trips, sum.timed+w.timed
-	}
-	return sum
+func (c *credit) best() float64 { return max(c.bests[0], c.bests[1]) }
+
+func (c *credit) steadyRate() float64 {
+	return c.steady.answered / max(c.steady.seconds, intervalLength.Seconds())
 }
 
-func (c *credit) measureBaseline(trip time.Duration) {
-	onTrust := c.inFlight > c.usualLimit() // it may be a queue, which must not become the baseline
-	if trip < c.baseline {
-		c.baseline -= (c.baseline - trip) / baselineFall
-	} else if c.standing == 0 && c.baseline < longestBaseline && !onTrust {
-		c.baseline = min(trip, c.baseline+c.baseline/baselineRise+baselineStep)
+// rateOf is the mean over so many of the latest intervals.
+func (c *credit) rateOf(intervals int) float64 {
+	sum := interval{began: c.recent[intervals-1].began, ended: c.recent[0].ended}
+	for i := range intervals {
+		sum.answered += c.recent[i].answered
 	}
-}
-
-func (c *credit) measureSlow(w *interval) {
-	// While the limit holds commands back and round trips stay as they were, it has found no queue yet, and must go on growing.
-	if !w.limited || c.trip > c.slow*5/4 || c.trip < c.slow*3/4 {
-		c.slow -= c.slow / slowFade
-	}
-	if c.standing == 0 && c.intervals >= standingIntervals {
-		c.usual = max(c.bests[0], c.bests[1])
-	}
-	// The usual rate is only what was asked for. If that alone were kept, an overload could shrink the rate to it, and so last.
-	switch c.peak = max(c.peak, c.sustained); {
-	case c.standing == 0:
-		c.peak, c.calmAt = 0, w.ended
-	case c.rate > 2*c.usual:
-		c.peak = max(c.peak, c.rate) // the sustained rate still has the quiet time in it
-	}
-	tooLow := c.rate < max(c.usual, c.peak*keptRate) || c.limit == leastCredit
-	if c.standing == standingIntervals && tooLow && c.trip > c.tight() {
-		c.starved++
-	} else {
-		c.starved = max(c.starved-1, 0)
-	}
-	if c.starved == starvedIntervals {
-		c.peak, c.starved, c.slow = 0, 0, min(c.trip, longestSlow)
-	}
-}
-
-// measureSlowed tells a slower cluster from a queue by the rate: a queue lengthens round trips
-// at the best rate. It can be wrong, so it fades, and counts for nothing in a storm.
-func (c *credit) measureSlowed(w *interval) {
-	switch {
-	case w.overloaded:
-		c.slowed = 0
-	case c.standing == standingIntervals:
-		c.slowed -= c.slowed / slowFade
-	case c.trip < c.slowed:
-		c.slowed -= (c.slowed - c.trip) / baselineFall
-	default:
-		c.slowed -= c.slowed / slowedFade
-	}
-	if !w.overloaded && c.standing < standingIntervals && c.rate < c.best()*keptRate {
-		// One long round trip may be a stall that is over.
-		c.slowed = max(c.slowed, min(w.trip(), c.recent[1].trip(), longestSlow))
-	}
-}
-
-// leaping means that a quiet process has just been asked for far more than it knows the cluster to take. Its verdict may
-// be wrong, and a tight limit would keep it from finding out. If the verdict is right, hurried callers need that limit soon.
-func (c *credit) leaping(w *interval) bool {
-	return !w.deep && c.usual > 0 && c.peak > leapFactor*c.usual && w.ended-c.calmAt < leapLasts
-}
-
-// usualLimit is for when no backlog stands, and the cluster has not slowed.
-func (c *credit) usualLimit() int {
-	return max(c.starting, inTrip(c.best(), 2*max(c.baseline, c.slow)+usualTrip))
-}
-
-// grant sets the limit for the interval after w.
-func (c *credit) grant(w *interval) {
-	if c.trial.limit > 0 {
-		c.limit = c.trial.limit
-		return
-	}
-	if c.standing < standingIntervals {
-		// If the cluster has lost capacity after all, more in flight would only queue. So this goes by the present rate.
-		rate := min(c.best(), slowedGrowth*max(c.rate, w.rate()))
-		c.limit = max(c.usualLimit(), inTrip(rate, 2*c.slowed+usualTrip))
-		return
-	}
-	rate := max(c.rate, min(w.rate(), c.best())) // a stall is over with its interval
-	// Until the limit is judged, it may cost half the rate at most.
-	least := max(leastCredit, inTrip(max(c.usual, c.peak)/2, min(w.trip(), usualTrip)))
-	if c.leaping(w) {
-		least = max(least, c.starting)
-	}
-	if w.limited && w.timed > 0 && w.trip() < c.tight() {
-		// Credit that has come back also waits, for the next pack. Little's law counts
-		// that as part of the round trip, and would leave the cluster short of work.
-		least = max(least, c.limit+c.limit/creditGrowth)
-	}
-	c.limit = max(least, inTrip(rate, c.tight()))
+	return sum.rate()
 }
 
 func inTrip(rate float64, trip time.Duration) int { return int(rate * trip.Seconds()) }
+
+// wanted is the formula. Its square root favours the process that has less, so that all come to equal parts.
+func (c *credit) wanted() int {
+	rate := c.best()
+	if c.isPrompt(&c.recent[0]) {
+		rate = max(rate, c.rateOf(2))
+	}
+	wanted := inTrip(rate, c.allowed())
+	return max(leastCredit, wanted+int(math.Sqrt(float64(wanted))/2))
+}
+
+func (c *credit) setPressure(p pressure) {
+	if c.pressure != p {
+		if c.pressure = p; c.short > 0 && p == overloaded || c.limit > c.starting {
+			c.limit = c.wanted()
+		}
+	}
+}
+
+// most is the limit, or what a drain leaves of it.
+func (c *credit) most() int {
+	if c.baseline.drain != notDraining {
+		return max(leastCredit/4, inTrip(c.best(), drainedTrip))
+	}
+	return c.limit
+}
+
+// free is the cost that may leave now.
+func (c *credit) free() int {
+	free := max(c.most()-c.inFlight, 0)
+	if free == 0 {
+		c.current.limited, c.current.drained = true, c.current.drained || c.baseline.drain == drainingTogether
+	} else {
+		c.baseline.drainsUntil = 0
+	}
+	return free
+}
+
+func (c *credit) time(trip time.Duration) {
+	w := &c.current
+	w.trips, w.lastTrip, w.timed = w.trips+trip, trip, w.timed+1
+	switch measured := c.baseline.time(c.now, trip); {
+	case measured && c.short > 0:
+		c.limit = c.wanted()
+	case trip > c.allowed() && c.limit <= c.starting:
+		c.limit = min(c.limit, max(c.inFlight, c.wanted())) // the starting credit may be a long queue
+	}
+}
+
+// tend returns the interval that has just ended, if one has.
+func (c *credit) tend(now time.Duration, queued int) (ended *interval) {
+	c.now, c.boarding = now, 0
+	w, b := &c.current, &c.baseline
+	if b.drainsUntil != 0 && now > b.drainsUntil {
+		b.drain, b.drainsUntil = notDraining, 0
+	}
+	due := max(intervalLength, min(c.recent[0].lastTrip, c.recent[1].trip(), c.allowed()))
+	w.ended, w.overtime = now, max(now-w.began-2*due, 0)
+	stalled := w.overtime > 0
+	if w.length() >= due && (w.answered > 0 || queued+c.inFlight == 0) {
+		ended = c.endInterval()
+	}
+	if period := int64((now + c.offset) / drainPeriod); period != c.period {
+		if c.period = period; !stalled {
+			c.beginPeriod()
+		}
+	}
+	return ended
+}
+
+func (c *credit) beginPeriod() {
+	c.bests = [2]float64{c.steadyRate(), c.bests[0]}
+	w, b := &c.recent[0], &c.baseline
+	if !b.guessed && c.period%b.periodsApart() != 0 {
+		return
+	}
+	if c.short >= steadyIntervals || w.trip() > 2*c.allowed() || b.guessed && (c.pressure != calm || c.short > 0 || w.trip() > b.trip*3/2) {
+		c.drain(drainingTogether)
+	}
+}
+
+func (c *credit) drain(kind drainKind) {
+	w := &c.recent[0]
+	if w.trip() <= 2*longestBaseline {
+		c.baseline.beginDrain(c.now, kind, min(max(w.trip(), c.timeFor(c.inFlight)), 2*longestBaseline))
+	}
+}
+
+// timeFor is how long the cluster takes for some cost.
+func (c *credit) timeFor(cost int) time.Duration {
+	return time.Duration(float64(time.Second) * float64(cost) / max(c.best(), 1))
+}
+
+func (c *credit) endInterval() *interval {
+	copy(c.recent[1:], c.recent[:])
+	c.recent[0], c.current = c.current, interval{began: c.now}
+	w := &c.recent[0]
+	if s := &c.steady; w.overtime == 0 {
+		s.answered, s.seconds = s.answered*steadyFade+float64(w.answered), s.seconds*steadyFade+w.length().Seconds()
+	}
+	c.bests[0] = max(c.bests[0], c.steadyRate())
+	if c.short++; !w.limited {
+		c.short, c.baseline.drain = 0, notDraining
+	}
+	if w.timed > 0 {
+		c.followTrips(w)
+	}
+	least := 0
+	switch {
+	case c.short == 0 && (w.timed == 0 || c.isPrompt(w)):
+		least = c.starting
+	case c.short > 1 && c.isPrompt(w) && c.baseline.drain == notDraining:
+		// Credit that has come back also waits, for the owner's next pack, and the rate does not show it.
+		least = c.limit + c.limit/8
+	case c.short < steadyIntervals:
+		least = min(c.starting, c.limit)
+	}
+	c.limit = max(least, c.wanted())
+	return w
+}
+
+// followTrips corrects the baseline between drains.
+func (c *credit) followTrips(w *interval) {
+	b, shortest, longest := &c.baseline, longestBaseline, time.Duration(0)
+	for i := range c.recent {
+		if w := &c.recent[i]; w.timed > 0 {
+			shortest, longest = min(shortest, w.trip()), max(longest, w.trip())
+		}
+	}
+	b.lower(longest)
+	if before := &c.recent[1]; before.timed > 0 {
+		c.jitter += (min((w.trip()-before.trip()).Abs(), mostJitter) - c.jitter) / baselineStep
+	}
+	// The first long round trips may be of a stall that is over.
+	lasting := min(w.trip(), w.lastTrip, c.recent[1].trip())
+	switch {
+	case c.short == 0 && c.pressure == calm && c.inFlight <= 2*leastCredit && shortest > b.trip:
+		b.trip += (shortest - b.trip) / baselineStep
+	case b.guessed:
+		if !b.doubted && w.lastTrip > b.trip*3/2 && w.rate() < c.best()*3/4 { // more in flight was only a longer queue
+			c.drain(drainingAlone)
+		}
+	case c.short < 2 || c.short > steadyIntervals || lasting <= c.allowed() || longest > longestBaseline:
+	case c.pressure == calm && c.rateOf(2) < c.best()/2 && c.now-b.drainedAt >= b.spacing():
+		b.guess(lasting) // more likely a slow disk than a sudden queue
+	default:
+		c.drain(drainingAlone)
+	}
+}
+
+// SetClock says what the cluster's time is. Without it, processes do not drain together.
+func (q *Queue) SetClock(now time.Duration, clusterTime int64) {
+	q.credit.offset = time.Duration(clusterTime) - now
+}
+
+// RequestCredit returns how much more cost may be in flight. A command may leave
+// if it is not zero, whatever its cost. Call it only while some wait.
+func (q *Queue) RequestCredit() int { return q.credit.free() }
+
+// Fly changes the cost in flight. The owner leaves out commands that wait for
+// something other than their turn, such as an election.
+func (q *Queue) Fly(cost int) {
+	if q.credit.inFlight += cost; cost > 0 {
+		q.credit.boarding = 0
+	}
+}
+
+// Served counts the cost of commands that the cluster has answered.
+func (q *Queue) Served(cost int) {
+	q.credit.current.answered, q.movedAt = q.credit.current.answered+cost, max(q.movedAt, q.credit.now)
+}
+
+// Timed takes a sample of the round trip.
+func (q *Queue) Timed(trip time.Duration) { q.credit.time(trip) }
+
+// InFlight is the sum of what Fly was told.
+func (q *Queue) InFlight() int { return q.credit.inFlight }
+
+// Limit is the most that may be in flight.
+func (q *Queue) Limit() int { return q.credit.limit }
+
+// Baseline is the round trip without a backlog.
+func (q *Queue) Baseline() time.Duration { return q.credit.baseline.trip }

@@ -35,7 +35,7 @@ type model struct {
 	readAt   time.Duration
 	visits   int
 
-	newcomers Newcomers
+	pipes Pipes
 
 	groups   []*group
 	attempts []attempt
@@ -59,6 +59,8 @@ type group struct {
 	// Gateways wait giveUp, and then try twice more, as they do when refused.
 	giveUp             time.Duration
 	declare, reconnect bool
+	// patient callers say so.
+	patient bool
 
 	due     float64
 	next    int
@@ -74,7 +76,8 @@ type group struct {
 type conn struct {
 	Source
 	socket, owed []uint64
-	inflow       Inflow
+	reading      Reading
+	pipe         Pipe
 }
 
 type attempt struct {
@@ -88,7 +91,7 @@ type attempt struct {
 
 func newModel(t *testing.T) *model {
 	m := &model{
-		Queue: New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128}), t: t,
+		Queue: New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 4, StartingCredit: 128}), t: t,
 		random: rand.New(rand.NewPCG(1, 2)), pipeline: 1024,
 		speed:    func(time.Duration) float64 { return 1 },
 		distance: func(time.Duration) time.Duration { return 2 * ms },
@@ -139,19 +142,30 @@ func (m *model) run(until time.Duration) {
 		m.serve()
 		m.Tend(m.now, Overloaded)
 		for m.Len() > 0 && m.RequestCredit() > 0 {
-			if c, ok := m.Next(m.now); ok {
-				m.Take()
-				m.Fly(1)
-				m.forward(c.Tag)
+			if r := m.NextRun(m.now); r != nil {
+				m.take(r, min(r.Count, r.Turn, m.RequestCredit()))
 			}
 		}
 		m.Resume()
+		m.Keep()
 		m.Deliver(func(_ *Source, replies submit.Pack) {
 			for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 				m.reply(tag, reply)
 			}
 		})
 	}
+}
+
+func (m *model) take(r *Run, count int) {
+	rest := r.Commands
+	for range count {
+		var tag uint64
+		tag, _, rest, _ = rest.Next()
+		m.forward(tag)
+	}
+	r.Holding.Cost += count
+	m.TakeRun(count, len(r.Commands)-len(rest), count)
+	m.Fly(count)
 }
 
 func (m *model) forward(tag uint64) {
@@ -183,6 +197,7 @@ func (m *model) serve() {
 	for m.budget = min(m.budget, 1); len(m.done) > 0 && m.done[0].backAt <= m.now; m.done = m.done[1:] {
 		f := m.done[0]
 		m.Fly(-1)
+		m.attempts[f.tag].conn.user.holding.Cost--
 		m.Served(1)
 		m.Timed(m.now - f.sentAt)
 		m.Reply(&m.attempts[f.tag].conn.Source, f.tag, nil)
@@ -246,6 +261,7 @@ func (m *model) redial(g *group, c *conn, timedOut bool) *conn {
 	}
 	if !c.Closed() {
 		m.Close(&c.Source)
+		c.pipe.Close(&m.pipes)
 		fresh := &conn{}
 		for i := range g.conns {
 			if g.conns[i] == c {
@@ -288,16 +304,16 @@ func (m *model) readOnce(g *group, c *conn, commands int) (passed, refused int) 
 	if g.declare {
 		terms.Timeout = g.giveUp
 	}
-	if !c.inflow.Unread() {
-		c.inflow.Begin(m.arrival(c, 0), m.backlog(c))
+	if !c.reading.Unread() {
+		c.pipe.Begin(m.arrival(c, 0), m.backlog(c))
 	}
+	c.reading.Begin(m.arrival(c, 0))
 	more := len(c.owed)+commands == m.pipeline && commands < len(c.socket)
-	c.inflow.Add(m.arrival(c, commands-1), commands, commands*len(body), more)
-	if !g.declare {
-		m.newcomers.Judge(m.now, g.user, &c.inflow)
-	}
-	if c.inflow.Describe(&terms); c.Overloaded(terms.Spread) {
-		terms.Refused = int(c.inflow.Surplus(terms) * float64(commands))
+	c.reading.Add(m.arrival(c, commands-1), more)
+	c.pipe.Add(Backlog{commands, commands * len(body)})
+	terms.Patient = g.patient || !g.declare && c.pipe.Judge(m.now, &m.pipes, g.user, more)
+	if c.Overloaded(c.reading.Spread()) {
+		terms.Refused = int(c.reading.Surplus(terms) * float64(commands))
 	}
 	var pack submit.Pack
 	for i, tag := range c.socket[:commands] {
@@ -308,15 +324,12 @@ func (m *model) readOnce(g *group, c *conn, commands int) (passed, refused int) 
 		}
 	}
 	if c.socket = c.socket[commands:]; !more {
-		c.inflow.End(m.now)
+		c.reading.End()
 	}
-	m.Submit(m.now, &c.Source, pack, terms)
+	m.Lend(m.now, &c.Source, pack, terms)
 	return commands - terms.Refused, terms.Refused
 }
 
 func (m *model) backlog(c *conn) Backlog {
-	if len(c.owed) == 0 {
-		return Backlog{}
-	}
-	return Backlog{Commands: len(c.owed), Bytes: len(c.owed) * len(body), Since: m.attempts[c.owed[0]].sentAt}
+	return Backlog{Commands: len(c.owed), Bytes: len(c.owed) * len(body)}
 }

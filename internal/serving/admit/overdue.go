@@ -24,40 +24,43 @@ type tagOrder struct {
 func (o *tagOrder) note(tag uint64) { o.last, o.unsorted = tag, o.unsorted || tag < o.last }
 
 func (q *Queue) sortIfOverdue(now time.Duration, s *Source) {
-	if !s.order.unsorted || s.empty() || now-max(s.oldest().queuedAt, s.order.sortedAt) < sortEvery {
+	if !s.order.unsorted || s.empty() || now-max(s.first.queuedAt, s.order.sortedAt) < sortEvery {
 		return
 	}
-	all := q.takeAll(s)
+	all := listCommands(s)
 	slices.SortStableFunc(all, func(a, b queuedCommand) int { return cmp.Compare(a.tag, b.tag) })
 	s.order = tagOrder{last: all[len(all)-1].tag, sortedAt: now}
-	for i, c := range all {
-		if i == 0 || c.arrival != all[i-1].arrival {
-			s.arrivals = append(s.arrivals, *c.arrival)
-			q.adjust(s, 0, arrivalBytes, c.arrival.deep)
+	unsorted := s.last
+	for len(all) > 0 {
+		from, r := all[0].run, q.spares.run()
+		r.Run, r.queuedAt, r.timeout = from.Run, from.queuedAt, from.timeout
+		for r.Count, r.charge = 0, 0; len(all) > 0 && all[0].run == from; all = all[1:] {
+			r.buffer, r.Count = append(q.spares.grow(r.buffer, len(all[0].item)), all[0].item...), r.Count+1
 		}
-		s.commands = append(s.commands, c.item...)
-		a := &s.arrivals[len(s.arrivals)-1]
-		a.end, a.count = len(s.commands), a.count+1
+		if r.Commands = r.buffer; from.charge > 0 {
+			r.charge = len(r.Commands) + runBytes
+		}
+		q.push(s, r)
+	}
+	for sorted := unsorted.next; s.first != sorted; {
+		q.remove(s, s.first.Count, len(s.first.Commands))
 	}
 }
 
 type queuedCommand struct {
 	tag uint64
-	// item is a pack of this one command, and arrival has a count of zero.
-	item    submit.Pack
-	arrival *arrival
+	// item is a pack of this one command.
+	item submit.Pack
+	run  *queuedRun
 }
 
-// takeAll empties a source. The commands still count as queued, and their arrivals do not.
-func (q *Queue) takeAll(s *Source) []queuedCommand {
-	all, rest := make([]queuedCommand, 0, s.queued), s.commands[s.taken:]
-	for i := s.first; i < len(s.arrivals); i++ {
-		a := &s.arrivals[i]
-		for q.adjust(s, 0, -arrivalBytes, a.deep); a.count > 0; a.count-- {
+func listCommands(s *Source) []queuedCommand {
+	all := make([]queuedCommand, 0, s.queued)
+	for r := s.first; r != nil; r = r.next {
+		for rest := r.Commands; len(rest) > 0; {
 			tag, _, after, _ := rest.Next()
-			all, rest = append(all, queuedCommand{tag, rest[:len(rest)-len(after)], a}), after
+			all, rest = append(all, queuedCommand{tag, rest[:len(rest)-len(after)], r}), after
 		}
 	}
-	s.commands, s.arrivals, s.taken, s.first = make(submit.Pack, 0, len(s.commands)-s.taken), nil, 0, 0
 	return all
 }

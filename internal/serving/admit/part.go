@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -24,7 +25,7 @@ type Holding struct {
 // the turn to a user who holds less than an equal part of both, and reports whether
 // there is one. That user's next command may leave, so nobody waits for what another holds.
 func (q *Queue) Favour(most Holding) bool {
-	users, cost := len(q.known), min(q.credit.limit, most.Cost)
+	users, cost := len(q.known.all), min(q.credit.most(), most.Cost)
 	for range q.users.length {
 		u := q.users.front
 		if u.queued > 0 && u.holding.Cost*users < cost && u.holding.Bytes*users < most.Bytes {
@@ -34,4 +35,41 @@ func (q *Queue) Favour(most Holding) bool {
 		q.users.join(q.users.leave())
 	}
 	return false
+}
+
+// gentleTrip is the least round trip that a bulk load may cause beside other users.
+const gentleTrip = 3 * time.Millisecond
+
+// roomForPatient is the cost that a user's patient commands may add to what is in flight.
+//
+// Nothing overtakes what is in flight. So while another user has callers who cannot wait, a bulk load
+// may only lengthen the shortest round trip by a quarter. It keeps a quarter of that room, however busy they are.
+func (q *Queue) roomForPatient(now time.Duration, u *user) int {
+	if !q.hurried.anyBut(now, u) {
+		return math.MaxInt32
+	}
+	c := &q.credit
+	window := min(c.most()/2, inTrip(c.rateOf(steadyIntervals), max(gentleTrip, c.baseline.trip*5/4)))
+	return max(window-c.inFlight-c.boarding, max(leastCredit, window/4)-u.holding.Cost)
+}
+
+// hurried are the last two users who have sent commands that were not patient, the latest first.
+type hurried [2]struct {
+	user *user
+	at   time.Duration
+}
+
+func (h *hurried) note(now time.Duration, u *user) {
+	if h[0].user != u {
+		h[1], h[0].user = h[0], u
+	}
+	h[0].at = now
+}
+
+func (h *hurried) anyBut(now time.Duration, u *user) bool {
+	other := h[0]
+	if other.user == u {
+		other = h[1]
+	}
+	return other.user != nil && now-other.at < memory
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -103,9 +104,9 @@ func TestIdleSourcesDoNotKeepTheirBursts(t *testing.T) {
 	}
 	q.RefuseAll(Overloaded)
 	q.Deliver(func(*Source, submit.Pack) {})
-	kept := q.spares.long.capacity + q.spares.short.capacity + q.spares.arrivals.capacity*arrivalBytes
+	kept := q.spares.bytes
 	for i := range sources {
-		kept += cap(sources[i].commands) + cap(sources[i].replies)
+		kept += cap(sources[i].replies)
 	}
 	if kept > bound {
 		t.Errorf("%d bytes are kept", kept)
@@ -121,8 +122,8 @@ func TestUsersThatHaveLeftAreForgotten(t *testing.T) {
 		q.Served(1)
 		q.Tend(now, Overloaded)
 	}
-	if len(q.byName) > 20 || len(q.known) != len(q.byName) {
-		t.Errorf("%d users are known, and %d by name", len(q.known), len(q.byName))
+	if len(q.known.byName) > 20 || len(q.known.all) != len(q.known.byName) {
+		t.Errorf("%d users are known, and %d by name", len(q.known.all), len(q.known.byName))
 	}
 }
 
@@ -160,12 +161,47 @@ func TestAnIdleSourceDoesNotKeepItsLastQueue(t *testing.T) {
 	q.Submit(0, idle, packOf(1000, "a burst"), submit.Terms{})
 	q.RefuseAll(Overloaded)
 	q.Deliver(func(*Source, submit.Pack) {})
-	old, spareBytes := weak.Make(q), q.spares.long.capacity+q.spares.short.capacity+q.spares.arrivals.capacity*arrivalBytes
+	old, spareBytes := weak.Make(q), q.spares.bytes
 	if runtime.GC(); old.Value() != nil {
 		t.Errorf("the queue is still there, with %d spare bytes", spareBytes)
 	}
 	q = newQueue(1 << 20)
-	if q.Submit(0, idle, packOf(1, "a"), submit.Terms{}); drain(q, 0) != "a" || len(q.known) != 1 {
+	if q.Submit(0, idle, packOf(1, "a"), submit.Terms{}); drain(q, 0) != "a" || len(q.known.all) != 1 {
 		t.Error("the next queue does not serve the source as one of its own")
+	}
+}
+
+func TestLentCommandsAreCopiedOnlyIfTheyStillWait(t *testing.T) {
+	q, lent := newQueue(1<<20), packOf(3, "a")
+	q.Lend(0, new(Source), lent, submit.Terms{})
+	if r := q.NextRun(0); &r.Commands[0] != &lent[0] || r.Count != 3 {
+		t.Fatalf("the run is %+v", r)
+	}
+	q.TakeRun(1, len(lent)/3, 1)
+	q.Keep()
+	copy(lent, packOf(3, "b"))
+	if got := drain(q, 0); got != "aa" || q.Bytes() != 0 {
+		t.Errorf("%q was sent on, and %d bytes are left", got, q.Bytes())
+	}
+}
+
+// Each of 64 connections submits, and all is taken and answered. It reports the time for one command.
+func BenchmarkPassing(b *testing.B) {
+	for _, commands := range []int{1, 16, 256} {
+		b.Run(fmt.Sprint(commands, " at once"), func(b *testing.B) {
+			q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1 << 10})
+			sources, pack, replies := make([]Source, 64), packOf(commands, strings.Repeat("c", 60)), packOf(commands, "reply")
+			for done := 0; done < b.N; done += commands * len(sources) {
+				for i := range sources {
+					q.Lend(0, &sources[i], pack, submit.Terms{User: "user"})
+				}
+				for r := q.NextRun(0); r != nil; r = q.NextRun(0) {
+					q.Replies(r.Source, replies)
+					q.TakeRun(r.Count, len(r.Commands), r.Count)
+				}
+				q.Keep()
+				q.Deliver(func(*Source, submit.Pack) {})
+			}
+		})
 	}
 }

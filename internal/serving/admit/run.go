@@ -1,62 +1,54 @@
 package admit
 
 import (
-	"math"
 	"time"
+	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// Run is what is left of one submission.
+// Run is what is left of one submission. The queue counts its commands, and never decodes them.
 type Run struct {
 	Source   *Source
 	Commands submit.Pack
 	Count    int
-	// Turn is the cost that may be taken before it is somebody else's turn.
+	// Turn is the cost that may be taken before it is somebody else's turn. One command always may.
 	Turn int
-	// These are as in Command.
-	ArrivedAt, Deadline, Earliest time.Duration
-	Date                          command.Time
-	Patient, Persistent           bool
-	For                           command.Owner
-	Holding                       *Holding
+	// ArrivedAt is when they reached the machine, and Deadline when their caller stops waiting.
+	ArrivedAt, Deadline time.Duration
+	// Those that may reserve came to this machine no sooner than Earliest, and to the first
+	// no sooner than Date, by the cluster's time. That is zero until somebody has dated them.
+	Earliest time.Duration
+	Date     command.Time
+	// Patient, Persistent and For are as in submit.Terms.
+	Patient, Persistent bool
+	For                 command.Owner
+	// Holding is their user's, for the owner to keep up to date if it calls Favour.
+	Holding *Holding
 }
 
-// Lend is Submit for commands that stay where they are until Keep.
-func (q *Queue) Lend(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
-	q.Submit(now, s, commands, terms)
+// queuedRun is a Run in its source's list.
+type queuedRun struct {
+	Run
+	next *queuedRun
+	// buffer holds the commands, unless they are lent.
+	buffer []byte
+	lent   bool
+	// timeout is zero if none was named.
+	queuedAt, timeout time.Duration
+	// charge is what it counts against Config.Bytes.
+	charge int
 }
 
-// Keep copies what still waits of the commands that were lent.
-func (q *Queue) Keep() {}
+// runBytes is what a submission costs besides its commands.
+const runBytes = int(unsafe.Sizeof(queuedRun{}))
 
-// NextRun returns the run whose turn it is, or nil, and leaves it in the queue.
-func (q *Queue) NextRun(now time.Duration) *Run {
-	c, ok := q.Next(now)
-	if !ok {
-		return nil
-	}
-	s, a, turn := c.Source, c.Source.oldest(), math.MaxInt32
-	if q.queued > s.queued {
-		turn = q.config.Turn
-	}
-	q.head = Run{s, s.commands[s.taken:a.end], a.count, turn, c.ArrivedAt, c.Deadline, c.Earliest, c.Date, c.Unhurried, c.Persistent, c.For, c.Holding}
-	return &q.head
+// isPatient goes by the source's latest word, so that a pipeline's first commands share what is learnt of it later.
+func (r *queuedRun) isPatient() bool { return r.Source.patient && r.timeout == 0 }
+
+// own copies the commands out of the caller's buffer.
+func (r *queuedRun) own(spares *spares) {
+	r.buffer = append(spares.buffer(len(r.Commands)), r.Commands...)
+	r.Commands, r.lent = r.buffer, false
 }
-
-// TakeRun removes the first commands of the run that NextRun has just returned.
-func (q *Queue) TakeRun(count, bytes, cost int) {
-	q.headBytes, q.headCost = bytes, cost
-	q.take(count)
-}
-
-// Replies is Reply for several commands of one source.
-func (q *Queue) Replies(s *Source, replies submit.Pack) {
-	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
-		q.Reply(s, tag, reply)
-	}
-}
-
-// Waits reports whether any of the source's commands are in the queue.
-func (s *Source) Waits() bool { return !s.empty() }

@@ -25,7 +25,7 @@ func TestLargeCommandsLeaveAnEdgeTimeToReadOthers(t *testing.T) {
 				asked++
 				q.Submit(now, &light, packOf(1, "a"), submit.Terms{User: "light", Timeout: 20 * ms, Age: now - dueAt})
 			}
-			if heavy.owed == 0 {
+			if heavy.empty() {
 				q.Submit(now, &heavy, large, submit.Terms{User: "heavy"})
 			}
 			q.Tend(now, Overloaded)

@@ -1,72 +1,81 @@
 package admit
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
-const (
-	// shortBytes parts the buffers of lone requests from those of pipelines, so that thousands of the first hold little.
-	shortBytes = 2 << 10
-	// allShortBytes of short buffers are kept, and as many of arrivals.
-	allShortBytes = 1 << 20
-)
+// The shortest buffer has 1<<leastClass bytes. One of over 1<<mostClass is made to measure, and not kept.
+const leastClass, mostClass = 6, 20
 
-// spares holds buffers between uses. An idle source keeps none: there may be
-// thousands, and the buffer that was used last is the one that is in the cache.
+// spares holds runs and buffers between uses. An idle source keeps none: there may
+// be thousands, and the buffer that was used last is the one that is in the cache.
 type spares struct {
-	short, long stack[byte]
-	arrivals    stack[arrival]
+	// buffers[c] have a capacity of 1<<c.
+	buffers [mostClass + 1][][]byte
+	runs    *queuedRun
+	// bytes is the size of all, and most its bound.
+	bytes, most int
 	givenBackAt time.Duration
 }
 
 func (s *spares) giveBack(now time.Duration) {
 	if now-s.givenBackAt >= timeouts.GiveBack {
-		*s = spares{givenBackAt: now}
+		*s = spares{most: s.most, givenBackAt: now}
 	}
 }
 
-// keep takes a buffer that a source has finished with.
-func (s *spares) keep(p submit.Pack, maxBytes int) {
-	if cap(p) <= shortBytes {
-		s.short.push(p, min(maxBytes, allShortBytes))
-	} else {
-		s.long.push(p, maxBytes)
+func classOf(size int) int { return max(bits.Len(uint(size-1)), leastClass) }
+
+// buffer returns an empty one with room for some bytes, which are at least one.
+func (s *spares) buffer(size int) []byte {
+	class := classOf(size)
+	if class > mostClass {
+		return make([]byte, 0, size)
+	}
+	last := len(s.buffers[class]) - 1
+	if last < 0 {
+		return make([]byte, 0, 1<<class)
+	}
+	b := s.buffers[class][last]
+	s.buffers[class][last] = nil
+	s.buffers[class], s.bytes = s.buffers[class][:last], s.bytes-cap(b)
+	return b
+}
+
+// grow returns the same bytes with room for more.
+func (s *spares) grow(b []byte, more int) []byte {
+	if len(b)+more <= cap(b) {
+		return b
+	}
+	longer := append(s.buffer(max(len(b)+more, 2*cap(b))), b...)
+	s.keepBuffer(b)
+	return longer
+}
+
+func (s *spares) keepBuffer(b []byte) {
+	if size := cap(b); size > 0 && size <= 1<<mostClass && s.bytes+size <= s.most {
+		class := classOf(size)
+		s.buffers[class], s.bytes = append(s.buffers[class], b[:0]), s.bytes+size
 	}
 }
 
-// grow moves a pack to a spare buffer, if it is about to outgrow a short one or has none.
-func (s *spares) grow(p submit.Pack, more int) submit.Pack {
-	switch size := len(p) + more; {
-	case size <= cap(p) || cap(p) > shortBytes:
-	case size > shortBytes:
-		s.short.push(p, allShortBytes)
-		return append(s.long.pop(), p...)
-	case p == nil:
-		return s.short.pop()
+// run returns one with no commands, no buffer and no successor. Its other fields are stale.
+func (s *spares) run() *queuedRun {
+	r := s.runs
+	if r == nil {
+		return new(queuedRun)
 	}
-	return p
+	s.runs, r.next, s.bytes = r.next, nil, s.bytes-runBytes
+	return r
 }
 
-// stack is empty slices, and the sum of their capacities.
-type stack[T any] struct {
-	slices   [][]T
-	capacity int
-}
-
-func (s *stack[T]) push(slice []T, most int) {
-	if cap(slice) > 0 && s.capacity+cap(slice) <= most {
-		s.slices, s.capacity = append(s.slices, slice[:0]), s.capacity+cap(slice)
+func (s *spares) keepRun(r *queuedRun) {
+	s.keepBuffer(r.buffer)
+	r.Source, r.Commands, r.buffer, r.lent = nil, nil, nil, false
+	if s.bytes+runBytes <= s.most {
+		r.next, s.runs, s.bytes = s.runs, r, s.bytes+runBytes
 	}
-}
-
-// pop returns nil if there is none.
-func (s *stack[T]) pop() (slice []T) {
-	if last := len(s.slices) - 1; last >= 0 {
-		slice, s.slices[last] = s.slices[last], nil
-		s.slices, s.capacity = s.slices[:last], s.capacity-cap(slice)
-	}
-	return slice
 }

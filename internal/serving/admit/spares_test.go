@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 func TestSpareBuffersAreGivenBack(t *testing.T) {
 	q := New(Config{Deadline: time.Second, Bytes: 1 << 20, Turn: 1})
-	q.spares.keep(make(submit.Pack, 100<<10), q.config.Bytes)
-	if q.Tend(timeouts.GiveBack, Overloaded); q.spares.long.pop() != nil {
+	q.spares.keepBuffer(q.spares.buffer(100 << 10))
+	if q.Tend(timeouts.GiveBack, Overloaded); q.spares.bytes > 0 {
 		t.Error("a buffer is kept")
 	}
 }

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -40,7 +39,8 @@ func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
 					})
 					m.run(5 * second)
 					for at := second; at < to; at += second {
-						if good := sum(&g.good, at, at+second); good < capacity*8/10 {
+						// Callers that hurry and do not say so lose the time that it takes to notice them.
+						if good := sum(&g.good, at, at+second); good < capacity*85/100 && (at > from || good < capacity*55/100) {
 							t.Errorf("%d answers in time in the second from %v: %v", good, at, g.good[:50])
 						}
 					}
@@ -133,19 +133,6 @@ func serve(q *Queue, now time.Duration, commands int) {
 	}
 }
 
-// They begin together on a process that has been idle, and it takes a while to read what they send.
-func TestCallersThatWaitAreNotTakenForAStormAsTheyBegin(t *testing.T) {
-	t.Parallel()
-	for _, depth := range []int{8, 128, 400} {
-		m := newModel(t)
-		m.readRate = 2 * capacity
-		g := m.add(4000/depth, &group{depth: depth})
-		if m.run(3 * second); g.refusals > 0 {
-			t.Errorf("at a depth of %d, %d were refused", depth, g.refusals)
-		}
-	}
-}
-
 // On a busy machine, a service's threads come to its limiter one after another, and the cluster is slow.
 func TestACrowdThatGathersAtAQuietProcessIsNoStorm(t *testing.T) {
 	t.Parallel()
@@ -196,7 +183,7 @@ func TestAFloodingUserIsRefusedFirst(t *testing.T) {
 	t.Parallel()
 	for name, flood := range map[string]*group{
 		"a storm":  {user: "flood", rate: during(second, 4*second, 3.0*capacity, capacity/4), giveUp: 250 * ms},
-		"a loader": {user: "flood", depth: 4096},
+		"a loader": {user: "flood", depth: 4096, patient: true},
 	} {
 		m := newModel(t)
 		m.add(64, flood)
@@ -247,22 +234,6 @@ func TestBelowCapacityNothingIsRefused(t *testing.T) {
 	}
 }
 
-// A front end marks whatever filled its buffer as deep, until it has read the rest.
-func TestAStormIsNoticedThoughItFillsSmallBuffers(t *testing.T) {
-	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
-	sources := make([]Source, 100)
-	for now := time.Duration(0); now < 200*ms && !q.Overloaded(); now += 10 * ms {
-		for i := range sources {
-			q.Submit(now, &sources[i], packOf(5, "a"), submit.Terms{Patient: true})
-			q.Submit(now, &sources[i], packOf(1, "a"), submit.Terms{})
-		}
-		serve(q, now, 200)
-	}
-	if !q.Overloaded() {
-		t.Error("three times the rate was no overload")
-	}
-}
-
 // On a busy host round trips are long and erratic however little is sent. A tight
 // limit must not take that for a queue, and strangle the rate.
 func TestErraticRoundTripsDoNotStrangleTheCredit(t *testing.T) {
@@ -272,7 +243,7 @@ func TestErraticRoundTripsDoNotStrangleTheCredit(t *testing.T) {
 	}
 	for name, g := range map[string]*group{
 		"a cold start and a stall":  {rate: steady(0.6 * capacity)},
-		"a loader":                  {depth: 1024},
+		"a loader":                  {depth: 1024, patient: true},
 		"a storm":                   {rate: during(0, second, 0.6*capacity, 3*capacity), giveUp: 250 * ms},
 		"a storm from a cold start": {rate: steady(3 * capacity), giveUp: 250 * ms},
 	} {
@@ -293,7 +264,7 @@ func TestErraticRoundTripsDoNotStrangleTheCredit(t *testing.T) {
 	}
 }
 
-func TestCallersThatWaitAreSlowedAndNeverRefused(t *testing.T) {
+func TestPatientCallersAreSlowedAndNeverRefused(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ conns, depth, pipeline, bytes int }{
 		{16, 1024, 1024, 16 << 20},
@@ -305,7 +276,7 @@ func TestCallersThatWaitAreSlowedAndNeverRefused(t *testing.T) {
 		m := newModel(t)
 		m.pipeline, m.config.Bytes = c.pipeline, c.bytes
 		m.speed = during(2*second, 2500*ms, 0.0, 1)
-		g := m.add(c.conns, &group{depth: c.depth})
+		g := m.add(c.conns, &group{depth: c.depth, patient: true})
 		m.run(7 * second)
 		if good := sum(&g.good, 3*second, 7*second); g.refusals > 0 || good < 4*capacity*95/100 {
 			t.Errorf("%+v: %d were refused, and %d answered in four seconds", c, g.refusals, good)
@@ -316,7 +287,7 @@ func TestCallersThatWaitAreSlowedAndNeverRefused(t *testing.T) {
 func TestALoaderIsNotRefusedInAStorm(t *testing.T) {
 	t.Parallel()
 	m := newModel(t)
-	loaders := m.add(4, &group{depth: 4096})
+	loaders := m.add(4, &group{depth: 4096, patient: true})
 	gateways := m.add(64, &group{rate: during(second, 3*second, 3.0*capacity, capacity/2), giveUp: 250 * ms})
 	m.run(5 * second)
 	if loaders.refusals > 0 || gateways.refusals == 0 {
@@ -363,21 +334,6 @@ func TestGatewaysThatBeginWithABacklogGetOutOfAStorm(t *testing.T) {
 	}
 }
 
-// One of them goes first, and may get to the end of what it has.
-func TestLoadersThatBeginTogetherAreNotTakenForGateways(t *testing.T) {
-	t.Parallel()
-	for name, loaders := range map[string]*group{
-		"with files": {rate: during(0, ms, 3000.0*capacity, 0)},
-		"windowed":   {depth: 1024},
-	} {
-		m := newModel(t)
-		m.add(4, loaders)
-		if m.run(5 * second); loaders.refusals > 0 || sum(&loaders.good, 0, 3*second) < 3*capacity*9/10 {
-			t.Errorf("%s: %d were refused, and these answered: %v", name, loaders.refusals, loaders.good[:50])
-		}
-	}
-}
-
 func TestOverloadEndsThoughTheRoundTripHasGrown(t *testing.T) {
 	t.Parallel()
 	m := newModel(t)
@@ -401,74 +357,6 @@ func TestInputIsJudgedByWhenItArrived(t *testing.T) {
 	}
 }
 
-// A front end that awaits long replies passes a backlog on a few commands at a time.
-func TestALoneLoaderDoesNotOverloadItsUser(t *testing.T) {
-	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
-	var loader Source
-	for now := time.Duration(0); now < second; now += 10 * ms {
-		q.Submit(now, &loader, packOf(100, "a"), submit.Terms{Paced: true, MayBeLoader: true, Age: now, Spread: now})
-		if serve(q, now, 100); q.Overloaded() {
-			t.Fatalf("overloaded at %v", now)
-		}
-	}
-}
-
-// The first moments after the stall would otherwise go to serving what nobody waits for.
-func TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn(t *testing.T) {
-	t.Parallel()
-	m := newModel(t)
-	m.speed, m.pipeline = during(second, 3*second, 0.0, 1), 8192
-	m.add(4, &group{rate: steady(0.8 * capacity), giveUp: 250 * ms})
-	if m.run(1900 * ms); m.Overloaded() {
-		t.Error("overloaded before any deadline had passed")
-	}
-	if m.run(3 * second); !m.Overloaded() {
-		t.Error("not overloaded at the end of the stall")
-	}
-}
-
-// A steady load is all that the process has ever been asked for, so it is also the best rate. A
-// verdict would bring refusals and their retries, and the same bunches would renew it.
-func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
-	d := growAfterBunches(t, 2*steadyIntervals)
-	if !d.outgrows(capacity) {
-		t.Error("a growing backlog was not suspected")
-	}
-	knownbug.Expect(t, "A slight overload is noticed late.", "a growing backlog was not taken for one in eight intervals", func() error {
-		if !d.overloaded {
-			return errors.New("a growing backlog was not taken for one in eight intervals")
-		}
-		return nil
-	})
-}
-
-func TestAGrowingBacklogIsAnOverloadWithinHalfASecond(t *testing.T) {
-	if d := growAfterBunches(t, 25); !d.overloaded {
-		t.Error("there is no verdict")
-	}
-}
-
-// growAfterBunches requires that bunches are no overload, and then asks for two fifths too much in some intervals.
-func growAfterBunches(t *testing.T, intervals int) *demand {
-	d, c := &demand{steps: steadyIntervals - renewalSteps, relapsing: true}, &credit{rate: capacity}
-	w := &interval{ended: intervalLength, congested: true}
-	ahead := func(by time.Duration) {
-		d.observe(w, capacity*by.Seconds(), capacity)
-		d.judge(w, c)
-	}
-	for range 50 {
-		for _, by := range []time.Duration{8 * ms, 8 * ms, -16 * ms} {
-			if ahead(by); d.overloaded || d.outgrows(capacity) {
-				t.Fatal("a bunch was taken for a storm")
-			}
-		}
-	}
-	for range intervals {
-		ahead(8 * ms)
-	}
-	return d
-}
-
 // Its disks are busy, or it has lost a replica. It could still answer as many, if it were given them.
 func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
 	t.Parallel()
@@ -480,7 +368,7 @@ func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
 			m.run(5 * second)
 			// What is sent before the first long round trips are back cannot be known to need more credit.
 			first, later := slices.Max(g.longest[:tenth(2500*ms)]), slices.Max(g.longest[tenth(2500*ms):])
-			if first > 2*trip || later > trip+5*ms || g.refusals > 0 {
+			if first > 2*trip+tightTrip || later > trip+5*ms || g.refusals > 0 {
 				t.Errorf("at a load of %v, round trips of %v gave %d refusals and these waits: %v", load, trip, g.refusals, g.longest[20:45])
 			}
 		}
@@ -501,48 +389,98 @@ func TestCreditForASlowerClusterDoesNotBecomeAQueue(t *testing.T) {
 	if light := beside(&group{rate: steady(0.7 * capacity)}, 64, 2*second, 3*second); slices.Max(light.longest[:]) > 400*ms {
 		t.Errorf("beside a steady load, another user waited %v", light.longest[20:40])
 	}
-	if light := beside(&group{depth: 100}, 12, 100*ms, 300*ms); sum(&light.missed, 9*second, 10*second) > 0 {
+	if light := beside(&group{depth: 100, patient: true}, 12, 100*ms, 300*ms); sum(&light.missed, 9*second, 10*second) > 0 {
 		t.Errorf("beside callers that wait, another user stayed late: %v", light.missed[:100])
 	}
 }
 
-// Nobody retries, so only its own refusals could keep the verdict coming.
-func TestAVerdictOnASuddenLoadDoesNotRenewItself(t *testing.T) {
+// suddenLoad leaps after two seconds from a part of the capacity to four fifths of it, and nobody retries. The
+// host is busy from then on: input is read in bunches, and round trips are long however little is sent.
+func suddenLoad(t *testing.T, quiet float64, trip time.Duration) (*model, *group) {
+	m, bunch := newModel(t), during(0, 5*ms, 4*0.8*capacity, 0)
+	m.distance = func(now time.Duration) time.Duration {
+		return during(0, 2*second, 3*ms, during(0, 2200*ms, 45*ms, trip)(now))(now)
+	}
+	g := m.add(200, &group{rate: func(now time.Duration) float64 {
+		return during(0, 2*second, quiet*capacity, bunch(now%(20*ms)))(now)
+	}})
+	return m, g
+}
+
+func TestASuddenLoadBelowCapacityIsNotRefused(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
-	for _, quiet := range []float64{0.15, 0.2} {
-		for _, trip := range []time.Duration{10 * ms, 15 * ms} {
-			m, g := suddenLoad(t, quiet, trip)
-			m.credit.trial.fullUntil = 3 * second // a trial can be wrong
-			if m.run(6 * second); g.refusals == 0 {
-				t.Error("there was no verdict")
-			}
-			wantCalm(t, g, 4*second, 6*second)
+	for _, quiet := range []float64{0, 0.005, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5} {
+		for _, trip := range []time.Duration{3 * ms, 10 * ms, 25 * ms, 45 * ms} {
+			t.Run(fmt.Sprint(quiet, " ", trip), func(t *testing.T) {
+				t.Parallel()
+				m, g := suddenLoad(t, quiet, trip)
+				if m.run(6 * second); g.refusals > 0 {
+					t.Errorf("these were refused: %v", g.failed[20:60])
+				}
+			})
 		}
 	}
 }
 
-func TestALeapKeepsTheStartingCreditForASecond(t *testing.T) {
+// The same busy host, but the load is beyond the capacity, and its callers retry.
+func TestASuddenStormOnABusyHostIsNoticed(t *testing.T) {
 	t.Parallel()
-	m := newModel(t)
-	m.credit.starting = 1024
-	g := m.add(200, &group{rate: during(2*second, 5*second, 3.0*capacity, capacity/20), giveUp: 20 * ms})
-	if m.run(2700 * ms); m.Limit() < m.credit.starting {
-		t.Errorf("only %d may be in flight", m.Limit())
+	for _, quiet := range []float64{0.005, 0.05, 0.15, 0.4} {
+		m := newModel(t)
+		m.distance = during(2*second, 4*second, 45*ms, 3*ms)
+		g := m.add(200, &group{rate: func(now time.Duration) float64 {
+			return during(0, 2*second, quiet, during(0, 4*second, 3, 0.7)(now))(now) * capacity
+		}, giveUp: 250 * ms})
+		if m.run(2900 * ms); g.refusals == 0 {
+			t.Errorf("from %v of the capacity, nothing has been refused after 0.9 s", quiet)
+		}
+		wantRecovery(t, m, g, 4*second)
 	}
-	// That is 50 ms of work here, which must not keep these callers late.
-	if m.run(5 * second); sum(&g.good, 4*second, 5*second) < capacity*8/10 {
-		t.Errorf("these were answered in time: %v", g.good[20:50])
+}
+
+// What is in flight cannot be overtaken, and a busy host can slow it at any moment.
+func besideALoader(t *testing.T, user string) error {
+	m := newModel(t)
+	m.speed = func(now time.Duration) float64 { return during(0, 50*ms, 0.2, 1)(now % (250 * ms)) }
+	lone, loader := m.add(8, &group{user: user, rate: steady(200)}), m.add(4, &group{user: "loader", depth: 1000, patient: true})
+	if m.run(4 * second); loader.refusals > 0 {
+		t.Errorf("%d of the loader's commands were refused", loader.refusals)
+	}
+	if late := sum(&lone.missed, second, 3*second); late > 0 {
+		return fmt.Errorf("%d of %d requests took over 20 ms", late, sum(&lone.asked, second, 3*second))
+	}
+	return nil
+}
+
+func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
+	t.Parallel()
+	if err := besideALoader(t, "lone"); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "On a busy host, a bulk load makes way only for other users of its own edge.", `^\d+ of \d+ requests`, func() error { return besideALoader(t, "loader") })
+}
+
+// Three tries for each request are just what the cluster can do, so the backlog neither grows nor drains.
+func TestALevelStormOfBoundedRetriesEnds(t *testing.T) {
+	t.Parallel()
+	for _, giveUp := range []time.Duration{20 * ms, 100 * ms, 250 * ms} {
+		for _, load := range []float64{0.29, 0.33} {
+			m := newModel(t)
+			m.speed, m.pipeline = during(2*second, 2800*ms, 0.0, 1), 8192
+			wantRecovery(t, m, m.add(64, &group{rate: steady(load * capacity), giveUp: giveUp}), 2800*ms)
+		}
 	}
 }
 
 // The other user has what was sent on, as its large commands can for a while.
-func TestAUserThatAsksForLessThanAnEqualPartIsNeverOverloaded(t *testing.T) {
-	light, heavy, c := &user{queued: 1}, &user{queued: 1}, &credit{rate: capacity}
-	all := inTrip(capacity, intervalLength)
-	for now := time.Duration(0); now < 2*second; now += intervalLength {
-		light.demand.asked, heavy.demand.sent = all*4/10, all
-		w := &interval{began: now, ended: now + intervalLength, answered: all, congested: true}
-		if overloaded, _ := judgeUsers([]*user{light, heavy}, w, c); overloaded {
+func TestAUserThatSendsLessThanAnEqualPartIsNeverOverloaded(t *testing.T) {
+	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 1})
+	var light, heavy Source
+	for now := time.Duration(0); now < 2*second; now += 10 * ms {
+		q.Submit(now, &heavy, packOf(100, "a"), submit.Terms{User: "heavy"})
+		q.Submit(now, &light, packOf(20, "a"), submit.Terms{User: "light", Age: 100 * ms})
+		if serve(q, now, 120); q.Overloaded() {
 			t.Fatalf("overloaded at %v", now)
 		}
 	}

@@ -1,5 +1,7 @@
 package admit
 
+import "math"
+
 // line is a queue of things that take turns, linked through their places. It is
 // deficit round robin: whoever overdraws a turn sits out others to pay for it.
 type line[T interface {
@@ -29,6 +31,21 @@ func (l *line[T]) next(turn int) T {
 		}
 	}
 	return l.front
+}
+
+// leftOf is what the front has left of its turn, which has no end if it is alone.
+func (l *line[T]) leftOf(turn int) int {
+	if l.length == 1 {
+		return math.MaxInt32
+	}
+	return turn - l.front.placed().spent
+}
+
+// spend charges the front, if it has kept anybody waiting.
+func (l *line[T]) spend(cost int) {
+	if l.length > 1 {
+		l.front.placed().spent += cost
+	}
 }
 
 // endTurn removes the front. What it has overdrawn is still owed when it joins again.

@@ -152,7 +152,7 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 	if terms.Ordered && r.awaitCrossing(now, s, commands, terms) {
 		return
 	}
-	if terms.Timeout > 0 || !terms.Patient && !terms.MayBeLoader {
+	if terms.Timeout > 0 || !terms.Patient {
 		s.hurriedUntil = now + timeouts.GroupProbe
 	}
 	r.refusals = r.refusals[:0]

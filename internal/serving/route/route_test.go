@@ -270,12 +270,9 @@ func TestAGroupThatSlowsDownHoldsUpNobody(t *testing.T) {
 		}
 		w.run(time.Millisecond)
 	}
-	knownbug.Expect(t, "A very slow group delays the others on a shared connection.", `for 1?\d\d ms`, func() error {
-		if ms := (len(w.replies) - slices.Index(w.replies, "")) / each; ms > 50 {
-			return fmt.Errorf("the oldest command has waited for %d ms", ms)
-		}
-		return nil
-	})
+	if ms := (len(w.replies) - slices.Index(w.replies, "")) / each; ms > 50 {
+		t.Errorf("the oldest command has waited for %d ms", ms)
+	}
 }
 
 func TestASlowCommandOrAPausedEdgeIsNoOutage(t *testing.T) {

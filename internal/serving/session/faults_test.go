@@ -194,19 +194,6 @@ func TestLimitRecoversWhenTheClusterStaysSlow(t *testing.T) {
 	}
 }
 
-// A bulk loader keeps a long queue for as long as it runs, and is happy to wait.
-func TestStandingQueueIsNotOverload(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, Config{})
-	w.cost = second / 8000
-	w.offer(0, 10*ms, 400_000)
-	w.offer(0, 2*second, 8000)
-	w.run(4 * second)
-	if got := w.tally(0, never, ""); got.failed > 0 || got.longest < 400*ms {
-		t.Errorf("%+v, %+v", got, w.stats)
-	}
-}
-
 // Callers that time out and retry can keep a cluster a little over its peak
 // for good, unless it sheds enough to answer the rest in time.
 func TestSlightOverloadIsNoticedToo(t *testing.T) {

@@ -70,6 +70,9 @@ func (c *Client) Close(s *Source) { c.queue.Close(&s.queued) }
 
 // tendQueue refuses the commands that have waited too long.
 func (c *Client) tendQueue(now time.Duration) {
+	if clock := c.Clock(now); !clock.IsZero() {
+		c.queue.SetClock(now, clock.UnixNano())
+	}
 	if c.Ready() {
 		c.queue.Tend(now, admit.Overloaded)
 		return

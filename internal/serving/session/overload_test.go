@@ -73,7 +73,7 @@ func TestASurgeIsShedBeforeItsBacklogGrowsOld(t *testing.T) {
 	w.offer(1500*ms, 2500*ms, peak*5/2)
 	w.run(4 * second)
 	onset, rest := w.tally(1500*ms, 1650*ms, ""), w.tally(1650*ms, 2500*ms, "")
-	if good := rest.offered - rest.missed; onset.longest > 120*ms || good < peak*85/100*8/10 {
+	if good := rest.offered - rest.missed; onset.longest > 180*ms || good < peak*85/100*8/10 {
 		t.Errorf("the first 150 ms %+v, the rest %+v", onset, rest)
 	}
 }

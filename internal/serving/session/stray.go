@@ -209,7 +209,6 @@ func (ss *strays) finish(now time.Duration, cmd *stray, reply command.Reply) {
 func (ss *strays) deliver(now time.Duration, cmd *stray, reply command.Reply) {
 	if cmd.isMoved {
 		ss.moves.add(now, cmd)
-		ss.queue.Disown(&cmd.source.queued)
 	} else {
 		ss.queue.Reply(&cmd.source.queued, cmd.tag, reply)
 	}

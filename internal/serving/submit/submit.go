@@ -69,26 +69,15 @@ type Terms struct {
 	// Age is how much of that has passed, as in a socket's buffer.
 	Age time.Duration
 	// At is when Age was right, if the caller says. Epoch is when the backend's clock
-	// read zero, which the backend fills in. They keep a try's date exact: see Missed.
+	// read zero, which the backend fills in. They keep a try's date exact: see ArrivedAt.
 	At, Epoch time.Time
 	// Doubt and Date are for commands that may reserve, which have no room for a date of their own. Doubt is how much longer
 	// than Age they may have waited on this machine. Date, unless zero, is the cluster's time when they came to an earlier one.
 	Doubt time.Duration
 	Date  command.Time
-	// Spread is how long they, and the input that was read with them, took to arrive.
-	// It is zero for a batch that was sent at once, and if it is not known.
-	Spread time.Duration
-	// Patient marks a deep pipeline: its caller holds its client back, and pays for the
-	// memory of its commands. Unless it names a Timeout, those and the source's
-	// earlier ones are never refused for lack of time or room.
+	// Patient means that the caller names no Timeout and waits however long it takes. Its front end holds it back, and pays for
+	// the memory of its commands. Those, and the source's earlier ones, are never refused for lack of time or room.
 	Patient bool
-	// Paced means that the connection is known to send as its own callers come, like a gateway.
-	Paced bool
-	// MayBeLoader means that it has nevertheless been far behind from its beginning, like a loader
-	// that a slow program feeds. Its caller holds it back, and pays for its memory, as if it were Deep.
-	MayBeLoader bool
-	// Yields is for how long a deep pipeline takes shorter turns, so that another of its user's gets ahead.
-	Yields time.Duration
 	// Persistent asks an edge not to give up with UNKNOWN on a write that may have run, but to repeat it under
 	// its number until it has an outcome or its session has ended. Timeout still holds for one that surely has not run.
 	Persistent bool
@@ -201,10 +190,10 @@ func (t Terms) After(wait time.Duration) Terms {
 	return t
 }
 
-// Missed is what Age leaves out at some time on the backend's clock.
-func (t Terms) Missed(now time.Duration) time.Duration {
+// ArrivedAt is when the commands reached the machine, on the backend's clock.
+func (t *Terms) ArrivedAt(now time.Duration) time.Duration {
 	if t.At.IsZero() || t.Epoch.IsZero() {
-		return 0
+		return now - t.Age
 	}
-	return now - t.At.Sub(t.Epoch)
+	return t.At.Sub(t.Epoch) - t.Age
 }

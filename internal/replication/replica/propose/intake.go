@@ -176,6 +176,7 @@ func (in *intake) stamp() command.Time {
 	stamp := in.beacons.Time.Stamp(in.executor.Summary().Clock)
 	in.stamping.to = in.host.Now()
 	in.leaps.Look(stamp, in.stamping.from, in.stamping.to)
+	in.queue.SetClock(in.stamping.from, int64(stamp))
 	return stamp
 }
 

@@ -86,6 +86,7 @@ func Terms(ctx context.Context, user *auth.User) submit.Terms {
 	if deadline, ok := ctx.Deadline(); ok {
 		terms.Timeout = max(time.Until(deadline), time.Nanosecond)
 	}
+	terms.Patient = terms.Timeout == 0 && user.Patient()
 	if arrived, ok := ctx.Value(arrivalKey{}).(time.Time); ok {
 		terms.At = time.Now()
 		terms.Age = terms.At.Sub(arrived)

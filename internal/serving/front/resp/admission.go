@@ -41,7 +41,10 @@ type admission struct {
 	// last means that nothing lay behind the command that is being run.
 	last bool
 
-	inflow admit.Inflow
+	reading admit.Reading
+	// piping is the pipe's latest judgement.
+	pipe   admit.Pipe
+	piping bool
 
 	// stale means that the input is too old for its deadline. Refusing it unread is
 	// several times cheaper than having the backend do so. refused counts the
@@ -54,9 +57,18 @@ type admission struct {
 
 // begin takes a read whose first byte arrived at some time, behind what is still owed.
 func (a *admission) begin(first time.Duration, owed admit.Backlog) {
-	if a.arrivedAt = first; !a.inflow.Unread() {
+	if a.arrivedAt = first; !a.reading.Unread() {
 		a.stale = false
-		a.inflow.Begin(first, owed)
+		a.pipe.Begin(first, owed)
+	}
+	a.reading.Begin(first)
+}
+
+// add takes the last n bytes of an input buffer, which have just been read. The last of them arrived at some time.
+func (a *admission) add(input []byte, n int, last time.Duration) {
+	a.reading.Add(last, len(input) == cap(input))
+	if a.pipe.MayBe() {
+		a.pipe.Add(admit.Backlog{Commands: guessCommands(input, n), Bytes: n})
 	}
 }
 
@@ -67,22 +79,20 @@ func sinceStart() time.Duration { return time.Since(started) }
 func (a *admission) terms(user *auth.User, arrivedAt time.Duration) submit.Terms {
 	now := sinceStart()
 	terms := submit.Terms{Timeout: a.deadline, Age: now - arrivedAt, At: started.Add(now)}
-	a.inflow.Describe(&terms)
 	if user != nil {
 		if terms.User = user.Name(); terms.Timeout == 0 {
 			terms.Timeout = user.Deadline()
 		}
 	}
-	if terms.Timeout == 0 && (a.patient || user != nil && user.Patient()) {
-		terms.Patient = true
-	}
+	terms.Patient = terms.Timeout == 0 && (a.patient || a.piping || user != nil && user.Patient())
 	terms.Age -= a.excused(arrivedAt, terms)
 	return terms
 }
 
-func (a *admission) judgeNewcomer(user *auth.User, newcomers *admit.Newcomers) {
+// judgePipe is for a connection that has said nothing of how long it waits.
+func (a *admission) judgePipe(user *auth.User, pipes *admit.Pipes) {
 	if user != nil && a.deadline == 0 && !a.patient && user.Deadline() == 0 && !user.Patient() {
-		newcomers.Judge(sinceStart(), user.Name(), &a.inflow)
+		a.piping = a.pipe.Judge(sinceStart(), pipes, user.Name(), a.reading.Unread())
 	}
 }
 
@@ -95,8 +105,8 @@ func (a *admission) excused(arrivedAt time.Duration, terms submit.Terms) time.Du
 }
 
 // checkAge comes before any input is run, and after each wait in the middle of it.
-func (a *admission) checkAge(user *auth.User, newcomers *admit.Newcomers) {
-	a.judgeNewcomer(user, newcomers)
+func (a *admission) checkAge(user *auth.User, pipes *admit.Pipes) {
+	a.judgePipe(user, pipes)
 	terms := a.terms(user, a.arrivedAt)
 	limit := admit.MayWait(terms.Timeout)
 	if a.stale {
@@ -117,7 +127,7 @@ func (a *admission) isExpired(user *auth.User, arrivedAt time.Duration) bool {
 // overloaded reports whether the user has been while the input was arriving. What a
 // storm has left in the sockets is so refused however late it is read.
 func (a *admission) overloaded() bool {
-	return a.source != nil && a.source.Overloaded(a.inflow.Spread())
+	return a.source != nil && a.source.Overloaded(a.reading.Spread())
 }
 
 // surplusBytes is how much of the input's front to refuse. It is asked again after each wait for room.
@@ -125,7 +135,7 @@ func (a *admission) surplusBytes(user *auth.User, input []byte) int {
 	if !a.overloaded() {
 		return 0
 	}
-	return int(a.inflow.Surplus(a.terms(user, a.arrivedAt)) * float64(len(input)))
+	return int(a.reading.Surplus(a.terms(user, a.arrivedAt)) * float64(len(input)))
 }
 
 // guessCommands counts those in the last n bytes of the input, and is far quicker than
@@ -140,7 +150,8 @@ func guessCommands(input []byte, n int) int {
 // sheds reports whether the next command is stale or surplus, and so is refused unread.
 func (a *admission) sheds() bool { return a.stale || a.surplus }
 
-func (a *admission) closeSource() {
+func (a *admission) close(pipes *admit.Pipes) {
+	a.pipe.Close(pipes)
 	if a.source != nil {
 		a.source.Close()
 		a.source = nil
@@ -155,6 +166,6 @@ func answerDeadline(r *request, args [][]byte) error {
 	}
 	r.submit() // under the old one
 	r.admission.deadline, r.admission.patient = time.Duration(ms)*time.Millisecond, ms == 0
-	r.admission.checkAge(r.user, &r.server.newcomers)
+	r.admission.checkAge(r.user, &r.server.pipes)
 	return r.ok()
 }

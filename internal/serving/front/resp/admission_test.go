@@ -109,7 +109,7 @@ func TestTheWaitBehindAnotherCommandCountsAsAge(t *testing.T) {
 	}
 }
 
-func TestAPipelineIsDeepUntilItsBacklogIsGone(t *testing.T) {
+func TestANewConnectionThatGrowsDeepIsPatient(t *testing.T) {
 	byHand := &manual{}
 	backend := &metered{Backend: byHand}
 	_, addr := start(t, Config{Backend: backend, Browser: constant(nil)})
@@ -144,7 +144,6 @@ func TestAPipelineIsDeepUntilItsBacklogIsGone(t *testing.T) {
 	asked := get(admit.DeepPipeline+1, true)
 	answer(asked[:admit.DeepPipeline])
 	answer(append(asked[admit.DeepPipeline:], get(1, true)...))
-	get(1, false)
 }
 
 func TestInputThatIsTooOldIsRefusedInItsPlace(t *testing.T) {

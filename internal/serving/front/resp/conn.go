@@ -131,7 +131,7 @@ func (c *conn) finish() (last phase, buffered []byte) {
 		c.phase = handedOver
 		c.socket.SetDeadline(time.Time{})
 	}
-	c.admission.closeSource()
+	c.admission.close(&c.server.pipes)
 	buffered = c.reader.in
 	c.release()
 	return c.phase, buffered

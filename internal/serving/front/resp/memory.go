@@ -3,8 +3,6 @@ package resp
 import (
 	"errors"
 	"unsafe"
-
-	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 )
 
 const (
@@ -45,9 +43,6 @@ func (c *conn) hasRoom() bool {
 	// A stranger is always kept short, or it could pile up errors.
 	if c.starved() || c.user == nil {
 		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing()
-	}
-	if c.admission.inflow.Yields() && p.depth() >= admit.DeepPipeline {
-		return false
 	}
 	return p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && c.outputBytes() < maxOutputBytes
 }

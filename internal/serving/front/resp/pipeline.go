@@ -40,10 +40,7 @@ type pipeline struct {
 
 // owed describes the commands whose replies are still owed.
 func (p *pipeline) owed() admit.Backlog {
-	if p.depth() == 0 {
-		return admit.Backlog{}
-	}
-	return admit.Backlog{Commands: p.depth(), Bytes: p.liveBytes, Since: p.slot(p.head).arrivedAt}
+	return admit.Backlog{Commands: p.depth(), Bytes: p.liveBytes}
 }
 
 // addAnswered queues a reply that needed no backend.

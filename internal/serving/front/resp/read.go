@@ -69,7 +69,7 @@ func (r *reader) readUntilNudged() error {
 // readInput waits for more bytes. If the last read filled the buffer and yet emptied the socket, it ends that input.
 func (r *reader) readInput() (int, error) {
 	space := r.in[len(r.in):cap(r.in)]
-	if r.admission.inflow.Unread() {
+	if r.admission.reading.Unread() {
 		if n := r.socket.ReadArrived(space); n > 0 {
 			return n, nil
 		}
@@ -114,7 +114,7 @@ func (r *reader) consume(n int) bool {
 }
 
 // endInput says that the socket is empty, and that all its whole commands have been run.
-func (r *reader) endInput() { r.admission.inflow.End(sinceStart()) }
+func (r *reader) endInput() { r.admission.reading.End() }
 
 // readMore adds to the input what has arrived behind it, and reports whether there was any.
 func (r *reader) readMore() bool {
@@ -142,7 +142,7 @@ func (r *reader) arrival() (first, last time.Duration) {
 // extendInput takes in n bytes that were just read, of which the last arrived at some time.
 func (r *reader) extendInput(n int, last time.Duration) {
 	r.in = r.in[:len(r.in)+n]
-	r.admission.inflow.Add(last, guessCommands(r.in, n), n, len(r.in) == cap(r.in))
+	r.admission.add(r.in, n, last)
 }
 
 // commandsPerLook keeps the clock off the path of most commands.
@@ -205,4 +205,4 @@ func (r *reader) frameLimit() int {
 	return r.server.limits.MaxFrameBytes
 }
 
-func (r *reader) checkAge() { r.admission.checkAge(r.user, &r.server.newcomers) }
+func (r *reader) checkAge() { r.admission.checkAge(r.user, &r.server.pipes) }

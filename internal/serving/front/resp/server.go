@@ -53,7 +53,7 @@ type Server struct {
 	// reserve pays for replies that their users' buffers have no room for.
 	reserve *share.Pool
 
-	newcomers admit.Newcomers
+	pipes admit.Pipes
 	// cachingRefused logs the first such refusal.
 	cachingRefused sync.Once
 

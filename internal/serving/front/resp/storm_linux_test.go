@@ -58,17 +58,19 @@ func (b *unanswering) Overloaded(time.Duration) bool            { return false }
 func (b *unanswering) Close()                                   {}
 func (b *unanswering) Submit(_ submit.Pack, terms submit.Terms) { b.terms <- terms }
 
-func TestOneOfTheNewDeepPipelinesGoesFirst(t *testing.T) {
+func TestASecondDeepConnectionOfAUserIsNotPatient(t *testing.T) {
 	backend := &unanswering{Backend: constant(command.AppendInt(nil, 7)), terms: make(chan submit.Terms, 1<<16)}
 	_, addr := start(t, Config{Backend: backend, Browser: constant(nil)})
 	pipeline := slices.Repeat([]string{"INCR k"}, 4*admit.DeepPipeline)
 	for range 20 { // a busy host can keep two from overlapping
 		dial(t, addr).send(pipeline...)
+		last := <-backend.terms
 		for time.Sleep(20 * time.Millisecond); len(backend.terms) > 0; {
-			if (<-backend.terms).Yields > 0 {
-				return
-			}
+			last = <-backend.terms
+		}
+		if !last.Patient {
+			return
 		}
 	}
-	t.Error("none yielded to another")
+	t.Error("all were patient")
 }

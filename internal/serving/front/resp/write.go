@@ -120,7 +120,7 @@ func (c *conn) submit() {
 			c.socket.Uses(c.admission.source)
 		}
 		terms := c.admission.terms(c.user, arrivedAt)
-		if len(commands) > 0 && c.pipe.readyWaited && arrivedAt < c.pipe.lateUntil && (!terms.Patient || terms.Timeout > 0) {
+		if len(commands) > 0 && c.pipe.readyWaited && arrivedAt < c.pipe.lateUntil && !terms.Patient {
 			c.admission.refused += c.refuse(commands, admit.Overloaded)
 			continue
 		}

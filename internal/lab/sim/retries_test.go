@@ -1,0 +1,141 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+)
+
+// fleetCapacity is what a fleet's third quickest replica can apply in a second.
+const fleetCapacity = 10_000
+
+// A fleet is five replicas behind several edges, each with gateways of its own. Two replicas are a tenth quicker than the others.
+type fleet struct {
+	*world
+	gateways []*gateways
+}
+
+func newFleet(t *testing.T, edges int, callers gateways) fleet {
+	s := slowShape()
+	s.replicas, s.commandCost = 5, 90*us
+	s.keysBytes, s.stateBytes, s.logBytes, s.checkpointBytes = 64<<20, 256<<20, 64<<20, 4<<20
+	d := newFrontEndOf(t, s, 1, false)
+	for _, m := range d.machines[2:] {
+		m.commandCost = 100 * us
+	}
+	f := fleet{world: d.world}
+	for range edges {
+		d.edge, d.pipes = d.newEdge(), new(admit.Pipes)
+		d.edge.loss = 0
+		f.gateways = append(f.gateways, d.newGateways(16, callers))
+	}
+	return f
+}
+
+// offer takes a load as a share of the capacity.
+func (f fleet) offer(from, to time.Duration, load float64) {
+	for _, g := range f.gateways {
+		g.offer(from, to, load*fleetCapacity/float64(len(f.gateways)))
+	}
+}
+
+func (f fleet) outcome(from, to, within time.Duration) (sent, refused, good int) {
+	for _, g := range f.gateways {
+		s, r, ok := g.outcome(from, to, within)
+		sent, refused, good = sent+s, refused+r, good+ok
+	}
+	return sent, refused, good
+}
+
+func (f fleet) checkCharges() {
+	for _, g := range f.gateways {
+		g.checkCharges()
+	}
+}
+
+func (f fleet) freeze(machines []*machine, length time.Duration) {
+	for _, m := range machines {
+		m.process.paused = true
+	}
+	f.runFor(length)
+	for _, m := range machines {
+		m.process.resume()
+	}
+}
+
+// A cause of a storm returns when it has ended.
+var causes = map[string]func(fleet){
+	"all frozen":         func(f fleet) { f.freeze(f.machines, 800*ms) },
+	"coordinator frozen": func(f fleet) { f.freeze(f.machines[:1], 800*ms) },
+	"a surge": func(f fleet) {
+		f.offer(0, 800*ms, 2)
+		f.runFor(800 * ms)
+	},
+}
+
+// At a third of the capacity, three tries for each request keep the backlog level.
+func TestStormsOfBoundedRetriesEndWithinTwoSeconds(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	for name, cause := range causes {
+		for _, load := range []float64{0.33, 0.85} {
+			for i, giveUp := range []time.Duration{20 * ms, 100 * ms, 250 * ms} {
+				t.Run(fmt.Sprint(name, " at ", load, " ", giveUp), func(t *testing.T) {
+					t.Parallel()
+					callers := gateways{giveUp: giveUp}
+					if named := i == 1 && load > 0.5; named {
+						callers.terms.Timeout = giveUp
+					}
+					f := newFleet(t, 2, callers)
+					f.offer(0, 4500*ms, load)
+					f.runFor(1200 * ms)
+					cause(f)
+					ended := f.now
+					f.runFor(2500*ms + giveUp)
+					if sent, refused, good := f.outcome(ended+2*time.Second, ended+2500*ms, giveUp); good < sent*99/100 {
+						t.Errorf("from two seconds after the cause, %d of %d tries were answered in time, and %d refused", good, sent, refused)
+					}
+				})
+			}
+		}
+	}
+}
+
+// Each edge sees the others' queue in its round trips, and must not take it for distance.
+func TestSeveralEdgesKeepGoodputUnderThreeTimesTheCapacity(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	f := newFleet(t, 4, gateways{giveUp: 25 * ms})
+	f.offer(0, time.Second, 0.5)
+	f.offer(time.Second, 5*time.Second, 3)
+	start := f.now
+	f.runFor(5100 * ms)
+	f.checkCharges()
+	if _, _, good := f.outcome(start+2*time.Second, start+5*time.Second, 25*ms); good < 3*fleetCapacity*85/100 {
+		t.Errorf("%d a second were answered in time", good/3)
+	}
+}
+
+// Nobody retries, so the backlog is worked off.
+func TestAFreezeAtSeventyPercentGetsNothingRefused(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	for frozen, length := range map[int]time.Duration{1: 800 * ms, 5: 300 * ms} {
+		t.Run(fmt.Sprint(frozen, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 2, gateways{})
+			f.offer(0, 4*time.Second, 0.7)
+			f.runFor(1200 * ms)
+			f.freeze(f.machines[:frozen], length)
+			f.runFor(3 * time.Second)
+			if sent, refused, good := f.outcome(0, f.now, 2*time.Second); good < sent {
+				t.Errorf("of %d, %d were answered, and %d refused", sent, good, refused)
+			}
+		})
+	}
+}

@@ -1,0 +1,113 @@
+package admit
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// DeepPipeline unanswered commands make a connection deep. So do deepBytes,
+	// since TCP holds a client back at twice as many.
+	DeepPipeline, deepBytes = 500, 32 << 10
+	// settling is the one span of time in the rule for pipes.
+	settling = time.Second
+)
+
+// Pipe is the one way to be patient without saying so, for tools such as redis-cli --pipe. A connection
+// that grows deep within a second of beginning to send is a pipe, if no other of its user's is.
+// It stays one until it has not been deep for a second. Its zero value is ready for use.
+//
+// A gateway has been sending for longer when a storm makes it deep. And gateways that
+// reconnect with all that they have kept do so together.
+type Pipe struct {
+	state pipeState
+	// backlog is what was owed when the input began, and the input.
+	backlog Backlog
+	// activeAt is when it last sent, and deepAt when it was last deep, or else began.
+	activeAt, deepAt time.Duration
+	user             string
+}
+
+type pipeState byte
+
+const (
+	silent pipeState = iota
+	beginning
+	piping
+	conversing
+)
+
+// Pipes are those of one process. Its zero value is ready for use, also by several goroutines.
+type Pipes struct {
+	mu     sync.Mutex
+	byUser map[string]latestPipe
+}
+
+type latestPipe struct {
+	pipe                 *Pipe
+	deepAt, crowdedUntil time.Duration
+}
+
+// Backlog is the commands on a connection that have no reply yet.
+type Backlog struct{ Commands, Bytes int }
+
+func (b Backlog) isDeep() bool { return b.Commands >= DeepPipeline || b.Bytes >= deepBytes }
+
+// Begin takes input that began to arrive at some time.
+func (p *Pipe) Begin(first time.Duration, owed Backlog) {
+	p.backlog = owed
+	if p.state == silent || owed.Commands == 0 && first-p.activeAt > settling {
+		p.state, p.deepAt = beginning, first
+	}
+	if first-p.deepAt > settling && !owed.isDeep() {
+		p.state = conversing
+	}
+}
+
+// MayBe reports whether it is worth the caller's while to count what it reads.
+func (p *Pipe) MayBe() bool { return p.state != conversing }
+
+// Add takes more of the input.
+func (p *Pipe) Add(more Backlog) {
+	p.backlog = Backlog{p.backlog.Commands + more.Commands, p.backlog.Bytes + more.Bytes}
+}
+
+// Judge comes before input is run, and reports whether the connection is patient.
+// So is one that may yet prove a pipe, if more of its input is unread.
+func (p *Pipe) Judge(now time.Duration, all *Pipes, user string, unread bool) bool {
+	p.activeAt = now
+	if p.state != conversing && p.backlog.isDeep() {
+		if p.state, p.deepAt, p.user = conversing, now, user; all.claim(now, p) {
+			p.state = piping
+		}
+	}
+	return p.state == piping || p.state == beginning && unread
+}
+
+// claim reports whether a pipe has been its user's only one.
+func (all *Pipes) claim(now time.Duration, p *Pipe) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byUser == nil {
+		all.byUser = map[string]latestPipe{}
+	}
+	latest := all.byUser[p.user]
+	if latest.pipe != nil && latest.pipe != p && now-latest.deepAt < settling {
+		latest.crowdedUntil = now + settling
+	}
+	latest.pipe, latest.deepAt = p, now
+	all.byUser[p.user] = latest
+	return now >= latest.crowdedUntil
+}
+
+// Close makes way for the user's next pipe.
+func (p *Pipe) Close(all *Pipes) {
+	if p.state != piping {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byUser[p.user].pipe == p {
+		delete(all.byUser, p.user)
+	}
+}

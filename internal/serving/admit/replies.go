@@ -1,0 +1,41 @@
+package admit
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+// Reply gives a command its one reply.
+func (q *Queue) Reply(s *Source, tag uint64, reply []byte) {
+	if !s.closed {
+		s.replies = q.roomForReplies(s, len(reply)+2*binary.MaxVarintLen64).Append(tag, reply)
+	}
+}
+
+// Replies is Reply for several commands of one source.
+func (q *Queue) Replies(s *Source, replies submit.Pack) {
+	if !s.closed && len(replies) > 0 {
+		s.replies = append(q.roomForReplies(s, len(replies)), replies...)
+	}
+}
+
+func (q *Queue) roomForReplies(s *Source, bytes int) submit.Pack {
+	if len(s.replies) == 0 {
+		q.replied = append(q.replied, s)
+	}
+	return q.spares.grow(s.replies, bytes)
+}
+
+// Deliver hands over the replies so far. They are valid until the queue's next call.
+func (q *Queue) Deliver(deliver func(*Source, submit.Pack)) {
+	for _, s := range q.replied {
+		if !s.closed {
+			deliver(s, s.replies)
+		}
+		q.spares.keepBuffer(s.replies)
+		s.replies = nil
+	}
+	clear(q.replied)
+	q.replied = q.replied[:0]
+}
