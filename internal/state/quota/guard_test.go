@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
 func memoryOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
@@ -183,5 +184,17 @@ func TestOutcomesThatACutHasCopiedAreChecked(t *testing.T) {
 		if intact != (name == "nothing") || intact && readBytes != changes.Bytes() {
 			t.Errorf("with harm to %s, intact is %t after %d of %d bytes", name, intact, readBytes, changes.Bytes())
 		}
+	}
+}
+
+func TestTheAdvancesOnAKeyAreChecked(t *testing.T) {
+	m := NewMachine(worldConfig)
+	apply(m, parse("plan set p 99 0 month1"), epoch)
+	apply(m, parse("hold call 9000 spend 5 k=p"), epoch)
+	tree := m.store.AdvancesOn([]byte("k"))
+	tree.Latest ^= 1 << 40
+	m.store.Advances.Set(store.AdvanceKeyOf([]byte("k")), tree)
+	if m.Guard(func() { apply(m, parse("spend 99 k=p"), epoch) }) == nil {
+		t.Error("a spend went by a damaged sum")
 	}
 }

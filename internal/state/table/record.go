@@ -79,10 +79,13 @@ func boundsOf(head uint64) (name, value, end int) {
 	return headerBytes, value, value + lengths>>narrowNameBits
 }
 
-func (r record) nameBytes() int  { return len(r.name()) }
 func (r record) valueBytes() int { return len(r.value()) }
-func (r record) bytes() int      { return recordBytes(r.nameBytes(), r.valueBytes()) }
 func (r record) space() Space    { return Space(r[0] & spaceMask) }
+
+func (r record) bytes() int {
+	name, value, end := r.bounds()
+	return recordBytes(value-name, end-value)
+}
 
 func (r record) name() []byte {
 	start, end, _ := r.bounds()

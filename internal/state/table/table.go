@@ -332,11 +332,12 @@ func (t *Table) account(k *Key, r record, sign int64) {
 }
 
 func (t *Table) count(chunk int, r record, sign int64) {
-	t.crowding.add(chunk, sign*Weight(r.nameBytes(), r.valueBytes()))
+	name, value, end := r.bounds()
+	t.crowding.add(chunk, sign*Weight(value-name, end-value))
 	usage := &t.usage[r.space()]
 	usage.Records += sign
-	usage.NameBytes += sign * int64(r.nameBytes())
-	usage.ValueBytes += sign * int64(r.valueBytes())
+	usage.NameBytes += sign * int64(value-name)
+	usage.ValueBytes += sign * int64(end-value)
 }
 
 // locate brings k's memory of its place up to date, and reports whether it is present.

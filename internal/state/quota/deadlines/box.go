@@ -36,9 +36,8 @@ func (p *Pool) FreeBox(at Place) {
 
 // Box returns one that is as it was filled. It is valid until the pool changes.
 func (p *Pool) Box(at Place) *Box {
-	start, _ := p.item(at)
-	b := (*Box)(start)
-	if b.check != b.sum() || b.Tree != (Tree{}) && b.Tree.shape != b.Tree.sealedShape() {
+	b := (*Box)(p.item(at))
+	if b.check != b.sum() || !b.Tree.isSound() {
 		panic(table.Damage("the holds of a counter"))
 	}
 	return b
@@ -46,8 +45,7 @@ func (p *Pool) Box(at Place) *Box {
 
 // FillBox replaces all that a box has.
 func (p *Pool) FillBox(at Place, t *Tree, balance, generation uint64, soonest command.Time) {
-	start, _ := p.item(at)
-	b := (*Box)(start)
+	b := (*Box)(p.item(at))
 	b.Tree, b.Balance, b.Generation, b.Soonest = *t, balance, generation, soonest
 	b.check = b.sum()
 }

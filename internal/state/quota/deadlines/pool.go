@@ -16,6 +16,8 @@ import (
 type Pool struct {
 	lender Lender
 	blocks []block
+	// ends has the last byte of each block's page, or nil. Far less of the cache holds those than the blocks.
+	ends []unsafe.Pointer
 	// empty lists the blocks that have no page.
 	empty  []int
 	bySize [sizes]blocksOfSize
@@ -32,12 +34,20 @@ type Lender interface {
 	GiveBack(table.Loan)
 }
 
-// Place is a block, and then one more than an index in that. It is zero for none.
+// Place is a block, the size of its items, and one more than an index among those. It is zero for none.
 type Place uint32
 
-const indexBits = 10
+const indexBits, sizeBits = 10, 2
 
-func (at Place) block() int { return int(at >> indexBits) }
+func placeIn(block int, s size, index uint16) Place {
+	return Place(block<<(sizeBits+indexBits) | int(s)<<indexBits | int(index))
+}
+
+func (at Place) block() int { return int(at >> (sizeBits + indexBits)) }
+func (at Place) size() size { return size(at >> indexBits % sizes) }
+
+// fromEnd is how far before the end of its page an item begins.
+func (at Place) fromEnd() int { return int(at%(1<<indexBits)) * at.size().bytes() }
 
 // size is that of a block's items: a cache line, doubled so many times.
 type size uint8
@@ -48,6 +58,7 @@ const (
 	treeBytes = int(unsafe.Sizeof(Tree{}))
 
 	_ = uint(1<<indexBits - 1 - table.LoanBytes/lineBytes)
+	_ = uint(1<<sizeBits - sizes)
 	_ = uint(lineBytes<<(sizes-1) - mostParts*treeBytes)
 )
 
@@ -87,7 +98,7 @@ func (p *Pool) Clear() {
 			p.lender.GiveBack(b.loan)
 		}
 	}
-	*p = Pool{lender: p.lender, blocks: p.blocks[:0]}
+	*p = Pool{lender: p.lender, blocks: p.blocks[:0], ends: p.ends[:0]}
 }
 
 // checked returns a block that has a page, to be changed. Wrong counts would give out an item that is in use.
@@ -99,26 +110,22 @@ func (p *Pool) checked(i int) *block {
 	return b
 }
 
-// item reads nothing of the page. To index it would test its start for nil, and that misses the cache.
-// A loan ends with its page. So do the items, and each then begins a cache line.
-func (p *Pool) item(at Place) (start unsafe.Pointer, bytes int) {
-	b := &p.blocks[at.block()]
-	bytes = b.size.bytes()
-	return unsafe.Add(unsafe.Pointer(b.loan.Bytes), table.LoanBytes-int(at%(1<<indexBits))*bytes), bytes
-}
+// item reads nothing of the page. A loan ends with its page. So do the items, and each then begins a cache line.
+func (p *Pool) item(at Place) unsafe.Pointer { return unsafe.Add(p.ends[at.block()], 1-at.fromEnd()) }
 
 // node returns all of a node's room.
 func (p *Pool) node(at Place) []Tree {
-	start, bytes := p.item(at)
-	return unsafe.Slice((*Tree)(start), bytes/treeBytes)
+	return unsafe.Slice((*Tree)(p.item(at)), at.size().bytes()/treeBytes)
 }
 
-// parts have not been verified.
-func (p *Pool) parts(t *Tree) []Tree { return p.node(t.node)[t.first():][:t.width()] }
+// parts are those of a tree that has been verified. They themselves have not.
+func (p *Pool) parts(t *Tree) []Tree {
+	return unsafe.Slice((*Tree)(unsafe.Add(p.item(t.node), t.first()*treeBytes)), t.width())
+}
 
 // has reports whether any number is a place in one of the pages.
 func (p *Pool) has(at Place) bool {
-	return at.block() < len(p.blocks) && uint16(at%(1<<indexBits))-1 < p.blocks[at.block()].issued
+	return at.block() < len(p.ends) && p.ends[at.block()] != nil && uint(at.fromEnd()-1) < table.LoanBytes
 }
 
 // take returns an item, which holds anything.
@@ -134,12 +141,12 @@ func (p *Pool) take(s size) Place {
 
 func (p *Pool) borrow(s size) {
 	if len(p.empty) == 0 {
-		p.empty, p.blocks = append(p.empty, len(p.blocks)), append(p.blocks, block{})
+		p.empty, p.blocks, p.ends = append(p.empty, len(p.blocks)), append(p.blocks, block{}), append(p.ends, nil)
 	}
 	last, of := len(p.empty)-1, &p.bySize[s]
 	i := p.empty[last]
 	p.blocks[i] = block{loan: p.lender.Borrow(), size: s}
-	p.blocks[i].check = p.blocks[i].sum()
+	p.blocks[i].check, p.ends[i] = p.blocks[i].sum(), unsafe.Pointer(&p.blocks[i].loan.Bytes[table.LoanBytes-1])
 	of.roomy, of.pages, p.empty = append(of.roomy, i), of.pages+1, p.empty[:last]
 }
 
@@ -154,7 +161,7 @@ func (p *Pool) takeLowest(s size) Place {
 		b.free = link.node
 	} else {
 		b.issued++
-		at = Place(i)<<indexBits + Place(b.issued)
+		at = placeIn(i, s, b.issued)
 	}
 	if b.used++; b.used == s.inBlock() {
 		of.roomy = of.roomy[:len(of.roomy)-1]
@@ -165,8 +172,7 @@ func (p *Pool) takeLowest(s size) Place {
 
 // link is the start of a free item, whose node is the next.
 func (p *Pool) link(at Place) *Tree {
-	start, _ := p.item(at)
-	return (*Tree)(start)
+	return (*Tree)(p.item(at))
 }
 
 func (p *Pool) giveBack(at Place) {
@@ -182,7 +188,7 @@ func (p *Pool) giveBack(at Place) {
 	b.free, b.used, of.items = at, b.used-1, of.items-1
 	if b.check = b.sum(); b.used == 0 {
 		p.lender.GiveBack(b.loan)
-		*b = block{}
+		*b, p.ends[i] = block{}, nil
 		roomy := of.amongRoomy(i)
 		of.roomy, of.pages, p.empty = slices.Delete(of.roomy, roomy, roomy+1), of.pages-1, append(p.empty, i)
 	}
@@ -197,7 +203,7 @@ func (of *blocksOfSize) amongRoomy(block int) int {
 // MoveDown moves a node or a box to a lower block if one has room, and returns its place. It borrows
 // nothing. Once it has seen every item, at most one block of each size is roomy.
 func (p *Pool) MoveDown(at Place) Place {
-	s := p.checked(at.block()).size
+	s := at.size()
 	if roomy := p.bySize[s].roomy; len(roomy) == 0 || roomy[len(roomy)-1] >= at.block() {
 		return at
 	}
@@ -208,15 +214,14 @@ func (p *Pool) MoveDown(at Place) Place {
 }
 
 func (p *Pool) bytesOf(at Place) []byte {
-	start, bytes := p.item(at)
-	return unsafe.Slice((*byte)(start), bytes)
+	return unsafe.Slice((*byte)(p.item(at)), at.size().bytes())
 }
 
 // Items yields the memory of every node and box that has been given out, including those that are free again.
 func (p *Pool) Items(yield func([]byte) bool) {
 	for i, b := range p.blocks {
-		for n := range Place(b.issued) {
-			if !yield(p.bytesOf(Place(i)<<indexBits + n + 1)) {
+		for n := range b.issued {
+			if !yield(p.bytesOf(placeIn(i, b.size, n+1))) {
 				return
 			}
 		}

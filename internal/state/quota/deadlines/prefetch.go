@@ -1,8 +1,6 @@
 package deadlines
 
 import (
-	"unsafe"
-
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -25,7 +23,7 @@ func (p *Pool) Expect(box Place, toward command.Time) {
 	if !p.has(box) {
 		return
 	}
-	start, _ := p.item(box)
+	start := p.item(box)
 	if p.descents.burst.Add(uintptr(start)); toward != 0 {
 		p.descents.open = append(p.descents.open, descent{&(*Box)(start).Tree, toward})
 	}
@@ -47,7 +45,8 @@ func (p *Pool) FetchExpected() {
 					each.tree = &parts[firstFrom(parts[:i], each.toward)]
 				}
 			}
-			if p.expectParts(each) {
+			// A tree with no more holds than parts has only leaves.
+			if !each.tree.isLeaf() && p.expectParts(each) && int(each.tree.Count) > each.tree.width() {
 				left = append(left, each)
 			}
 		}
@@ -60,19 +59,18 @@ func (p *Pool) FetchExpected() {
 // expectParts reports whether the tree has parts that are safe to read.
 func (p *Pool) expectParts(d descent) bool {
 	t := d.tree
-	if !p.has(t.node) {
+	from, until, bytes := t.first()*treeBytes, (t.first()+t.width())*treeBytes, t.node.size().bytes()
+	if !p.has(t.node) || from == until || until > bytes {
 		return false
 	}
-	start, bytes := p.item(t.node)
-	from, until := t.first()*treeBytes, (t.first()+t.width())*treeBytes
-	if from == until || until > bytes {
-		return false
-	}
+	start, b := uintptr(p.item(t.node)), &p.descents.burst
 	if d.toward == command.Never {
-		from, until = until-treeBytes, min(until+treeBytes, bytes)
+		b.Add(start + uintptr(until-treeBytes))
+		b.Add(start + uintptr(min(until, bytes-1)))
+		return true
 	}
 	for at := from &^ (lineBytes - 1); at < until; at += lineBytes {
-		p.descents.burst.Add(uintptr(unsafe.Add(start, at)))
+		b.Add(start + uintptr(at))
 	}
 	return true
 }

@@ -78,6 +78,15 @@ func (t *Tree) verify() {
 	}
 }
 
+func (t *Tree) isSound() bool { return t.shape == t.sealedShape() || *t == Tree{} }
+
+// Verify must precede the use of a tree that has been kept anywhere but in a box.
+func (t *Tree) Verify() {
+	if !t.isSound() {
+		panic(damagedTree)
+	}
+}
+
 // verifyAround follows a search that has ended before parts[i]. The parts are in order, so no other can have misled it.
 func verifyAround(parts []Tree, i int) {
 	if i > 0 {

@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -16,6 +17,7 @@ import (
 type advances struct {
 	Trees    map[AdvanceKey]deadlines.Tree
 	mostKeys int
+	changing deadlines.Tree // scratch space
 	// Counters says where the counter of a long key is, while a hold has both an advance on it and some of its balance.
 	Counters map[record.KeyDigest]table.Position
 }
@@ -63,40 +65,36 @@ func (a *advances) Set(key AdvanceKey, tree deadlines.Tree) {
 	}
 }
 
-// enterAdvances is for a record that comes into the table, even if its hold has lapsed.
-func (s *Store) enterAdvances(record record.Remembered) {
-	for b := range record.OpenBudgets {
+func (a *advances) of(key AdvanceKey) deadlines.Tree {
+	tree := a.Trees[key]
+	tree.Verify()
+	return tree
+}
+
+// changeAdvances calls change with the tree of each of a record's advances, even if its hold has lapsed.
+func (s *Store) changeAdvances(held record.Remembered, change func(tree *deadlines.Tree, amount int64)) {
+	for b := range held.OpenBudgets {
 		if b.Advanced() > 0 {
 			key := advanceKeyOfDraw(b)
-			tree := s.Advances.Trees[key]
-			s.Deadlines.Add(&tree, record.End(), b.Advanced())
-			s.Advances.Set(key, tree)
+			s.Advances.changing = s.Advances.of(key)
+			change(&s.Advances.changing, b.Advanced())
+			s.Advances.Set(key, s.Advances.changing)
 		}
 	}
 }
 
-// removeAdvances is for one that leaves it.
-func (s *Store) removeAdvances(record record.Remembered) {
-	for b := range record.OpenBudgets {
-		if b.Advanced() > 0 {
-			key := advanceKeyOfDraw(b)
-			tree := s.Advances.Trees[key]
-			s.Deadlines.Remove(&tree, record.End(), b.Advanced())
-			s.Advances.Set(key, tree)
-		}
-	}
+// enterAdvances is for a record that comes into the table, and removeAdvances for one that leaves it.
+func (s *Store) enterAdvances(held record.Remembered, end command.Time) {
+	s.changeAdvances(held, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Add(tree, end, amount) })
+}
+
+func (s *Store) removeAdvances(held record.Remembered, end command.Time) {
+	s.changeAdvances(held, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Remove(tree, end, amount) })
 }
 
 // gatherAdvances moves a record's nodes down in the pool, for the sweeper.
-func (s *Store) gatherAdvances(record record.Remembered) {
-	for b := range record.OpenBudgets {
-		if b.Advanced() > 0 {
-			key := advanceKeyOfDraw(b)
-			tree := s.Advances.Trees[key]
-			s.Deadlines.Gather(&tree, record.End())
-			s.Advances.Set(key, tree)
-		}
-	}
+func (s *Store) gatherAdvances(held record.Remembered) {
+	s.changeAdvances(held, func(tree *deadlines.Tree, _ int64) { s.Deadlines.Gather(tree, held.End()) })
 }
 
 // AdvancesOn returns a key's tree.
@@ -104,7 +102,7 @@ func (s *Store) AdvancesOn(key []byte) deadlines.Tree {
 	if len(s.Advances.Trees) == 0 {
 		return deadlines.Tree{}
 	}
-	return s.Advances.Trees[AdvanceKeyOf(key)]
+	return s.Advances.of(AdvanceKeyOf(key))
 }
 
 // LoadAdvances is for a SPEND. If that sees a lapse, the key takes its time, so that no later command finds the hold open.

@@ -41,18 +41,47 @@ func (s *Store) CopyOfDraw(name *table.Key, key []byte) (record.Remembered, reco
 	return record, nil
 }
 
+// jointSummary is what the store follows of an id's record. It is zero unless that is an open hold.
+type jointSummary struct {
+	end     command.Time
+	budgets int64
+	// pins is as of the agreed clock.
+	pins, hasAdvances bool
+}
+
+func (s *Store) summarize(held *record.Remembered) (sum jointSummary) {
+	if !held.IsOpenHold() {
+		return sum
+	}
+	budgets, rest := held.Draws()
+	sum.end, sum.budgets = held.End(), int64(budgets)
+	for ; budgets > 0 && len(rest) > 0; budgets-- {
+		var b record.BudgetDraw
+		if b, rest = record.CutBudgetDraw(rest); b != nil {
+			sum.hasAdvances = sum.hasAdvances || b.Advanced() > 0
+			sum.pins = sum.pins || sum.end > s.Clock && (sum.hasAdvances || b.Held() > 0)
+		}
+	}
+	return sum
+}
+
 // replaceID must be told of what an id's record is about to become. That is zero if it is deleted.
 func (s *Store) replaceID(name *table.Key, next record.Remembered) {
 	old := record.DecodeRemembered(s.Table.Get(name))
 	if !old.IsOpenHold() && !next.IsOpenHold() {
 		return
 	}
-	if more := next.CountBudgets() - old.CountBudgets(); more != 0 {
+	was, is := s.summarize(&old), s.summarize(&next)
+	if more := is.budgets - was.budgets; more != 0 {
 		s.countDraws(name, more)
 	}
-	s.relistJointHold(name, old, next)
-	s.enterAdvances(next) // first, since a key without advances is forgotten
-	s.removeAdvances(old)
+	s.relistJointHold(name, was, is)
+	if is.hasAdvances { // first, since a key without advances is forgotten
+		s.enterAdvances(next, is.end)
+	}
+	if was.hasAdvances {
+		s.removeAdvances(old, was.end)
+	}
 }
 
 func (s *Store) countDraws(name *table.Key, more int64) {

@@ -66,15 +66,15 @@ func (s *Store) NoteLapsesThrough(clock command.Time) {
 }
 
 // relistJointHold is for a name whose record is being replaced.
-func (s *Store) relistJointHold(name *table.Key, old, next record.Remembered) {
+func (s *Store) relistJointHold(name *table.Key, old, next jointSummary) {
 	if s.Feed == nil {
 		return
 	}
-	if old.Pins(s.Clock) {
-		s.JointHolds.remove(Ending{old.End(), uint64(name.Position())})
+	if old.pins {
+		s.JointHolds.remove(Ending{old.end, uint64(name.Position())})
 	}
-	if next.Pins(s.Clock) {
-		s.JointHolds.add(Ending{next.End(), uint64(name.Position())})
+	if next.pins {
+		s.JointHolds.add(Ending{next.end, uint64(name.Position())})
 	}
 }
 

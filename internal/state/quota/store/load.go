@@ -248,8 +248,8 @@ func (ld *Loader) loadJointHold(id []byte) {
 	var name table.Key
 	ld.store.Table.Hash(&name, record.SpaceOnce, id)
 	held := record.DecodeRemembered(bytes.Clone(ld.store.Table.Get(&name)))
-	ld.store.relistJointHold(&name, record.Remembered{}, held)
-	ld.store.enterAdvances(held)
+	ld.store.relistJointHold(&name, jointSummary{}, ld.store.summarize(&held))
+	ld.store.enterAdvances(held, held.End())
 	for b := range held.HeldBudgets {
 		var c record.Cell
 		ld.store.Table.Hash(&ld.store.PartKey, record.SpaceKeys, bytes.Clone(ld.store.KeyOfDraw(b)))
