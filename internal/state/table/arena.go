@@ -109,6 +109,7 @@ type slab struct {
 	firstHole    offset
 	// holeBytes is the size of its items while it is among the slabs that may have holes, and otherwise zero.
 	holeBytes int
+	usesHoles bool // see idleSlab
 }
 
 // push adds an item to the slab and returns its place.

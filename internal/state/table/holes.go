@@ -17,8 +17,9 @@ type holes struct {
 	// They may take fixedBytes, and for each record what its space has to spare.
 	fixedBytes int64
 	spareBytes [Spaces]int64
-	// slabs includes all that have any.
+	// slabs includes all that have any. Holes are next closed in the one at next.
 	slabs []*slab
+	next  int
 }
 
 func newHoles(c Config) holes {
@@ -43,6 +44,7 @@ func (t *Table) place(s *slab, itemBytes int, position Position) offset {
 		if t.unlinkHole(s, at); at == s.last {
 			s.lastPosition = position
 		}
+		s.usesHoles = true
 		t.prefetch(s.firstHole, min(itemBytes, fineBytes)) // for the next
 		return at
 	}
@@ -62,7 +64,7 @@ func (t *Table) vacate(chunk int, at offset) {
 		t.addHole(s, itemBytes, at)
 	}
 	for t.hasTooManyHoles() {
-		t.closeHole(s)
+		t.closeHole(t.holes.idleSlab())
 	}
 }
 
@@ -95,14 +97,24 @@ func (t *Table) unlinkHole(s *slab, at offset) {
 	}
 }
 
-// closeHole makes a slab shorter by one: that slab if it has a hole, or else another.
-func (t *Table) closeHole(s *slab) {
-	for h := &t.holes; s.firstHole == 0; {
-		last := len(h.slabs) - 1
-		if s = h.slabs[last]; s.firstHole == 0 {
-			s.holeBytes, h.slabs = 0, h.slabs[:last]
+// idleSlab returns one with holes. It goes round them, and passes over any that has had a hole used since it last came by.
+func (h *holes) idleSlab() *slab {
+	for {
+		h.next %= len(h.slabs)
+		switch s, last := h.slabs[h.next], len(h.slabs)-1; {
+		case s.firstHole == 0:
+			s.holeBytes, h.slabs[h.next] = 0, h.slabs[last]
+			h.slabs = h.slabs[:last]
+		case s.usesHoles:
+			s.usesHoles, h.next = false, h.next+1
+		default:
+			return s
 		}
 	}
+}
+
+// closeHole makes a slab shorter by one.
+func (t *Table) closeHole(s *slab) {
 	hole := s.firstHole
 	if t.isHole(s.last) {
 		hole = s.last

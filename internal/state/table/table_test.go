@@ -227,3 +227,29 @@ func TestSearchesStayShortWhileRecordsComeAndGo(t *testing.T) {
 		t.Errorf("a search for an absent key reads %.2f rows", mean)
 	}
 }
+
+func TestHolesThatNobodyWantsGiveWayToThoseThatAreUsed(t *testing.T) {
+	table := New(Config{Chunks: 1})
+	put := func(i, valueBytes int) *Key {
+		k := new(Key)
+		table.Hash(k, 0, fmt.Appendf(nil, "%020d", i))
+		table.Put(k, make([]byte, valueBytes))
+		return k
+	}
+	var ended, busy []*Key
+	for i := range 1000 {
+		ended, busy = append(ended, put(i, 0)), append(busy, put(-i-1, 100))
+	}
+	for _, k := range ended[:500] {
+		table.Delete(k)
+	}
+	moves := table.version
+	for i := range 1000 {
+		table.Delete(busy[i])
+		put(-i-1, 100)
+	}
+	// A deletion counts once, and an addition on the heap twice.
+	if moves = table.version - moves - 3*1000; moves > 20 {
+		t.Errorf("%d records were moved", moves)
+	}
+}

@@ -20,9 +20,13 @@ func (s *Store) ExpectHolds() {
 		case op.Kind.IsJoint():
 			if jointEnd = command.Never; op.Kind == command.KindClose {
 				jointEnd = record.DecodeRemembered(s.Table.Get(s.KeyOf(&s.Lookahead.Parts[i-1].Op))).End()
+			} else {
+				s.expectToNoteEnd(s.KeyOf(&s.Lookahead.Parts[i-1].Op))
 			}
 		case op.Kind == command.KindDebit && op.Flags.Any(command.FlagHeld|command.FlagActual):
 			s.expectTree(op, jointEnd)
+		case op.Kind == command.KindDebit:
+			s.Deadlines.Expect(record.BoxOf(s.Table.Get(s.KeyOf(op))), 0)
 		case op.Kind == command.KindReserve:
 			s.expectTree(op, command.Never)
 			s.expectToNoteEnd(s.HoldKeyOf(op))
