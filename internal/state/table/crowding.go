@@ -3,42 +3,29 @@ package table
 // Weight is what a record counts for in its chunk. That is more than its bytes, so that many small ones crowd it too.
 func Weight(nameBytes, valueBytes int) int64 { return int64(nameBytes + valueBytes + 36) }
 
-// crowding counts each chunk's bytes, and the chunks that have too many. The zero value counts nothing.
+// crowding counts the chunks whose weight has reached a limit. The zero value has none.
 type crowding struct {
-	bytes   []int64
 	limit   int64
 	crowded int
 }
 
-// SetCrowdedBytes sets the size at which a chunk counts as crowded. The first call must find the table empty.
+// SetCrowdedBytes sets the size at which a chunk counts as crowded.
 func (t *Table) SetCrowdedBytes(limit int64) {
-	c := &t.crowding
-	if c.bytes == nil {
-		c.bytes = make([]int64, len(t.chunks))
-	}
-	c.limit, c.crowded = limit, 0
-	for _, bytes := range c.bytes {
-		if bytes >= limit {
-			c.crowded++
+	t.crowding = crowding{limit: limit}
+	for i := range t.chunks {
+		if t.chunks[i].weight >= limit {
+			t.crowding.crowded++
 		}
 	}
 }
 
-func (c *crowding) reset() {
-	clear(c.bytes)
-	c.crowded = 0
-}
-
-func (c *crowding) add(chunk int, bytes int64) {
-	if c.bytes == nil {
-		return
-	}
-	before := c.bytes[chunk]
-	c.bytes[chunk] += bytes
-	switch after := before + bytes; {
-	case before < c.limit && after >= c.limit:
+func (t *Table) addWeight(chunk int, weight int64) {
+	c, d := &t.crowding, &t.chunks[chunk]
+	before := d.weight
+	switch d.weight += weight; {
+	case before < c.limit && d.weight >= c.limit:
 		c.crowded++
-	case before >= c.limit && after < c.limit:
+	case before >= c.limit && d.weight < c.limit:
 		c.crowded--
 	}
 }
@@ -46,5 +33,5 @@ func (c *crowding) add(chunk int, bytes int64) {
 // AnyCrowded reports whether some chunk is crowded.
 func (t *Table) AnyCrowded() bool { return t.crowding.crowded > 0 }
 
-// ChunkBytes is the sum of the Weight of a chunk's records. It is known only after SetCrowdedBytes.
-func (t *Table) ChunkBytes(chunk int) int64 { return t.crowding.bytes[chunk] }
+// ChunkBytes is the sum of the Weight of a chunk's records.
+func (t *Table) ChunkBytes(chunk int) int64 { return t.chunks[chunk].weight }

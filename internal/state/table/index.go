@@ -26,6 +26,7 @@ type directory struct {
 	entries []entry // empty until the chunk's first record
 	shift   uint32  // from a tag to an entry
 	records int
+	weight  int64 // of the records: see crowding.go
 	// These slots are in order: see spill.go.
 	spilled      []slot
 	spilledCheck uint32

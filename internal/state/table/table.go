@@ -107,7 +107,7 @@ func New(config Config) *Table {
 func (t *Table) Clear() {
 	t.memory, t.free, t.segments, t.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
 	clear(t.chunks)
-	t.crowding.reset()
+	t.crowding.crowded = 0
 	t.holes.bytes, t.holes.slabs = 0, t.holes.slabs[:0]
 	clear(t.slabs.small)
 	clear(t.slabs.large[:])
@@ -333,7 +333,7 @@ func (t *Table) account(k *Key, r record, sign int64) {
 
 func (t *Table) count(chunk int, r record, sign int64) {
 	name, value, end := r.bounds()
-	t.crowding.add(chunk, sign*Weight(value-name, end-value))
+	t.addWeight(chunk, sign*Weight(value-name, end-value))
 	usage := &t.usage[r.space()]
 	usage.Records += sign
 	usage.NameBytes += sign * int64(value-name)

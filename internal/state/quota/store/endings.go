@@ -108,12 +108,15 @@ func (l *Endings) add(x Ending) {
 		l.gathered, l.Count = append(l.gathered, x), l.Count+1
 		return
 	}
-	block, at := l.find(x)
-	if len(l.Blocks) == 0 {
+	block, at := len(l.Blocks)-1, 0
+	switch {
+	case block < 0:
+		block = 0
 		l.insertBlock(0, nil, x)
-	} else if block == len(l.Blocks) {
-		block--
+	case l.bounds[block].before(x):
 		at, l.bounds[block] = len(l.Blocks[block]), x
+	default:
+		block, at = l.find(x)
 	}
 	l.Count++
 	list := slices.Insert(l.Blocks[block], at, x)

@@ -124,7 +124,7 @@ func (s *Store) NoteLapsesOf(key []byte, v record.Value, now command.Time) {
 	s.visitEndingsOf(key, &v.Holds, s.OpenHolds.ownOf(key, v.Holds.Generation), min(now, v.Deadline()-1), func(at Ending, found bool) bool {
 		if left := count.left; found {
 			if s.noteLapsesAt(at, &count, ownerOf); count.left < left {
-				s.unlistShared(at)
+				s.unlistDisowned(at)
 			}
 		}
 		return count.left > 0

@@ -19,6 +19,8 @@ type OpenHolds struct {
 	// own is by key. ownCount and ownSparseBytes are its totals.
 	own                      map[string]*ownEndings
 	ownCount, ownSparseBytes int64
+	// disownedUntil is the latest ending that has left the shared list before its record has gone.
+	disownedUntil command.Time
 }
 
 // FewHolds of a counter go in the shared list.
@@ -153,12 +155,18 @@ func (s *Store) unlistHold(held *table.Key) {
 // unlistShared leaves an ending that two holds may share, since that of one may be gone already. One too many only costs a barrier a look.
 func (s *Store) unlistShared(x Ending) {
 	holds := 0
-	if s.Table.IsShared(x.position()) {
+	if x.time <= s.OpenHolds.disownedUntil && s.Table.IsShared(x.position()) {
 		s.visitHoldsAt(x, func([]byte, record.Hold) { holds++ })
 	}
 	if holds <= 1 {
 		s.OpenHolds.Shared.remove(x)
 	}
+}
+
+// unlistDisowned is for a hold that its counter is about to lose, and whose record stays.
+func (s *Store) unlistDisowned(x Ending) {
+	s.OpenHolds.disownedUntil = max(s.OpenHolds.disownedUntil, x.time)
+	s.unlistShared(x)
 }
 
 // visitHoldsAt shows the records that have an ending. There is seldom more than one.
@@ -203,7 +211,7 @@ func (s *Store) DropHolds(c *record.Cell) {
 		steps := 0
 		s.visitEndingsOf(c.Key.Name, &c.Holds, nil, c.Holds.Latest, func(x Ending, found bool) bool {
 			if found && s.isOfSet(x, c) {
-				s.unlistShared(x)
+				s.unlistDisowned(x)
 			}
 			steps++
 			return steps < 2*FewHolds // one for each hold, and one to leave its deadline
