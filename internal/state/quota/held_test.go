@@ -92,3 +92,17 @@ func TestAStoreThatJointHoldsHaveFilledCanBePurged(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdvanceIsSeenWhetherOrNotItsRecordSpellsTheKey(t *testing.T) {
+	for _, keyBytes := range []int{5, 40, 300} {
+		m, key := NewMachine(worldConfig), strings.Repeat("k", keyBytes)
+		apply(m, parse("plan set p 9 0 month1"), epoch)
+		apply(m, parse("hold call 9000 spend 5 "+key+"=p"), epoch)
+		if err := errUnlessReplyBegins(m, "spend 5 "+key+"=p", epoch, "[0 "); err != nil {
+			t.Errorf("with a key of %d bytes: %.80v", keyBytes, err)
+		}
+		if err := errUnlessReplyBegins(m, "spend 5 "+key+"=p", at(9000), "[1 "); err != nil {
+			t.Errorf("with a key of %d bytes, after the lapse: %.80v", keyBytes, err)
+		}
+	}
+}

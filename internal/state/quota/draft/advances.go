@@ -30,8 +30,8 @@ func (d *Draft) summarizeAdvances(from *store.Store, reads eval.Reads) {
 // standInForAdvances adds, with that end, whatever the draft lacks of those that are open at a time.
 // That is negative if a record has been copied since a node came to stand for it.
 func (d *Draft) standInForAdvances(from *store.Store, key store.AdvanceKey, at, end command.Time) {
-	tree := d.M.Store.Advances.Trees[key]
-	lacking := from.Deadlines.SumAfter(from.Advances.Trees[key], at).Sub(d.M.Store.Deadlines.SumAfter(tree, at))
+	tree := d.M.Store.Advances.Of(key)
+	lacking := from.Deadlines.SumAfter(from.Advances.Of(key), at).Sub(d.M.Store.Deadlines.SumAfter(tree, at))
 	if lacking != (int128.Int{}) {
 		d.M.Store.Deadlines.Insert(&tree, end, lacking, 1)
 		d.M.Store.Advances.Set(key, tree)

@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/deadlines"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -18,12 +19,46 @@ type advances struct {
 	Trees    map[AdvanceKey]deadlines.Tree
 	mostKeys int
 	changing deadlines.Tree // scratch space
+	sieve    advanceSieve
 	// Counters says where the counter of a long key is, while a hold has both an advance on it and some of its balance.
 	Counters map[record.KeyDigest]table.Position
 }
 
 func newAdvances() advances {
 	return advances{Trees: map[AdvanceKey]deadlines.Tree{}, Counters: map[record.KeyDigest]table.Position{}}
+}
+
+// advanceSieve counts advances by the low bits of their keys' positions. Most keys have none, and it spares them the digest and the map.
+type advanceSieve struct {
+	// counts go in threes, so that no flipped bit can make one zero.
+	counts []uint32
+	// unplaced are the advances whose records do not spell their keys.
+	unplaced int64
+}
+
+// sift counts an advance that comes, or with a sign of -1 goes.
+func (s *Store) sift(b record.BudgetDraw, sign int64) {
+	sieve := &s.Advances.sieve
+	if sieve.counts == nil {
+		sieve.counts = make([]uint32, 64*s.Config.Chunks)
+	}
+	if name := b.SpelledKey(); name == nil {
+		sieve.unplaced += 3 * sign
+	} else {
+		var key table.Key
+		s.Table.Hash(&key, record.SpaceKeys, name)
+		*sieve.countAt(key.Position()) += uint32(3 * sign)
+	}
+}
+
+func (a *advanceSieve) countAt(at table.Position) *uint32 {
+	return &a.counts[int(at)&(len(a.counts)-1)]
+}
+
+// mayHaveAdvances leaves out the sieve of a draft, which has stand-ins too.
+func (s *Store) mayHaveAdvances(key *table.Key) bool {
+	a := &s.Advances
+	return len(a.Trees) > 0 && (s.isDraft || a.sieve.unplaced != 0 || *a.sieve.countAt(key.Position()) != 0)
 }
 
 // AdvanceKey is a short key behind its length, or else a zero and a KeyDigest, since a record may have only that.
@@ -61,40 +96,42 @@ func (a *advances) Set(key AdvanceKey, tree deadlines.Tree) {
 		delete(a.Counters, record.KeyDigest(key[1:]))
 	}
 	if len(a.Trees) < fewKeys && a.mostKeys > 4*fewKeys { // a map never shrinks by itself
-		*a = advances{Trees: maps.Collect(maps.All(a.Trees)), Counters: maps.Collect(maps.All(a.Counters))}
+		a.Trees, a.Counters, a.mostKeys = maps.Collect(maps.All(a.Trees)), maps.Collect(maps.All(a.Counters)), 0
 	}
 }
 
-func (a *advances) of(key AdvanceKey) deadlines.Tree {
+// Of returns a tree that has been checked.
+func (a *advances) Of(key AdvanceKey) deadlines.Tree {
 	tree := a.Trees[key]
 	tree.Verify()
 	return tree
 }
 
-// changeAdvances calls change with the tree of each of a record's advances, even if its hold has lapsed.
-func (s *Store) changeAdvances(held record.Remembered, change func(tree *deadlines.Tree, amount int64)) {
+// changeAdvances calls change with the tree of each of a record's advances, even if its hold has lapsed. The sign says whether they come or go.
+func (s *Store) changeAdvances(held record.Remembered, sign int64, change func(tree *deadlines.Tree, amount int64)) {
 	for b := range held.OpenBudgets {
 		if b.Advanced() > 0 {
 			key := advanceKeyOfDraw(b)
-			s.Advances.changing = s.Advances.of(key)
+			s.Advances.changing = s.Advances.Of(key)
 			change(&s.Advances.changing, b.Advanced())
 			s.Advances.Set(key, s.Advances.changing)
+			s.sift(b, sign)
 		}
 	}
 }
 
 // enterAdvances is for a record that comes into the table, and removeAdvances for one that leaves it.
 func (s *Store) enterAdvances(held record.Remembered, end command.Time) {
-	s.changeAdvances(held, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Add(tree, end, amount) })
+	s.changeAdvances(held, 1, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Add(tree, end, amount) })
 }
 
 func (s *Store) removeAdvances(held record.Remembered, end command.Time) {
-	s.changeAdvances(held, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Remove(tree, end, amount) })
+	s.changeAdvances(held, -1, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Remove(tree, end, amount) })
 }
 
 // gatherAdvances moves a record's nodes down in the pool, for the sweeper.
 func (s *Store) gatherAdvances(held record.Remembered) {
-	s.changeAdvances(held, func(tree *deadlines.Tree, _ int64) { s.Deadlines.Gather(tree, held.End()) })
+	s.changeAdvances(held, 0, func(tree *deadlines.Tree, _ int64) { s.Deadlines.Gather(tree, held.End()) })
 }
 
 // AdvancesOn returns a key's tree.
@@ -102,11 +139,15 @@ func (s *Store) AdvancesOn(key []byte) deadlines.Tree {
 	if len(s.Advances.Trees) == 0 {
 		return deadlines.Tree{}
 	}
-	return s.Advances.of(AdvanceKeyOf(key))
+	return s.Advances.Of(AdvanceKeyOf(key))
 }
 
 // LoadAdvances is for a SPEND. If that sees a lapse, the key takes its time, so that no later command finds the hold open.
 func (s *Store) LoadAdvances(c *record.Cell) {
+	if !s.mayHaveAdvances(c.Key) {
+		c.Advanced = int128.Int{}
+		return
+	}
 	root := s.AdvancesOn(c.Key.Name)
 	c.Advanced = s.Deadlines.SumAfter(root, c.Now)
 	if c.Last < c.Now && c.Advanced != s.Deadlines.SumAfter(root, max(s.Clock, c.Last)) {
@@ -116,5 +157,5 @@ func (s *Store) LoadAdvances(c *record.Cell) {
 
 // Suits reports whether a cell holds that kind, or may come to. A missing key whose allowance is held is a budget.
 func (s *Store) Suits(c *record.Cell, kind record.Kind) bool {
-	return c.Kind == kind || !c.Exists() && (kind == record.KindCounter || !s.Deadlines.SumAfter(s.AdvancesOn(c.Key.Name), c.Now).Positive())
+	return c.Kind == kind || !c.Exists() && (kind == record.KindCounter || !s.mayHaveAdvances(c.Key) || !s.Deadlines.SumAfter(s.AdvancesOn(c.Key.Name), c.Now).Positive())
 }
