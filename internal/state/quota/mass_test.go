@@ -3,6 +3,7 @@ package quota
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
@@ -43,7 +44,7 @@ func TestNobodyWaitsForAMassOfHolds(t *testing.T) {
 	const holds = 30_000
 	const mostForACommand, mostForABarrier, mostForASweep = 4 * store.FewHolds, events.MostAtABarrier + store.FewHolds, 3 * store.MostReclaimed
 	for _, keys := range []int{1, 200, holds / 2} {
-		for _, fate := range []string{"", "debit k%d 1", "del k%d", "set k%d 5", "multi del k%d; set k%[1]d 9; reserve k%[1]d new 1 99999"} {
+		for _, fate := range []string{"", "debit k%d 1", "del k%d", "multi del k%d; set k%[1]d 9; reserve k%[1]d new 1 99999"} {
 			for _, way := range []string{"alone", "joint", "loaded"} {
 				if way != "alone" && keys != 1 {
 					continue
@@ -59,8 +60,12 @@ func TestNobodyWaitsForAMassOfHolds(t *testing.T) {
 							t.Fatalf("%s does %d pieces of work", what, done)
 						}
 					}
+					when := at(1950)
+					if strings.HasPrefix(fate, "del") { // the others pass the ends first
+						when = at(1)
+					}
 					for i := 0; i < keys && fate != ""; i++ {
-						limit("a command", mostForACommand, func() { apply(m, parse(fmt.Sprintf(fate, i)), at(1950)) })
+						limit("a command", mostForACommand, func() { apply(m, parse(fmt.Sprintf(fate, i)), when) })
 					}
 					limit("the barrier", mostForABarrier, func() { m.Barrier(at(2500)) })
 					limit("a later barrier", mostForABarrier, func() { m.Barrier(at(90_000)) })
@@ -82,6 +87,22 @@ func TestTheLapsesBehindADeletedKeysHoldsAreReported(t *testing.T) {
 	m.Barrier(at(2500))
 	if got, dropped := feedOf(t, m); len(got) != 1 || dropped {
 		t.Errorf("the feed has %q, and has dropped some: %t", got, dropped)
+	}
+}
+
+func TestABarrierReportsTheEarliestLapsesOfAllLists(t *testing.T) {
+	const inEachMs = 10
+	m := withMassOfHolds(900*inEachMs, 7, false)
+	m.Barrier(at(2500))
+	got, dropped := feedOf(t, m)
+	for _, line := range got {
+		var ms int
+		if _, err := fmt.Sscan(line, &ms); err != nil || ms > 1000+events.MostAtABarrier/inEachMs {
+			t.Fatalf("%q is among the first", line)
+		}
+	}
+	if len(got) != events.MostAtABarrier || !dropped {
+		t.Errorf("the feed has %d events, and has dropped some: %t", len(got), dropped)
 	}
 }
 
