@@ -12,7 +12,7 @@
 
 The bytes on the wire are format 9's, so there is one path for old and new replicas.
 
-- A plain numbered write can be named. So the first command on a key goes as it always did, and can use a runner.
+- A plain numbered write can be named too, so the first command on a key can use a runner. We first sent every write without predecessors in that form. But a replica that is nearly full sets writes aside to look their keys up, and keeps followers back only behind chained ones: all 80 followers of a long test broke. So a write in a line is chained unless it may need a runner.
 - A connection's only command gets no place until a second comes. Lone requests hash no key.
 - A read gets a number only for ten seconds after a conflict on its connection. The first follower of a bare read pays one round trip.
 - The front end's gate stays for calls, which it joins into transactions, and for connections straight to a replica. It no longer changes ways, and the edge would be right without it.

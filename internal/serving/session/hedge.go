@@ -96,11 +96,12 @@ func (h *hedger) suspect(now time.Duration, l *link) {
 }
 
 // hedgeLate sends elsewhere the packs that made a link suspect, for as long as there is a prompt replica to take them
-// and budget to pay. Once the oldest is due they all go, since the others stand behind it.
+// and budget to pay. Once the oldest is due they all go, and so do those that lines have sent since, which stand behind it.
 func (h *hedger) hedgeLate(now time.Duration, l *link) {
 	l.hedgeAt = never
 	var target *link
-	for l.hedged = max(l.hedged, l.front, l.packs.first); l.hedged < min(l.judged, l.unsent); l.hedged++ {
+	end := min(l.judged, l.unsent)
+	for l.hedged = max(l.hedged, l.front, l.packs.first); l.hedged < end; l.hedged++ {
 		p := *l.packs.at(l.hedged)
 		if p == nil || !p.isWanted() || h.saturated() {
 			continue
@@ -110,7 +111,7 @@ func (h *hedger) hedgeLate(now time.Duration, l *link) {
 				l.hedgeAt = due
 				return
 			}
-			target = h.links.pick(now, l.bit()|h.stalling(now), Healthy)
+			target, end = h.links.pick(now, l.bit()|h.stalling(now), Healthy), l.unsent
 		}
 		if target == nil || !h.hedgePack(now, p, target) {
 			return

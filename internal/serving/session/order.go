@@ -17,8 +17,7 @@ import (
 //
 // So that a follower is not only safe but succeeds, it goes behind its predecessors on their link. mend.go has the rest.
 //
-// Most commands never meet another on a key, and pay little for all this. One without predecessors goes as it would
-// with no order, and a source's only command has no line at all.
+// Most commands never meet another on a key, and pay little for all this. A source's only command has no line at all.
 
 const (
 	// For conflictsLast after a command has had a predecessor, others are expected to. Their source then
@@ -89,21 +88,19 @@ func (ln *line) hasPredecessors(position uint64) bool {
 	return len(ln.predecessors(room[:0], position)) > 0
 }
 
-// canName reports whether a command in that session, on that link, can name these places and expect to run.
-func (ln *line) canName(after []uint64, s *session, l *link) bool {
-	for _, position := range after {
-		if p := ln.places.at(position); !p.nameable || p.session != s || p.link != l {
-			return false
-		}
-	}
-	return len(after) <= command.MaxPredecessors
+// leftBy reports whether the latest copy had left by some time, for a replica that is healthy now.
+func (p *place) leftBy(now, by time.Duration) bool {
+	sent := p.link.sentPack(p.pack)
+	return sent != nil && sent.sentAt <= by && p.link.health(now) == Healthy
 }
 
-// name returns the names of some places for a follower, and the earliest pack in which it may go.
-func (ln *line) name(dst command.Predecessors, after []uint64, follower uint64) (_ command.Predecessors, pack uint64) {
+// name returns the names of some places for a follower, and the earliest pack of its link in which it may go.
+func (ln *line) name(dst command.Predecessors, after []uint64, follower uint64, l *link) (_ command.Predecessors, pack uint64) {
 	for _, position := range after {
 		p := ln.places.at(position)
-		dst, pack = dst.Append(follower-p.number), max(pack, p.pack)
+		if dst = dst.Append(follower - p.number); p.link == l {
+			pack = max(pack, p.pack)
+		}
 	}
 	return dst, pack
 }
@@ -125,6 +122,8 @@ func (ln *line) steer(now time.Duration, turn *link) *link {
 	switch l := ln.link; {
 	case l == turn || l == nil && now >= ln.source.conflictsUntil:
 		return turn
+	case l != nil && ln.places.len() > 0 && l.isSuspectedOnce(now):
+		// Its replies come in order, so they gain nothing elsewhere, and its followers would have to wait. A hedge takes it along.
 	case l == nil || turn.betterThan(l, now):
 		ln.moveTo(turn)
 	case ln.places.end >= ln.balancedAt+balanceEvery:

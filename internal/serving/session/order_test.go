@@ -90,6 +90,38 @@ func TestALineMovesInOrderWhenItsReplicaIsLost(t *testing.T) {
 	s.wantSent("2 [], 3 [2], 4 [3]")
 }
 
+func TestALineStaysThroughAFalseAlarmAndGoesWithItsHedge(t *testing.T) {
+	s := newOrderedScript(t)
+	s.submitOrdered(add("a"), add("a"))
+	first := s.take()[0]
+	s.wait(s.links.trip.suspectAfter())
+	s.submitOrdered(add("a"))
+	if late := s.wantSent("3 [2]")[0]; late.replica != first.replica || s.stats.Suspicions != 1 {
+		t.Fatalf("after %d suspicions it went to replica %d, and its predecessors to %d", s.stats.Suspicions, late.replica, first.replica)
+	}
+	for len(s.wire) == 0 && s.now < second {
+		s.wait(ms / 10)
+	}
+	s.submitOrdered(add("a"))
+	if hedge := s.wantSent("1 [], 2 [1], 3 [2], 4 [3]")[0]; hedge.replica == first.replica {
+		t.Error("the hedge went to the same replica")
+	}
+}
+
+func TestALineThatMovesWaitsOnlyForAHeadStart(t *testing.T) {
+	s := newOrderedScript(t)
+	s.submitOrdered(add("a"), add("a"))
+	from := s.take()[0].replica
+	s.source.line.moveTo(&s.links.all[(from+1)%3])
+	s.submitOrdered(add("a"))
+	s.wantSent("")
+	s.now += s.links.trip.mean / 3
+	s.flush()
+	if moved := s.wantSent("3 [2]")[0]; moved.replica == from {
+		t.Error("it went to the old replica")
+	}
+}
+
 func TestTheFollowersOfARefusedCommandGoAgain(t *testing.T) {
 	s := newOrderedScript(t)
 	last := s.submitOrdered(add("a"), add("a"), add("a"))

@@ -97,12 +97,12 @@ func (r *retrier) writeCopy(now time.Duration, cmd *stray, l *link, after []uint
 		n = cmd.session.numbering(cmd.number)
 	}
 	if len(after) > 0 {
-		r.names, from = cmd.line.name(r.names, after, cmd.number)
+		r.names, from = cmd.line.name(r.names, after, cmd.number, l)
 	}
 	to := r.links.packFor(now, l, sentFor(cmd.body, cmd.form, cmd.holding, cmd.session), cmd.date, from)
 	e := to.write(body, f, &n, r.names)
 	if e.stray, e.number = cmd, cmd.life; len(after) > 0 {
-		e.marks |= namesOthers
+		e.marks, cmd.marks = e.marks|namesOthers, cmd.marks|namesOthers
 	}
 	to.allowUntil(cmd.giveUpAt, r.config.Timeout)
 	l.carriesID = l.carriesID || cmd.marks&hasID != 0

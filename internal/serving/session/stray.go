@@ -16,7 +16,7 @@ type stray struct {
 	body command.Command
 	tag  uint64
 	cost int
-	// marks are those of its first entry, as far as they still hold.
+	// marks are those of its first entry, as far as they still hold. namesOthers is for any copy under its number.
 	marks marks
 	// life changes when its copies cease to matter: when it is answered, and when it gives up its number.
 	life uint64
@@ -78,6 +78,7 @@ func (cmd *stray) dropNumber() {
 		cmd.form = unformed
 	}
 	cmd.life, cmd.open, cmd.doubtful, cmd.withdrawing = cmd.life+1, 0, false, false
+	cmd.marks &^= namesOthers
 	cmd.unname()
 }
 
