@@ -114,7 +114,7 @@ func (m *Machine) prepare(batch *Batch, b, i int) {
 		return
 	}
 	j.closesNames = conditions.ClosesNames
-	m.store.HashNames(j.Parts)
+	m.store.NoteNames(j.Parts)
 	m.jobs = jobs
 }
 

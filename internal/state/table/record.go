@@ -68,17 +68,6 @@ func (r record) bounds() (name, value, end int) {
 	return headerBytes, value, value + lengths>>narrowNameBits
 }
 
-// boundsOf is bounds for a record in the table, of which eight bytes can always be read.
-func boundsOf(head uint64) (name, value, end int) {
-	lengths := int(uint16(head >> (8 * checkBytes)))
-	if head&wideBit != 0 {
-		value = wideHeaderBytes + lengths
-		return wideHeaderBytes, value, value + int(head>>(8*headerBytes))
-	}
-	value = headerBytes + lengths&(1<<narrowNameBits-1)
-	return headerBytes, value, value + lengths>>narrowNameBits
-}
-
 func (r record) valueBytes() int { return len(r.value()) }
 func (r record) space() Space    { return Space(r[0] & spaceMask) }
 
@@ -125,13 +114,12 @@ func (t *Table) open(at offset) (space Space, name, value []byte) {
 	if at+wideHeaderBytes > offset(len(t.memory)) {
 		panic(Damage("the place of a record"))
 	}
-	r := t.memory[at:len(t.memory):len(t.memory)]
-	head := le.Uint64(r)
-	start, middle, end := boundsOf(head)
-	if end > len(r) || firstWord(byte(head), r[checkBytes:min(end, middle+CheckedValueBytes)]) != uint32(head) {
+	r := record(t.memory[at:len(t.memory):len(t.memory)])
+	start, middle, end := r.bounds()
+	if end > len(r) || firstWord(r[0], r[checkBytes:min(end, middle+CheckedValueBytes)]) != le.Uint32(r) {
 		panic(Damage("a record"))
 	}
-	return Space(head & spaceMask), r[start:middle], r[middle:end:end]
+	return r.space(), r[start:middle], r[middle:end:end]
 }
 
 // whole also checks the rest of a long value.

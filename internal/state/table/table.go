@@ -229,16 +229,7 @@ func (t *Table) Put(k *Key, value []byte) {
 }
 
 // Reseal follows a change to the bytes that Get has just returned.
-func (t *Table) Reseal(k *Key) {
-	at := k.slot.offset()
-	if len(k.value) > CheckedValueBytes {
-		record(t.memory[at:]).seal()
-		return
-	}
-	head := (*[wideHeaderBytes]byte)(t.memory[at : at+wideHeaderBytes])
-	_, _, end := boundsOf(le.Uint64(head[:]))
-	le.PutUint32(head[:], firstWord(head[0], t.memory[at+checkBytes:at+offset(end)]))
-}
+func (t *Table) Reseal(k *Key) { record(t.memory[k.slot.offset():]).seal() }
 
 // putAnew makes a record for a key that has been located. It takes over the slot of any that the key has.
 func (t *Table) putAnew(k *Key, value []byte) {

@@ -50,7 +50,7 @@ func (fd *Finder) FindEach(dst Finding, cmds []command.Command, stamp command.Ti
 			var d command.Decoded
 			if !cmds[next].HasCall() {
 				fd.store.Decode(&d, cmds[next])
-				fd.store.HashNames(d.Parts)
+				fd.store.NoteNames(d.Parts)
 			}
 			fd.sought = append(fd.sought, d.Parts)
 		}

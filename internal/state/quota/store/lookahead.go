@@ -24,6 +24,7 @@ type lookahead struct {
 	prints []uint64
 }
 
+// body is what follows an id, and that id's index among the named.
 type body struct {
 	bytes []byte
 	id    int
@@ -38,8 +39,8 @@ func (s *Store) Decode(d *command.Decoded, c command.Command) {
 	s.Lookahead.Parts = d.DecodeBehind(s.Lookahead.Parts, c)
 }
 
-// HashNames follows Decode for a command that will run. Its keys can be used after FetchExpected.
-func (s *Store) HashNames(parts command.Parts) {
+// NoteNames follows Decode for a command that will run. Its keys can be used after FetchExpected.
+func (s *Store) NoteNames(parts command.Parts) {
 	p, count := &s.Lookahead, len(s.Lookahead.named)
 	named := slices.Grow(p.named, 2*len(parts))[:count+2*len(parts)]
 	for i := range parts {
@@ -98,7 +99,7 @@ func (s *Store) FingerprintOfBody(once *command.Op) uint64 {
 func (s *Store) DecodeAlone(c command.Command) (d command.Decoded) {
 	s.Lookahead.Reset()
 	s.Decode(&d, c)
-	s.HashNames(d.Parts)
+	s.NoteNames(d.Parts)
 	s.FetchExpected()
 	return d
 }
