@@ -85,6 +85,20 @@ func (ls *links) pick(now time.Duration, avoid uint64, worst Health) *link {
 	return best
 }
 
+// isSlowAlone reports a late pack while another replica has been prompt. If it counted toward the usual
+// round trip, a replica that stays slow would raise that until it was no longer suspected.
+func (ls *links) isSlowAlone(now time.Duration, p *pack) bool {
+	if now-p.sentAt <= ls.trip.suspectAfter() {
+		return false
+	}
+	for i := range ls.all {
+		if l := &ls.all[i]; l != p.link && l.answeredAt > p.sentAt+ls.trip.mean && l.health(now) == Healthy {
+			return true
+		}
+	}
+	return false
+}
+
 // home returns the replica that should run a call, or nil.
 //
 // Replicas that run calls on one key at once fail each other's commits. So every

@@ -214,10 +214,14 @@ type orderedPipeline struct {
 }
 
 func (w *world) offerOrdered(from, to time.Duration, perSecond int) *orderedPipeline {
+	return w.offerOrderedOn("k", from, to, perSecond)
+}
+
+func (w *world) offerOrderedOn(prefix string, from, to time.Duration, perSecond int) *orderedPipeline {
 	p := &orderedPipeline{w: w}
 	p.source.Owner = p.hear
 	w.every(from, to, time.Second/time.Duration(perSecond), func() {
-		key := fmt.Sprint("k", w.random.IntN(3))
+		key := fmt.Sprint(prefix, w.random.IntN(3))
 		cmd := command.Op{Kind: command.KindIncrBy, Key: []byte(key), N: 1}.Append(nil)
 		if w.random.IntN(3) == 0 {
 			cmd = get(key)
@@ -305,6 +309,55 @@ func TestAChainOnHotKeysHardlyNoticesALostReplica(t *testing.T) {
 			if failed, longest := p.check(); failed > 0 || longest > 15*ms || w.stats.ChainsBroken > 0 {
 				t.Errorf("replica %d %s: %d failed, the longest wait was %v, and %d chains broke", replica, name, failed, longest, w.stats.ChainsBroken)
 			}
+		}
+	}
+}
+
+// late counts the commands that missed 20 ms, since each reply also waits for those before it.
+func (p *orderedPipeline) late() (late int) {
+	var writtenAt time.Duration
+	for _, r := range p.requests {
+		if writtenAt = max(writtenAt, r.answered); r.reply.Code() != 0 || writtenAt-r.at > 20*ms {
+			late++
+		}
+	}
+	return late
+}
+
+// The round trip is about 5 ms, as on a real cluster. 10 ms of traffic are 0.1% of ten seconds.
+func TestAtSeventyPercentALostReplicaMakesLittleLate(t *testing.T) {
+	t.Parallel()
+	const capacity, connections, from, to = 40_000, 16, 600 * ms, 1100 * ms
+	slowed := func(by time.Duration) func(*world, int, time.Duration, time.Duration) {
+		return func(w *world, i int, from, to time.Duration) {
+			w.at(from, func() { w.replicas[i].slowness += by })
+			w.at(to, func() { w.replicas[i].slowness -= by })
+		}
+	}
+	for name, fault := range map[string]func(*world, int, time.Duration, time.Duration){
+		"killed": (*world).kill, "frozen": (*world).freeze, "6 ms slower": slowed(6 * ms), "10 ms slower": slowed(10 * ms), "14 ms slower": slowed(14 * ms),
+		"20 ms slower": slowed(20 * ms), "100 ms slower": slowed(100 * ms),
+	} {
+		w := newWorld(t, 1, Config{})
+		w.inOrder, w.cost = true, second/capacity
+		for i := range w.replicas {
+			w.replicas[i].slowness = 2 * ms
+		}
+		fault(w, 2, from, to)
+		var pipelines []*orderedPipeline
+		for i := range connections {
+			pipelines = append(pipelines, w.offerOrderedOn(fmt.Sprint("k", i, ":"), time.Duration(i)*30*time.Microsecond, 1500*ms, capacity*7/10/connections))
+		}
+		w.run(3 * second)
+		late := 0
+		for _, p := range pipelines {
+			p.check()
+			late += p.late()
+		}
+		traffic := time.Duration(late) * second / (capacity * 7 / 10)
+		t.Logf("%s: %v of traffic was late, with %.2f%% more copies", name, traffic, 100*w.extraCopies())
+		if traffic > 10*ms || w.extraCopies() > 0.02 {
+			t.Errorf("%s: %v of traffic was late, with %+v", name, traffic, w.stats)
 		}
 	}
 }

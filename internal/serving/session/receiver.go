@@ -158,9 +158,11 @@ func (r *receiver) learnFrom(now time.Duration, p *pack, index int, timed bool) 
 	}
 	// Only winners are timed, and each counts for little: the backlog of a
 	// replica that has just thawed says nothing about how long to wait.
-	if l.advance(now, p); timed {
+	if l.advance(now, p); !timed {
+		return
+	}
+	if r.queue.Timed(now - p.sentAt); !r.links.isSlowAlone(now, p) {
 		r.links.trip.observe(min(now-p.sentAt, 2*r.links.trip.suspectAfter()))
-		r.queue.Timed(now - p.sentAt)
 	}
 }
 
