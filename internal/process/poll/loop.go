@@ -102,7 +102,7 @@ func (l *Loop) Quicken() { l.system.quicken() }
 
 // NeedsNoInputFor says that what clients send could not be passed on any sooner. The loop may then read them
 // just before that, and so only once for each pack. Only a turn may call it.
-func (l *Loop) NeedsNoInputFor(d time.Duration) { l.system.lengthenRest(min(d, longestRest)) }
+func (l *Loop) NeedsNoInputFor(d time.Duration) { l.system.lengthenRest(d) }
 
 func (l *Loop) rouse() {
 	if l.sleeping.Load() && l.sleeping.Swap(false) {

@@ -76,10 +76,11 @@ func sendAByteBehindATry(t *testing.T) {
 func TestEachTryIsDatedByItsOwnRead(t *testing.T) {
 	p := startPausable(t)
 	w := p.greet()
-	w.play("TH.ONCE first 1000 INCR k → OK")
+	must(w.Write([]byte("TH.ONCE first 1000 INCR k\r\nTH.ONCE"))) // half a command keeps the connection its reader
+	w.expect("OK")
 	first := <-p.earliest
 	time.Sleep(100 * time.Millisecond)
-	w.play("TH.ONCE second 1000 INCR k → OK")
+	w.send(" second 1000 INCR k")
 	if apart := (<-p.earliest).Sub(first); apart < 50*time.Millisecond {
 		t.Errorf("tries that were sent 100 ms apart are dated %v apart", apart)
 	}
