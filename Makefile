@@ -189,7 +189,7 @@ soak: build
 	rm -rf out/soak
 	go run ./test/soak $(ARGS)
 
-# Twenty retry storms of stock clients at 80% of the capacity, each of which must end within two seconds of its
+# Twenty-two retry storms of stock clients at 85% of the capacity, each of which must end within two seconds of its
 # cause. It takes ten minutes, and needs Linux and 20 calm cores. For some: make storms ARGS='-only http'
 storms: build
 	go run ./test/storms $(ARGS)

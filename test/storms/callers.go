@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
@@ -35,15 +36,18 @@ var (
 	httpPools  = callers{"http", time.Second, 8000, stock(newHTTPClient)}
 	// These reset the call's stream.
 	grpcChannels = callers{"grpc", time.Second, 20_000, stock(newGRPCClient)}
+	// These drop a call from their own queue, if it is still there.
+	goClients = callers{"go", time.Second, 40_000, stock(newGoClient)}
 )
 
-func pipelined(connections int, giveUp, tick time.Duration) func(*site, []workload.Phase, time.Time, int) (outcome, error) {
+func pipelined(connections int, timeout, tick time.Duration) func(*site, []workload.Phase, time.Time, int) (outcome, error) {
 	adds := workload.Stream{Weight: 1, Prefix: "used:", Keys: keys, KeyBytes: 24, Amount: [2]int64{1, 1}, Ops: map[string]float64{"add": 1}}
 	return func(s *site, phases []workload.Phase, start time.Time, retries int) (o outcome, err error) {
+		giveUp := cmp.Or(*giveUp, timeout)
 		spec := workload.Spec{Name: "storm", Seed: 1, Connections: connections, Phases: phases, Streams: []workload.Stream{adds}}
 		result, err := workload.Run(context.Background(), workload.Config{
 			Spec: spec, RunID: "storm", Addresses: s.resp, Steps: workload.StepSend, Start: start, Stay: true,
-			Threads: runtime.GOMAXPROCS(0), Tick: tick, GiveUp: giveUp, Retries: retries,
+			Threads: runtime.GOMAXPROCS(0), Tick: tick, GiveUp: giveUp, Declare: *named, Retries: retries,
 		})
 		if err != nil {
 			return o, err
@@ -61,11 +65,12 @@ func pipelined(connections int, giveUp, tick time.Duration) func(*site, []worklo
 
 const (
 	// instances is how many programs call, each with a client of its own.
-	instances   = 40
-	stockGiveUp = 100 * time.Millisecond
+	instances = 40
 	// A request that the callers could not begin within longestLag fails unsent, so that they make no storm of their own.
 	longestLag = 30 * time.Millisecond
 )
+
+func stockGiveUp() time.Duration { return cmp.Or(*giveUp, 100*time.Millisecond) }
 
 // client is one instance's. Its try gives up with the context, or after stockGiveUp on a connection.
 type client struct {
@@ -129,11 +134,11 @@ func (f *fleet) play(c client, phases []workload.Phase) {
 func (f *fleet) request(c client, due time.Time) {
 	key, lag, answered := rand.IntN(keys), time.Since(due), false
 	for try := 0; try <= f.retries && !answered && lag < longestLag; try++ {
-		ctx, cancel := context.WithTimeout(context.Background(), stockGiveUp)
+		ctx, cancel := context.WithTimeout(context.Background(), stockGiveUp())
 		answered = c.try(ctx, key) == nil
 		cancel()
 	}
-	inTime := time.Since(due) <= stockGiveUp
+	inTime := time.Since(due) <= stockGiveUp()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := &f.seconds[due.Sub(f.start)/time.Second]

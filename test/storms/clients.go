@@ -21,6 +21,8 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+
+	tallyhouse "github.com/tallyhouse/tallyhouse/client"
 )
 
 // poolSize is how many connections an instance keeps. It is go-redis's default on ten cores.
@@ -41,7 +43,13 @@ func newRedisClient(s *site, instance int) (client, error) {
 	logging.Disable()
 	c := redis.NewClient(&redis.Options{
 		Addr: s.resp[instance%len(s.resp)], Dialer: dialer(instance).DialContext,
-		PoolSize: poolSize, MaxRetries: -1, ReadTimeout: stockGiveUp,
+		PoolSize: poolSize, MaxRetries: -1, ReadTimeout: stockGiveUp(),
+		OnConnect: func(ctx context.Context, conn *redis.Conn) error {
+			if !*named {
+				return nil
+			}
+			return conn.Do(ctx, "TH.DEADLINE", stockGiveUp().Milliseconds()).Err()
+		},
 	})
 	try := func(ctx context.Context, key int) error { return c.IncrBy(ctx, "used:"+strconv.Itoa(key), 1).Err() }
 	return client{try, func() { c.Close() }}, nil
@@ -56,6 +64,9 @@ func newHTTPClient(s *site, instance int) (client, error) {
 		request, err := http.NewRequestWithContext(ctx, "POST", url, strings.NewReader(fmt.Sprintf(`{"key": "used:%d", "n": 1}`, key)))
 		if err != nil {
 			return err
+		}
+		if *named {
+			request.Header.Set("Tallyhouse-Deadline-Ms", fmt.Sprint(stockGiveUp().Milliseconds()))
 		}
 		response, err := transport.RoundTrip(request)
 		if err != nil {
@@ -78,7 +89,7 @@ func newGRPCClient(s *site, instance int) (client, error) {
 	service := rls.NewRateLimitServiceClient(conn)
 	try := func(ctx context.Context, key int) error {
 		entries := []*common.RateLimitDescriptor_Entry{{Key: "account", Value: strconv.Itoa(key)}}
-		response, err := service.ShouldRateLimit(unnamed{ctx}, &rls.RateLimitRequest{Domain: "storm", Descriptors: []*common.RateLimitDescriptor{{Entries: entries}}})
+		response, err := service.ShouldRateLimit(told(ctx), &rls.RateLimitRequest{Domain: "storm", Descriptors: []*common.RateLimitDescriptor{{Entries: entries}}})
 		if err == nil && response.OverallCode != rls.RateLimitResponse_OK {
 			err = errors.New("the call was shed") // no limit is near
 		}
@@ -87,7 +98,24 @@ func newGRPCClient(s *site, instance int) (client, error) {
 	return client{try, func() { conn.Close() }}, nil
 }
 
-// unnamed hides a deadline from gRPC, which would tell the server of it.
+func newGoClient(s *site, _ int) (client, error) {
+	c, err := tallyhouse.Dial(context.Background(), s.resp)
+	if err != nil {
+		return client{}, err
+	}
+	try := func(ctx context.Context, key int) error { return c.Add(told(ctx), "used:"+strconv.Itoa(key), 1) }
+	return client{try, func() { c.Close() }}, nil
+}
+
+// told is what a library learns of a try's context.
+func told(ctx context.Context) context.Context {
+	if *named {
+		return ctx
+	}
+	return unnamed{ctx}
+}
+
+// unnamed hides a deadline from a library, which would tell the server of it.
 type unnamed struct{ context.Context }
 
 func (unnamed) Deadline() (time.Time, bool) { return time.Time{}, false }

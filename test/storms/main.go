@@ -1,7 +1,7 @@
 //go:build linux
 
-// Storms plays twenty retry storms against real processes, and fails unless service is
-// normal within two seconds of each one's cause. No caller names a deadline.
+// Storms plays twenty-two retry storms against real processes, and fails unless service is
+// normal within two seconds of each one's cause. No caller names a deadline, unless -named says so.
 //
 // Each storm gets a new cluster. Its usual load is a share of the capacity that has just been
 // measured with the same callers on the same cores. The edge, the replicas and the callers
@@ -19,8 +19,10 @@ var (
 	binary = flag.String("binary", "bin/tallyhouse", "the program to test")
 	dir    = flag.String("dir", "", "where the replicas' folders go (default: a temporary folder)")
 	only   = flag.String("only", "", "play only the storms whose names match this `pattern`")
-	share  = flag.Float64("share", 0.8, "the usual load, as a share of the capacity")
+	share  = flag.Float64("share", 0.85, "the usual load, as a share of the capacity")
 	rate   = flag.Float64("rate", 0, "the usual load in requests a second, in place of a share")
+	giveUp = flag.Duration("give-up", 0, "the callers' timeout (default: 20 ms for a crowd, 250 ms for gateways, 100 ms for libraries)")
+	named  = flag.Bool("named", false, "have the callers name their timeout as a deadline")
 )
 
 var storms = []storm{
@@ -44,6 +46,8 @@ var storms = []storm{
 	{httpPools, replicas, stall},
 	{grpcChannels, oneCore, stall},
 	{grpcChannels, twoCores, surge},
+	{goClients, replicas, stall},
+	{goClients, twoCores, surge},
 }
 
 func main() {
