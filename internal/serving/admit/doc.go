@@ -5,9 +5,10 @@
 // What is inside the cluster can be neither refused nor overtaken. So a backlog is kept here:
 //
 //   - queue.go, turns.go: it holds each submission as one [Run]. Users take turns, and within a user its connections do.
-//   - credit.go: only about two round trips of work may be in flight. By part.go each user is sure of
+//   - credit.go: only a few round trips of work may be in flight, and baseline.go measures how long one is.
+//     By part.go each user is sure of
 //     an equal part of that, and on an edge calls.go limits the scripts of patient callers as well.
-//   - standing.go: a user whose commands keep leaving the queue old is overloaded.
+//   - standing.go: a user whose commands keep leaving the queue old is overloaded, unless excuses.go explains that.
 //   - deadline.go: a command that has waited too long is refused, and charges nothing. That
 //     is a few milliseconds if its user is overloaded, and never if its caller is patient.
 //   - reading.go: a front end that reads sockets refuses what is too old before it gets here.

@@ -81,21 +81,12 @@ func (q *Queue) Keep() {
 }
 
 // Resubmit queues a command again that was taken and has had no Reply.
-func (q *Queue) Resubmit(now time.Duration, s *Source, cmd submit.Pack) {
-	q.putBack(now, s, cmd, &submit.Terms{Patient: s.patient})
-}
-
-// Requeue is Resubmit for commands that were Patient. They keep their time of arrival, and their Date.
-func (q *Queue) Requeue(now time.Duration, s *Source, cmd submit.Pack, arrivedAt time.Duration, date command.Time) {
-	q.putBack(now, s, cmd, &submit.Terms{Patient: true, Age: now - arrivedAt, Date: date})
-}
-
-func (q *Queue) putBack(now time.Duration, s *Source, commands submit.Pack, terms *submit.Terms) {
+func (q *Queue) Resubmit(now time.Duration, s *Source, commands submit.Pack) {
 	if s.closed {
 		return
 	}
 	q.known.assign(now, s, s.user.name)
-	if r := q.enqueue(now, s, commands, commands.Count(), terms); r != nil {
+	if r := q.enqueue(now, s, commands, commands.Count(), &submit.Terms{Patient: s.patient}); r != nil {
 		r.own(&q.spares)
 	}
 }
