@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// Command is the first command of a Run, for an owner that goes one at a time.
+// Command is one command of a Run, for an owner that sets it aside.
 type Command struct {
 	Source *Source
 	Tag    uint64
@@ -21,23 +21,6 @@ type Command struct {
 	For                           command.Owner
 	Holding                       *Holding
 }
-
-// Next is NextRun for one command. It also refuses those that are too old to reserve.
-func (q *Queue) Next(now time.Duration) (c Command, ok bool) {
-	for r := q.NextRun(now); r != nil; r = q.NextRun(now) {
-		tag, body, rest, _ := r.Commands.Next()
-		q.headBytes, q.headCost = len(r.Commands)-len(rest), command.Command(body).Cost()
-		if now-r.Earliest <= timeouts.LateReserve || !command.Command(body).MayReserve() {
-			return Command{r.Source, tag, body, q.headCost, r.ArrivedAt, r.Deadline, r.Earliest, r.Date, r.Patient, r.Persistent, r.For, r.Holding}, true
-		}
-		q.refuse(r.Source, r.Commands[:q.headBytes], command.HeldUp)
-		q.remove(r.Source, 1, q.headBytes)
-	}
-	return Command{}, false
-}
-
-// Take removes the command that Next has just returned.
-func (q *Queue) Take() { q.TakeRun(1, q.headBytes, q.headCost) }
 
 // DateBy takes the least that the cluster's time can have been at Earliest. The queue's own clock
 // may have stood still since, and its owner learns of that only as a leap of the cluster's time.

@@ -34,8 +34,6 @@ type Queue struct {
 	queued, bytes, charge int
 	// movedAt is when a command last left, or was served.
 	movedAt, sweptAt time.Duration
-	// These are of the command that Next last returned.
-	headBytes, headCost int
 
 	credit  credit
 	hurried hurried
@@ -247,15 +245,6 @@ func (q *Queue) Postpone() {
 	s := q.users.front.sources.leave()
 	s.user.queued, q.queued = s.user.queued-s.queued, q.queued-s.queued
 	q.postponed = append(q.postponed, s)
-}
-
-// Pass is Postpone if the run is Patient, and reports whether it is.
-func (q *Queue) Pass() bool {
-	patient := q.users.front.sources.front.first.Patient
-	if patient {
-		q.Postpone()
-	}
-	return patient
 }
 
 // Resume undoes every Postpone. It must come before any Submit, Close or Tend.

@@ -24,11 +24,22 @@ func newQueue(bytes int) *Queue {
 	return New(Config{Deadline: timeouts.DefaultDeadline, Bytes: bytes, Turn: 1})
 }
 
+// takeOne removes the command whose turn it is.
+func takeOne(q *Queue, now time.Duration) (c Command, ok bool) {
+	r := q.NextRun(now)
+	if r == nil {
+		return c, false
+	}
+	tag, body, rest, _ := r.Commands.Next()
+	c = Command{Source: r.Source, Tag: tag, Body: body, Cost: command.Command(body).Cost()}
+	q.TakeRun(1, len(r.Commands)-len(rest), c.Cost)
+	return c, true
+}
+
 // drain takes all that waits, and joins the bodies.
 func drain(q *Queue, now time.Duration) (bodies string) {
-	for c, ok := q.Next(now); ok; c, ok = q.Next(now) {
+	for c, ok := takeOne(q, now); ok; c, ok = takeOne(q, now) {
 		bodies += string(c.Body)
-		q.Take()
 	}
 	return bodies
 }
@@ -56,10 +67,9 @@ func TestTurnsGoByCost(t *testing.T) {
 		q.Submit(0, &light, packOf(3*ops, "a"), submit.Terms{User: "same"})
 		passed := 0
 		for !light.empty() {
-			if c, _ := q.Next(0); c.Source != &light {
+			if c, _ := takeOne(q, 0); c.Source != &light {
 				passed++
 			}
-			q.Take()
 		}
 		if passed > 4 {
 			t.Errorf("%d wide commands of %s user left with the light ones, which cost as much as 3", passed, heavy)
@@ -131,8 +141,7 @@ func TestACommandThatIsSentAgainDoesNotCostALoaderItsTimeout(t *testing.T) {
 	q := newQueue(1 << 20)
 	var loader Source
 	q.Submit(0, &loader, packOf(1000, "a"), submit.Terms{Age: 2 * second, Patient: true})
-	q.Next(0)
-	q.Take()
+	takeOne(q, 0)
 	q.Resubmit(0, &loader, packOf(1, "a"))
 	if got := len(drain(q, ms)); got != 1000 {
 		t.Errorf("%d commands were sent on", got)
@@ -143,9 +152,11 @@ func TestAPassedPipelineHoldsUpNobodyAndKeepsItsCommands(t *testing.T) {
 	q := newQueue(1 << 20)
 	q.Submit(0, new(Source), packOf(2, "a"), submit.Terms{Patient: true})
 	q.Submit(0, new(Source), packOf(2, "b"), submit.Terms{})
-	for _, deep := range []bool{true, false} {
-		if q.Next(0); q.Pass() != deep {
-			t.Fatalf("Pass does not report %v", deep)
+	for _, patient := range []bool{true, false} {
+		if r := q.NextRun(0); r.Patient != patient {
+			t.Fatalf("the run is %+v", r)
+		} else if patient {
+			q.Postpone()
 		}
 	}
 	got := drain(q, 0)

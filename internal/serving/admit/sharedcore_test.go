@@ -31,11 +31,11 @@ func TestLargeCommandsLeaveAnEdgeTimeToReadOthers(t *testing.T) {
 			q.Tend(now, Overloaded)
 			var work time.Duration
 			for q.Len() > 0 && q.RequestCredit() > 0 {
-				c, ok := q.Next(now)
+				c, ok := takeOne(q, now)
 				if !ok {
 					break
 				}
-				if q.Take(); c.Source == &light {
+				if c.Source == &light {
 					answered++
 				}
 				work += time.Duration(c.Cost) * workPerCost

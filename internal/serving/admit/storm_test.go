@@ -122,11 +122,10 @@ func TestAStormOfBatchesIsNoticed(t *testing.T) {
 func serve(q *Queue, now time.Duration, commands int) {
 	q.Tend(now, Overloaded)
 	for range commands {
-		c, ok := q.Next(now)
+		c, ok := takeOne(q, now)
 		if !ok {
 			return
 		}
-		q.Take()
 		q.Served(1)
 		q.Timed(min(now+ms, 10*ms))
 		q.Reply(c.Source, c.Tag, nil)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/admittest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -75,7 +76,7 @@ func (b *bench) step() {
 }
 
 func (b *bench) takeQueued() {
-	for c, ok := b.queue.Next(0); ok; c, ok = b.queue.Next(0) {
+	for c, ok := admittest.Take(b.queue, 0); ok; c, ok = admittest.Take(b.queue, 0) {
 		if cmd := command.Command(c.Body); cmd.HasCall() {
 			b.runner.Add(Request{Command: cmd, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline})
 		} else if b.refuses != nil && b.refuses(cmd) {
@@ -86,7 +87,6 @@ func (b *bench) takeQueued() {
 			}
 			b.machine.Apply([]command.Command{cmd}, epoch, func(_ int, r command.Reply) { b.queue.Reply(c.Source, c.Tag, r) })
 		}
-		b.queue.Take()
 	}
 }
 
@@ -112,8 +112,7 @@ func TestOneTenantsReadsThroughAnEdgeLeaveRoomForAnothers(t *testing.T) {
 	read := func(tenant string, i int) {
 		source, get := &admit.Source{Owner: tenant}, command.Op{Kind: command.KindGet, Key: fmt.Append(nil, tenant, i)}.Append(nil)
 		b.queue.Submit(0, source, submit.Pack{}.Append(0, get), submit.Terms{User: "edge"})
-		b.queue.Next(0)
-		b.queue.Take()
+		admittest.Take(b.queue, 0)
 		b.runner.Add(Request{Command: get, Source: source, Deadline: time.Second, Tenant: tenant})
 	}
 	for i := range 1000 {
@@ -136,8 +135,7 @@ func TestThoseBehindOneUserTakeTurnsAndLeaveEachOtherRoom(t *testing.T) {
 			call := func(caller, script, key string) {
 				source, cmd := &admit.Source{Owner: caller}, new(Builder).Eval([]byte(script), [][]byte{[]byte(key)}, nil, false)
 				b.queue.Submit(0, source, submit.Pack{}.Append(0, cmd), submit.Terms{User: "edge"})
-				b.queue.Next(0)
-				b.queue.Take()
+				admittest.Take(b.queue, 0)
 				b.runner.Add(Request{Command: cmd, Source: source, Deadline: time.Second, Caller: command.OwnerOf(caller)})
 			}
 			for i := range 1000 {

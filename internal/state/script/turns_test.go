@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog/tracelogtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/admittest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -64,8 +65,7 @@ func TestUsersTakeTurnsAtAKey(t *testing.T) {
 			done()
 		}
 		host.due = nil
-		for c, ok := queue.Next(0); ok; c, ok = queue.Next(0) {
-			queue.Take()
+		for c, ok := admittest.Take(queue, 0); ok; c, ok = admittest.Take(queue, 0) {
 			queue.Reply(c.Source, c.Tag, command.AppendOK(nil))
 		}
 		queue.Deliver(func(s *admit.Source, replies submit.Pack) {

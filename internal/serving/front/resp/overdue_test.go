@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/admittest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -53,8 +54,7 @@ func longestSilence(t *testing.T, ordersWrites bool, read, written string) (long
 			t.Fatalf("%d commands are stuck", p.depth())
 		}
 		for range min(perTrip, queue.Len()) {
-			next, _ := queue.Next(now)
-			queue.Take()
+			next, _ := admittest.Take(queue, now)
 			queue.Reply(next.Source, next.Tag, command.AppendInt(nil, 1))
 		}
 		queue.Deliver(func(_ *admit.Source, replies submit.Pack) { p.completeAll(replies) })
@@ -91,9 +91,8 @@ func TestAPipelineKeepsItsOrderInAQueueThatIsSorted(t *testing.T) {
 		queue.Submit(now, &source, ready, submit.Terms{Patient: true, Ranked: true})
 		queue.Tend(now, admit.Overloaded)
 		for range min(64, queue.Len()) {
-			next, _ := queue.Next(now)
+			next, _ := admittest.Take(queue, now)
 			queue.Reply(next.Source, next.Tag, store.Do(next.Body))
-			queue.Take()
 		}
 		queue.Deliver(func(_ *admit.Source, replies submit.Pack) { p.completeAll(replies) })
 	}
