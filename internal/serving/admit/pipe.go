@@ -44,8 +44,8 @@ type Pipes struct {
 }
 
 type latestPipe struct {
-	pipe                 *Pipe
-	deepAt, crowdedUntil time.Duration
+	pipe                        *Pipe
+	since, deepAt, crowdedUntil time.Duration
 }
 
 // Backlog is the commands on a connection that have no reply yet.
@@ -84,7 +84,7 @@ func (p *Pipe) Judge(now time.Duration, all *Pipes, user string, unread bool) bo
 	return p.state == piping || p.state == beginning && unread
 }
 
-// claim reports whether a pipe has been its user's only one.
+// claim reports whether a pipe has been its user's only one. One that has been so for a while keeps its place.
 func (all *Pipes) claim(now time.Duration, p *Pipe) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -92,8 +92,14 @@ func (all *Pipes) claim(now time.Duration, p *Pipe) bool {
 		all.byUser = map[string]latestPipe{}
 	}
 	latest := all.byUser[p.user]
-	if latest.pipe != nil && latest.pipe != p && now-latest.deepAt < settling {
-		latest.crowdedUntil = now + settling
+	switch another := latest.pipe != nil && now-latest.deepAt < settling; {
+	case latest.pipe == p:
+	case !another:
+		latest.since = now
+	case now-latest.since >= settling:
+		return false
+	default:
+		latest.since, latest.crowdedUntil = now, now+settling
 	}
 	latest.pipe, latest.deepAt = p, now
 	all.byUser[p.user] = latest
