@@ -4,7 +4,7 @@
 
 **The cause.** A backlog that had come at 10,000 commands a second was a deep pipeline, which is never refused. With its retries each gateway was that quick. So the edge served what nobody waited for any more, and the retries kept it behind.
 
-**The mend.** Once either is far behind, a gateway and a loader both show only a full socket. They differ before that: a gateway writes at its callers' pace, without waiting for replies. So a connection now [remembers that](../../internal/serving/admit/gateway.go), which takes back [entry 125](../125-deep-by-the-backlog-alone.md)'s rule of no memory. A gateway's backlog is not deep, and its growing age counts towards an overload. A loader that paces itself can declare its patience, with `TH.DEADLINE 0` or `deadline: none`.
+**The mend.** Once either is far behind, a gateway and a loader both show only a full socket. They differ before that: a gateway writes at its callers' pace, without waiting for replies. So a connection now remembers that, which takes back [entry 125](../125-deep-by-the-backlog-alone.md)'s rule of no memory. A gateway's backlog is not deep, and its growing age counts towards an overload. A loader that paces itself can declare its patience, with `TH.DEADLINE 0` or `deadline: none`.
 
 Two drafts lost.
 

@@ -4,7 +4,7 @@
 
 **The cause.** A kept backlog and a file differ only at their ends, and with equal turns no connection got there.
 
-**The mend.** One of a user's new deep connections [goes first](../../internal/serving/admit/newcomers.go). If it gets to the end of its backlog, and then goes on at under half the mean rate at which it began, it is a gateway, and so are those that came with it. A file ends, a loader with a fixed window never works its backlog off, and a slow program has sent no more than its pace explains. A connection that is alone is never judged so.
+**The mend.** One of a user's new deep connections goes first. If it gets to the end of its backlog, and then goes on at under half the mean rate at which it began, it is a gateway, and so are those that came with it. A file ends, a loader with a fixed window never works its backlog off, and a slow program has sent no more than its pace explains. A connection that is alone is never judged so.
 
 **The tests.** `admit.TestGatewaysThatBeginWithABacklogGetOutOfAStorm` was a case that was expected to fail. `TestLoadersThatBeginTogetherAreNotTakenForGateways` and `resp.TestOneOfTheNewDeepPipelinesGoesFirst` are new, as are the `restart` storms of [`make storms`](../515-twenty-storms.md).
 

@@ -6,7 +6,7 @@
 **The cause.** A verdict says that a user asks for more than the cluster can do, and it rested on the best rate that the process had seen. A quiet process has seen only the quiet rate.
 On a busy host round trips are long, so its starting credit held the rate down, and the backlog grew just as it does before a full cluster. Also, 40 ms of excess was enough, which one hiccup of a busy host leaves.
 
-**The mend.** A first verdict needs 200 ms of excess, and a [trial](../../internal/serving/admit/trial.go). The credit is cut to a third for one round trip. If the rate holds, the cluster is full.
+**The mend.** A first verdict needs 200 ms of excess, and a trial. The credit is cut to a third for one round trip. If the rate holds, the cluster is full.
 If it falls, the credit was the limit: it is allowed to grow, and the verdict is put off for half a second. Cutting, unlike raising, makes no queue for other users, and is what a right verdict would do next.
 
 **Tries that lost.** A first draft guessed from the rate: under 1.3 or over 4 times the usual one, the verdict was put off. It passed the one known case, and refused up to 22,000 in 16 of 55 like it, with other quiet rates and round trips.
