@@ -16,7 +16,7 @@ It needs one `recvmsg` and one `sendto`. The calls that find the socket, and tha
 | dating reads, on connections that have sent an id: two more calls | 0 to 5% |
 | our own code, in which no function has over 2%, and switching coroutines has 0.2% | 33% |
 
-So the floor is 43% of what it takes, and an edge is at 2.3 times that. At 300,000 a second the edges take 10 cores, or 33 µs each. The replicas take 6.5, and the generators, which pay the same kernel, about 7. **The machine is three quarters full.**
+So the floor is 43% of what it takes, and an edge is at 2.3 times that. At 300,000 a second the edges take 10 cores, or 33 µs each. The replicas take 6.5, and the generators, which pay the same kernel, an estimated 7. **The machine is three quarters full.**
 
 ## Pipelines
 
@@ -28,7 +28,7 @@ So the floor is 43% of what it takes, and an edge is at 2.3 times that. At 300,0
 | the old rest | 5.8; 4.35; 4.35 | 13.6; 8.7; 8.2 | 2.8; 2.8; 2.9 |
 | the new | 5.0; 4.2; 4.0 | 9.7; 7.7; 6.7 | 3.3; 3.4; 3.5 |
 
-The extra half of a core was mostly reads. The old rest had followed the pace of the packs, and the new one was a fixed 250 µs.
+We took the extra half of a core for reads. The old rest had followed the pace of the packs, and the new one was a fixed 250 µs.
 **So an edge now reads its clients just before a pack can leave.** What it read sooner only waited in its queue. With a pack each millisecond, 50,000 commands of `metered` a second on 16 connections, and one replica:
 
 | | edge, µs a command | p50, ms |
@@ -51,7 +51,10 @@ The share that was late, with `norrland` at 300,000 a second from four generator
 | as the second, after 2 s of warm-up | 52%; 78%; 40% | |
 | the host withheld, of the three rounds | 1 to 14%; 2 to 14%; 0.2 to 3% | |
 
-So the millisecond came back for threads with many connections. In all of these the generators left replies unread for 60 to 390 ms at p99: much of the lateness is theirs.
+So the millisecond came back for threads with many connections. The generators left replies unread for 60 to 390 ms at p99, where we looked: much of the lateness is theirs.
+
+**The aim is missed by far, and these figures are worse than the 5 to 6% that we began with.** The old release was not run beside them, and the restored rest has not been timed again.
+One suspect is the claiming of cores: twenty extra threads that are each under half busy may take a core each, and leave the generators too few. The next runs should go without claims, with fewer extra threads, and with the generators on cores of their own.
 
 ## Tried, or weighed, and left
 
@@ -62,5 +65,5 @@ So the millisecond came back for threads with many connections. In all of these 
 
 ## Wrong guesses
 
-- That the gathering cost a millisecond and bought nothing, since [1661](1661-threads-that-own-their-connections.md) found that it saved no processor time. It saves little. What it saves is wake-ups by other threads, on a machine with no core to spare for them.
+- That the gathering cost a millisecond and bought nothing, since [1661](1661-threads-that-own-their-connections.md) found that it saved no processor time. It saves little. What it seems to save is wake-ups by other threads, on a machine with no core to spare for them.
 - That coroutines, dates and hand-offs were much of the cost. Together they are under a tenth.
