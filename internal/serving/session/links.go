@@ -213,7 +213,7 @@ func (ls *links) strandedPing(now time.Duration) time.Duration {
 
 // giveBack lets go of all that is kept only for reuse.
 func (ls *links) giveBack() {
-	ls.spare = nil
+	ls.spare = sparePacks{}
 	for i := range ls.all {
 		ls.all[i].packs.shrink()
 	}

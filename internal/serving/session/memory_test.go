@@ -35,7 +35,7 @@ func TestWhatABacklogTookIsGivenBack(t *testing.T) {
 		s.wait(time.Second)
 	}
 	room := 0
-	for _, p := range s.links.spare {
+	for _, p := range s.links.spare.packs {
 		room += cap(p.entries)
 	}
 	if most := max(room, cap(s.strays.all), len(s.links.all[0].packs.items)); most > 100 {

@@ -3,6 +3,7 @@ package session
 import (
 	"encoding/binary"
 	"time"
+	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -164,25 +165,35 @@ func (e *entry) liveStray() *stray {
 // isKept reports whether the command is still on the common way.
 func (e *entry) isKept() bool { return e.stray == nil && e.marks&isOpen != 0 }
 
-// sparePacks are kept with their buffers.
-type sparePacks []*pack
+// mostSpareBytes is several round trips' worth of packs.
+const mostSpareBytes = 8 << 20
 
-// mostSparePacks is more than a round trip's worth.
-const mostSparePacks = 256
+// sparePacks are kept with their buffers.
+type sparePacks struct {
+	packs []*pack
+	bytes int
+}
+
+func (p *pack) memory() int {
+	return int(unsafe.Sizeof(*p)) + cap(p.Commands) + cap(p.entries)*int(unsafe.Sizeof(entry{})) + cap(p.runs)*int(unsafe.Sizeof(run{}))
+}
 
 func (s *sparePacks) take() *pack {
-	last := len(*s) - 1
+	last := len(s.packs) - 1
 	if last < 0 {
 		return new(pack)
 	}
-	p := (*s)[last]
-	(*s)[last], *s = nil, (*s)[:last]
+	p := s.packs[last]
+	s.packs[last], s.packs, s.bytes = nil, s.packs[:last], s.bytes-p.memory()
 	return p
 }
 
 func (s *sparePacks) put(p *pack) {
-	if len(*s) < mostSparePacks {
-		*p = pack{Send: Send{Commands: p.Commands[:0]}, entries: p.entries[:0], runs: p.runs[:0]}
-		*s = append(*s, p)
+	if s.bytes+p.memory() > mostSpareBytes {
+		return
 	}
+	clear(p.entries) // or they would keep connections that have closed
+	clear(p.runs)
+	*p = pack{Send: Send{Commands: p.Commands[:0]}, entries: p.entries[:0], runs: p.runs[:0]}
+	s.packs, s.bytes = append(s.packs, p), s.bytes+p.memory()
 }

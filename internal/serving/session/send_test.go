@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,6 +92,20 @@ func TestALatePackDoesNotKeepTheBytesOfItsAnsweredCommands(t *testing.T) {
 	s.wait(time.Second)
 	if p := s.links.all[0].sentPack(0); cap(p.Commands) > 0 || len(s.strays.all) != 1 {
 		t.Errorf("it keeps %d bytes, and %d strays", cap(p.Commands), len(s.strays.all))
+	}
+}
+
+func TestPacksAreReusedWithinABound(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	for range 220 {
+		s.submit(multi(slices.Repeat([]command.Command{get(strings.Repeat("k", 500))}, 120)...))
+		s.queue.Fly(-s.queue.InFlight()) // so that all are in flight together
+	}
+	for _, w := range s.take() {
+		s.reply(w, ok)
+	}
+	if kept := s.links.spare.bytes; kept < mostSpareBytes/2 || kept > mostSpareBytes {
+		t.Errorf("spare packs keep %d bytes, with a bound of %d", kept, mostSpareBytes)
 	}
 }
 
