@@ -98,7 +98,7 @@ func TestALatePackDoesNotKeepTheBytesOfItsAnsweredCommands(t *testing.T) {
 func TestPacksAreReusedWithinABound(t *testing.T) {
 	s := newScript(t, Config{Replicas: 1})
 	for range 220 {
-		s.submit(multi(slices.Repeat([]command.Command{get(strings.Repeat("k", 500))}, 120)...))
+		s.submit(multi(slices.Repeat([]command.Command{add(strings.Repeat("k", 500))}, 120)...))
 		s.queue.Fly(-s.queue.InFlight()) // so that all are in flight together
 	}
 	for _, w := range s.take() {
