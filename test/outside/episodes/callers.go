@@ -19,7 +19,7 @@ import (
 // These episodes need callers of their own.
 var callers = []Episode{
 	{"ids-stranded-in-a-replica", idsStrandedInAReplica}, {"ids-stranded-on-the-way", idsStrandedOnTheWay},
-	{"storm", storm}, {"loaders", loaders}, {"unread-replies", unreadReplies}, {"time-walk", timeWalk},
+	{"storm", storm}, {"loaders", loaders}, {"undeclared-loaders", undeclaredLoaders}, {"unread-replies", unreadReplies}, {"time-walk", timeWalk},
 	{"no-coordinator", noCoordinator}, {"fill-a-new-store", fillANewStore}, {"flush-a-database", flushADatabase},
 	{"purge-holds", purgeHolds}, {"deadlines-in-an-outage", deadlinesInAnOutage}, {"stop-with-work-in-hand", stopWithWorkInHand},
 }
@@ -77,14 +77,24 @@ func storm(s *Stage) {
 	s.unnoticed(57, func() { s.mustServe(57, time.Second, edges...) })
 }
 
-// loaders send far more than the cluster takes in a second, each in one pipeline. No rate is promised, so
+// loaders declare their patience, and send far more than the cluster takes in a second, each in one pipeline. No rate is promised, so
 // they are measured against the probes, which wait for each reply and slow down with the machine.
 func loaders(s *Stage) {
-	at := []int{s.r[0], s.r[1], edges[0], edges[1]}
+	s.loadAt([]int{s.r[0], s.r[1], edges[0], edges[1]}, []string{"TH.DEADLINE", "0"})
+}
+
+// undeclaredLoaders are as redis-cli --pipe. Each must be its user's only deep pipeline at its process, so the others rest.
+func undeclaredLoaders(s *Stage) {
+	defer s.load.Hush()()
+	time.Sleep(3 * time.Second)
+	s.loadAt([]int{s.r[0], s.r[1], edges[0], edges[1]})
+}
+
+func (s *Stage) loadAt(at []int, setup ...[]string) {
 	load.InParallel(len(at), len(at), func(i int) {
 		const depth, leastPerProbe = 100_000, 10
 		since := ledger.Now()
-		failures := s.load.DeepPipeline(at[i], depth)
+		failures := s.load.DeepPipeline(at[i], depth, setup...)
 		s.ledger.Of(59).Expect(len(failures) == 0, "process %d failed commands of a pipeline of %d: %v", at[i], depth, failures)
 		probes := s.load.Probes.AnswersSince(at[i], since)
 		s.ledger.Of(59).Expect(probes*leastPerProbe <= depth, "process %d answered %d probes in turn during one pipeline of %d", at[i], probes, depth)

@@ -52,6 +52,7 @@ type Load struct {
 	backups backups
 	serial  atomic.Int64
 	lull    atomic.Bool
+	hush    atomic.Bool
 	format9 atomic.Bool // it may still be in force
 
 	stop    context.CancelFunc
@@ -107,6 +108,13 @@ func (ld *Load) Activated() { ld.format9.Store(false) }
 
 // Lull has all clients but the probes rest, or go on again.
 func (ld *Load) Lull(on bool) { ld.lull.Store(on) }
+
+// Hush is a lull in which the readers of long replies rest too.
+func (ld *Load) Hush() (end func()) {
+	ld.Lull(true)
+	ld.hush.Store(true)
+	return func() { ld.hush.Store(false) }
+}
 
 // Key returns a name that was never used before.
 func (ld *Load) Key(prefix string) string { return fmt.Sprint(prefix, ":", ld.serial.Add(1)) }

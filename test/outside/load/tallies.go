@@ -142,15 +142,19 @@ func (ld *Load) Storm(length time.Duration) {
 	})
 }
 
-// DeepPipeline sends so many commands at once, with no deadline, and counts the errors.
-func (ld *Load) DeepPipeline(id, depth int) (failures map[string]int) {
+// DeepPipeline sends so many commands at once, behind any others that set the connection up, and counts the errors.
+func (ld *Load) DeepPipeline(id, depth int, setup ...[]string) (failures map[string]int) {
 	conn := ld.cluster.RESP(id).Dial()
 	defer conn.Close()
+	conn.Pipeline(setup...)
 	return ld.pipelineTallies(conn, depth)
 }
 
 // readLongReplies pipelines many reads of a long string among writes of it. Each must see the write before it.
 func (ld *Load) readLongReplies(conn *talk.Conn) {
+	if ld.hush.Load() {
+		return
+	}
 	key, began := ld.Key("long"), ledger.Now()
 	commands := slices.Repeat([][]string{{"GET", key}}, 64)
 	for i := 0; i < len(commands); i += 16 {
