@@ -35,6 +35,8 @@ type Keys struct {
 	spans []span
 
 	numbers numberUses
+	// usedNumbers has all that the batch uses in each of its blocks.
+	usedNumbers []uint64
 	// lastWrite is the latest of the numbers' uses that may be lengthened.
 	lastWrite int
 	// series is the last that was used, and seriesBlock the block of its number zero.
@@ -59,7 +61,10 @@ func NewKeys(hashKey keyed.Key) *Keys { return &Keys{hash: newHash(hashKey)} }
 
 // Reset forgets the uses so far.
 func (k *Keys) Reset() {
-	*k = Keys{hash: k.hash, uses: k.uses[:0], spans: k.spans[:0], numbers: numberUses{k.numbers.runs[:0], k.numbers.uses[:0]}, series: k.series[:0]}
+	*k = Keys{
+		hash: k.hash, uses: k.uses[:0], spans: k.spans[:0],
+		numbers: numberUses{k.numbers.blocks[:0], k.numbers.uses[:0]}, usedNumbers: k.usedNumbers[:0], series: k.series[:0],
+	}
 }
 
 // Use says that the command uses a key.

@@ -29,7 +29,7 @@ type span struct{ from, to, weight uint32 }
 func (k *Keys) description() description {
 	return description{
 		k.hash.name, slices.Clone(k.spans), slices.Clone(k.uses),
-		numberUses{slices.Clone(k.numbers.runs), slices.Clone(k.numbers.uses)},
+		numberUses{slices.Clone(k.numbers.blocks), slices.Clone(k.numbers.uses)},
 	}
 }
 
@@ -122,35 +122,31 @@ func readUses(r *wire.Reader, commands int) []use {
 }
 
 func (n *numberUses) write(w *wire.Writer) {
-	w.Int(len(n.runs))
-	for _, r := range n.runs {
-		w.Fixed(uint64(r.block))
+	w.Int(len(n.blocks))
+	for _, id := range n.blocks {
+		w.Fixed(uint64(id))
 	}
 	w.Int(len(n.uses))
 	for _, u := range n.uses {
-		w.Uint(uint64(u.run))
+		w.Uint(uint64(u.block))
 		*w = append(*w, u.command, u.count, u.bit|byte(u.mode)<<6)
 	}
 }
 
 func readNumberUses(r *wire.Reader, commands int) (n numberUses) {
-	n.runs = make([]run, r.Count(8))
-	for i := range n.runs {
-		n.runs[i].block = blockID(r.Fixed())
+	n.blocks = make([]blockID, r.Count(8))
+	for i := range n.blocks {
+		n.blocks[i] = blockID(r.Fixed())
 	}
 	n.uses = make([]numberUse, r.Count(4))
 	for i := range n.uses {
-		at, fields := r.Below(len(n.runs)), r.Take(3)
+		at, fields := r.Below(len(n.blocks)), r.Take(3)
 		if fields == nil {
 			return n
 		}
-		u := numberUse{run: uint32(at), command: fields[0], count: fields[1], bit: fields[2] % 64, mode: Mode(fields[2] >> 6)}
-		if r.Require(u.mode < modes && u.count > 0 && int(u.command)+int(u.count) <= commands && u.fitsAWord()); r.Err() != nil {
-			return n
-		}
+		u := numberUse{block: uint32(at), command: fields[0], count: fields[1], bit: fields[2] % 64, mode: Mode(fields[2] >> 6)}
+		r.Require(u.mode < modes && int(u.command)+max(1, int(u.count)) <= commands && u.fitsAWord())
 		n.uses[i] = u
-		n.runs[at].numbers[u.mode] |= u.numbers()
 	}
-	r.Require(!slices.ContainsFunc(n.runs, func(r run) bool { return r.numbers == [modes]uint64{} }))
 	return n
 }

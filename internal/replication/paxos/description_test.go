@@ -53,7 +53,7 @@ func TestADescriptionIsWhatReadingTheCommandsWouldGive(t *testing.T) {
 			t.Fatal(err)
 		}
 		if b := got[0].(*Batch); !slices.Equal(b.spans, want.spans) || !slices.Equal(b.uses, want.uses) || b.hashName != want.hashName ||
-			!slices.Equal(b.numbers.runs, want.numbers.runs) || !slices.Equal(b.numbers.uses, want.numbers.uses) || !slices.Equal(sent.spans, want.spans) {
+			!slices.Equal(b.numbers.blocks, want.numbers.blocks) || !slices.Equal(b.numbers.uses, want.numbers.uses) || !slices.Equal(sent.spans, want.spans) {
 			t.Fatalf("the voter has %+v, and reading gives %+v", b.description, want.description)
 		}
 	}

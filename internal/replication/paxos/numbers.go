@@ -8,15 +8,10 @@ import "bytes"
 // blockID names 64 neighbouring numbers of one series. Two with the same id look like a conflict, as keys do.
 type blockID uint64
 
-// run is the numbers that a batch uses in one block. A batch may have several for the same.
-type run struct {
-	block   blockID
-	numbers [modes]uint64
-}
-
 // numberUse says that so many neighbouring commands each use a number, and that those are neighbours too.
 type numberUse struct {
-	run                 uint32
+	// block is an index in the batch's blocks.
+	block               uint32
 	command, bit, count uint8
 	mode                Mode
 }
@@ -28,8 +23,9 @@ func (u numberUse) fitsAWord() bool { return int(max(u.bit, u.command%64))+int(u
 
 // numberUses are those of one batch, in the order of its commands.
 type numberUses struct {
-	runs []run
-	uses []numberUse
+	// blocks may list one several times.
+	blocks []blockID
+	uses   []numberUse
 }
 
 // UseNumber is Use for a key that is one of a numbered series. It conflicts with no key that is given to Use.
@@ -38,11 +34,10 @@ func (k *Keys) UseNumber(series []byte, number uint64, mode Mode) {
 		k.series, k.seriesBlock = append(k.series[:0], series...), blockID(k.hash.Sum(series))<<32
 	}
 	n := &k.numbers
-	u := numberUse{uint32(n.runOf(k.seriesBlock + blockID(number/64))), uint8(len(k.spans)), uint8(number % 64), 1, mode}
-	used := &n.runs[u.run].numbers
+	u := numberUse{uint32(k.indexOf(k.seriesBlock + blockID(number/64))), uint8(len(k.spans)), uint8(number % 64), 1, mode}
 	// To lengthen a use puts this number before the uses that lie between, so it must not be among theirs.
-	fresh := (used[Read]|used[Add]|used[Write])&u.numbers() == 0
-	used[mode] |= u.numbers()
+	fresh := k.usedNumbers[u.block]&u.numbers() == 0
+	k.usedNumbers[u.block] |= u.numbers()
 	if fresh && k.lastWrite < len(n.uses) && n.uses[k.lastWrite].leadsTo(u) {
 		n.uses[k.lastWrite].count++
 		return
@@ -54,31 +49,54 @@ func (k *Keys) UseNumber(series []byte, number uint64, mode Mode) {
 }
 
 func (u numberUse) leadsTo(next numberUse) bool {
-	return next.command%64 != 0 && next == numberUse{u.run, u.command + u.count, u.bit + u.count, 1, u.mode}
+	return next.command%64 != 0 && next == numberUse{u.block, u.command + u.count, u.bit + u.count, 1, u.mode}
 }
 
-func (n *numberUses) runOf(id blockID) int {
+func (k *Keys) indexOf(id blockID) int {
 	const recent = 8
-	for at := len(n.runs) - 1; at >= max(0, len(n.runs)-recent); at-- {
-		if n.runs[at].block == id {
+	blocks := k.numbers.blocks
+	for at := len(blocks) - 1; at >= max(0, len(blocks)-recent); at-- {
+		if blocks[at] == id {
 			return at
 		}
 	}
-	n.runs = append(n.runs, run{block: id})
-	return len(n.runs) - 1
+	k.numbers.blocks, k.usedNumbers = append(blocks, id), append(k.usedNumbers, 0)
+	return len(blocks)
 }
 
 // pendingNumbers is the part of a pendingSet that holds numbers.
 type pendingNumbers struct {
-	blocks map[blockID]*block
-	spare  []*block
-	ofRuns []*block // scratch
+	blocks  map[blockID]*block
+	spare   []*block
+	ofBatch []*block // scratch
 }
 
-// block counts the runs that use each of its numbers, by mode. used has those for which that is not zero.
+// block has the numbers that are in use, by mode. It fits in one line of the cache.
 type block struct {
-	used   [modes]uint64
-	counts [modes]bitCounts
+	used [modes]uint64
+	// again has those that are used more than once, which is rare, and further counts their further uses.
+	again   [modes]uint64
+	further *[modes]bitCounts
+	// listings counts how often it is among the pending batches' blocks.
+	listings int
+}
+
+func (b *block) add(mode Mode, numbers uint64) {
+	if again := b.used[mode] & numbers; again != 0 {
+		if b.further == nil {
+			b.further = new([modes]bitCounts)
+		}
+		b.further[mode].add(again)
+		b.again[mode] |= again
+	}
+	b.used[mode] |= numbers
+}
+
+func (b *block) remove(mode Mode, numbers uint64) {
+	again := b.again[mode] & numbers
+	if b.used[mode] &^= numbers &^ again; again != 0 {
+		b.again[mode] = b.further[mode].subtract(again)
+	}
 }
 
 // against returns the numbers whose use in a mode would conflict.
@@ -94,19 +112,17 @@ func (b *block) against(mode Mode) uint64 {
 
 // admit adds a batch's numbers, and returns its commands that conflict over one.
 func (p *pendingNumbers) admit(n numberUses) (collided Bits) {
-	for _, r := range n.runs {
-		b := p.open(r.block)
-		for mode, numbers := range r.numbers {
-			b.counts[mode].add(numbers)
-		}
-		p.ofRuns = append(p.ofRuns, b)
+	for _, id := range n.blocks {
+		b := p.open(id)
+		b.listings++
+		p.ofBatch = append(p.ofBatch, b)
 	}
 	for _, u := range n.uses {
-		b := p.ofRuns[u.run]
+		b := p.ofBatch[u.block]
 		collided[u.command/64] |= b.against(u.mode) & u.numbers() >> u.bit << (u.command % 64)
-		b.used[u.mode] |= u.numbers()
+		b.add(u.mode, u.numbers())
 	}
-	p.ofRuns = emptied(p.ofRuns)
+	p.ofBatch = emptied(p.ofBatch)
 	return collided
 }
 
@@ -129,15 +145,17 @@ func (p *pendingNumbers) open(id blockID) *block {
 
 // release removes numbers that were admitted.
 func (p *pendingNumbers) release(n numberUses) {
-	for _, r := range n.runs {
-		b := p.blocks[r.block]
-		for mode, numbers := range r.numbers {
-			b.used[mode] = b.counts[mode].subtract(numbers)
+	for _, id := range n.blocks {
+		b := p.blocks[id]
+		if b.listings--; b.listings == 0 {
+			p.close(id, b)
 		}
-		if b.used == [modes]uint64{} {
-			p.close(r.block, b)
-		}
+		p.ofBatch = append(p.ofBatch, b)
 	}
+	for _, u := range n.uses {
+		p.ofBatch[u.block].remove(u.mode, u.numbers())
+	}
+	p.ofBatch = emptied(p.ofBatch)
 }
 
 // close keeps a block for reuse. A map never shrinks, so that goes once a burst has passed.
