@@ -34,4 +34,4 @@ Each of these was found on paper, and has a test and a planted bug.
 | `TestOrderAndAnswersHoldWhateverBecomesOfEachCopy` | The real client against any fate for each copy, with calls, several keys, runners and tenants. 4,000 seeds passed once; 150 are kept. |
 | The simulator | Three of four connections through an edge now leave all their order to it, calls too. Three planted bugs of order were caught by seeds 1, 8 and 64. |
 
-**What stands in the way now.** A command that must wait holds back its whole connection, and not only its key. A pipeline on one key that needs a runner takes two round trips for each command, unless the front end joins them.
+**What stands in the way now.** A command that must wait holds back its whole connection, and not only its key. A pipeline on one key that needs a runner takes a round trip for each command, unless the front end joins them.

@@ -56,6 +56,19 @@ func (cmd *stray) trouble() {
 	}
 }
 
+func (cmd *stray) needRunner() {
+	cmd.goesAlone, cmd.line.places.at(cmd.place).needsRunner = true, true
+}
+
+// inheritRunner spares a command that looks at its predecessor's key the round trip in which it would find the same.
+func (cmd *stray) inheritRunner(after []uint64) {
+	for _, position := range after {
+		if cmd.line.places.at(position).needsRunner && !cmd.goesAlone && cmd.body.MayNeedRunner() {
+			cmd.needRunner()
+		}
+	}
+}
+
 // await has a stray wait for its predecessors.
 func (ss *strays) await(cmd *stray) {
 	ln := cmd.line
@@ -90,7 +103,7 @@ func (r *retrier) mendOne(now time.Duration, cmd *stray) {
 	r.after = ln.predecessors(r.after[:0], cmd.place)
 	switch {
 	case len(r.after) > 0:
-		if r.mayFollow(now, cmd, r.after) {
+		if cmd.inheritRunner(r.after); r.mayFollow(now, cmd, r.after) {
 			if cmd.isTroubled {
 				ln.allowance--
 			}

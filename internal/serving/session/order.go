@@ -57,7 +57,9 @@ type place struct {
 	keys    uint32
 	// nameable means that its latest copy has a number, and is expected to run without a runner.
 	nameable bool
-	answered bool
+	// needsRunner means that it has turned out to, or probably will.
+	needsRunner bool
+	answered    bool
 }
 
 func (ln *line) isUnanswered(position uint64) bool {

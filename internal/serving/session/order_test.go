@@ -172,6 +172,19 @@ func TestAFollowerThatNeedsARunnerGoesUnchainedOnceNoCopyCanRun(t *testing.T) {
 	s.wantAnswer(tag, 0)
 }
 
+func TestReadsOfAStringFindOutOnlyOnceThatTheyNeedARunner(t *testing.T) {
+	s := newOrderedScript(t)
+	s.source.conflictsUntil = never
+	s.submitOrdered(get("a"), get("a"), get("a"))
+	for _, w := range s.wantSent("1 [], 2 [1], 3 [2]") {
+		s.reply(w, command.ChainBroken)
+	}
+	for range 3 {
+		s.reply(s.wantSent("0 []")[0], longString())
+	}
+	s.wantAnswer(s.lastTag, 0)
+}
+
 func TestAReadThatFindsNoRoomInItsSessionGoesWithoutANumber(t *testing.T) {
 	s := newOrderedScript(t)
 	s.submitOrdered(add("a"), get("a"))

@@ -107,7 +107,7 @@ func (st *settler) refuse(now time.Duration, cmd *stray, h heard) {
 func (st *settler) broken(now time.Duration, cmd *stray, h heard) {
 	st.stats.ChainsBroken++
 	if cmd.asked &^= h.from.bit(); !h.named {
-		cmd.goesAlone = true
+		cmd.needRunner()
 		st.hearVerdict(now, cmd, h.from, h.reply)
 		return
 	}
