@@ -20,7 +20,7 @@ A session's numbers travel as stretches, each of up to 64 neighbouring commands,
 
 The pending set is still an exact table. Its loops no longer branch on what they find. A table without keys, which only counts, would call about one key in eight unclean with as many cells.
 
-The table is bounded at 262,144 keys, since growing it in a bulk load had stopped the loop for 25 to 31 ms. A batch that finds no room counts as a barrier.
+Growing the table in a bulk load stopped the loop for 25 to 31 ms. We blamed its size, and bounded it at 262,144 keys: a batch that finds no room counts as a barrier. But 8 MiB still took 29 to 91 ms, which points to the first writes to new pages of a virtual machine. So each batch now touches a part of the next table, before that is needed. That has not been timed.
 
 ## What each change gained
 

@@ -17,7 +17,14 @@ So kills and freezes were never the protocol's fault. A coordinator that is slow
 
 **The mend.** A batch that has a majority's votes may wait as long as a coordinator may be silent, and at most 20 ms. One such batch is enough, if a majority agree, and each says so at once. An election takes 2 to 3 ms, and [needless ones cost little](2110-rarer-elections-cost-more.md). This limit doubles by itself, so that false alarms do not lengthen the half second for a batch that is stuck. A replica does not count the time for which its own sync or executor stands still, or a shared disk would cost an election at each stall.
 
-The limit also cuts short a silence that recent noise would excuse for over 20 ms.
+The limit also cuts short a silence that recent noise would excuse for over 20 ms. To see what it costs with no fault, each process or disk was stalled at random for 1 to 60 ms, with a heavy tail. Eight seeds ran for ten seconds each, with about 77,000 writes in all:
+
+| stalled for about | elections: without the limit, with it | late writes |
+|---|---|---|
+| 3% of the time | 22, 23 | 72, 48 |
+| 8% | 37, 39 | 437, 238 |
+
+A ninth seed, at twice the rate, went the other way: 21 and 34 late writes became 30 and 69. On the calm machine, five of six runs of `metered` at 300,000 a second had an election within ten seconds with no fault. We do not know by which rule.
 
 ## Wrong guesses
 

@@ -14,12 +14,15 @@ type pendingSet struct {
 	byHash map[uint64]int
 	// unlisted are the batches for whose keys there was no room, as in a bulk load. They count as barriers.
 	unlisted map[*Batch]bool
+	// next will replace the cells. So many of its own are ready.
+	next    []cell
+	readied int
 	// mostKeys is the most that it had to hold in the last few batches, which number batches.
 	mostKeys, batches int
 	fetched           uint32 // means nothing; see fetch
 }
 
-// maxPendingKeys bounds the table, whose growing holds up the loop. It is a tenth of a second of the heaviest traffic.
+// maxPendingKeys bounds the table at 8 MiB. It is a tenth of a second of the heaviest traffic.
 const maxPendingKeys = 1 << 18
 
 // cell is all zeros while it is free.
@@ -61,7 +64,7 @@ func (p *pendingSet) admit(b *Batch) (clean Bits) {
 
 // admitKeys lets a command that uses one key twice collide with itself. That is rare, and safe.
 func (p *pendingSet) admitKeys(uses []use) (clean Bits) {
-	p.fit(p.used + len(uses))
+	p.fit(len(uses))
 	p.fetch(uses)
 	var command uint8
 	var rivals, added uint32
@@ -144,12 +147,41 @@ func (p *pendingSet) closeGap(gap uint32) {
 	}
 }
 
-// fit keeps the table at most a quarter full, or half at its largest, and gives back what a burst took. A busy
-// pending set fills and empties all the time, so it shrinks only by what a long stretch has needed.
-func (p *pendingSet) fit(keys int) {
+// fit makes room for so many more keys. It keeps the table about a quarter full at most, and never over half.
+//
+// The first write to each page of new memory can take tens of microseconds. So the next
+// table is made ready a part at a time, and a batch waits only in proportion to its size.
+func (p *pendingSet) fit(more int) {
+	const pageCells, cellsPerKey = 256, 16
+	keys := p.used + more
+	if size := p.sizeFor(keys); len(p.next) < cellsFor(keys) {
+		p.next, p.readied = nil, 0
+		if size != len(p.cells) {
+			p.next = make([]cell, size)
+		}
+	}
+	for end := min(len(p.next), p.readied+cellsPerKey*more); p.readied < end; p.readied += pageCells {
+		p.next[p.readied] = cell{}
+	}
+	if p.next == nil || p.readied < len(p.next) && 2*keys <= len(p.cells) {
+		return
+	}
+	for _, c := range p.cells {
+		if c.key != 0 {
+			p.next[find(p.next, c.key)] = c
+		}
+	}
+	p.cells, p.next = p.next, nil
+}
+
+func cellsFor(keys int) int { return min(max(4*keys, 16), 2*maxPendingKeys) }
+
+// sizeFor gives back what a burst took. A busy pending set fills and empties
+// all the time, so it shrinks only by what a long stretch has needed.
+func (p *pendingSet) sizeFor(keys int) int {
 	const stretchBatches = 1024
 	size := max(len(p.cells), 16)
-	for size < min(4*keys, 2*maxPendingKeys) {
+	for size < cellsFor(keys) {
 		size *= 2
 	}
 	p.mostKeys = max(p.mostKeys, keys)
@@ -159,14 +191,5 @@ func (p *pendingSet) fit(keys int) {
 		}
 		p.mostKeys, p.batches = 0, 0
 	}
-	if size == len(p.cells) {
-		return
-	}
-	old := p.cells
-	p.cells = make([]cell, size)
-	for _, c := range old {
-		if c.key != 0 {
-			p.cells[find(p.cells, c.key)] = c
-		}
-	}
+	return size
 }

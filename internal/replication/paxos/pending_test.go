@@ -140,6 +140,30 @@ func TestNothingIsCleanBesideABatchThatFoundNoRoom(t *testing.T) {
 	}
 }
 
+func TestNoBatchWaitsForAWholeNewTable(t *testing.T) {
+	const batchKeys = 256
+	var w pendingSet
+	batch := func(i int) *Batch {
+		b := new(Batch)
+		for key := range use(batchKeys) {
+			b.uses = append(b.uses, (use(i*batchKeys)+key)*2654435761<<3|use(Write)|useLast)
+		}
+		return b
+	}
+	for i := range maxPendingKeys/batchKeys - 1 {
+		cells, readied := len(w.cells), w.readied
+		if clean := w.admit(batch(i)); clean.Count() != batchKeys {
+			t.Fatalf("batch %d has %d clean", i, clean.Count())
+		}
+		if len(w.cells) != cells && len(w.cells)-readied > 16*batchKeys {
+			t.Fatalf("batch %d went from %d cells to %d, of which %d were ready", i, cells, len(w.cells), readied)
+		}
+	}
+	if !w.admit(batch(0)).empty() {
+		t.Error("the first keys were lost on the way")
+	}
+}
+
 // BenchmarkPendingSet gives the time for one use of a key, with so many others pending. A third are of hot keys.
 func BenchmarkPendingSet(b *testing.B) {
 	const batchUses = 128
