@@ -33,6 +33,7 @@ type Gate struct {
 	coalescesFrom uint64
 	// run counts the commands that have repeated the one before, and waryFor those that will not pass: see pass.go.
 	run, waryFor int
+	lookers      []looker
 }
 
 // Store says how keys fall into slots, or returns nil if any may go together. A nil Store always does.
@@ -211,7 +212,7 @@ func (g *Gate) recount(t *Ticket) {
 }
 
 // Forget readies an empty gate for another connection.
-func (g *Gate) Forget() { g.coalescesFrom, g.run, g.waryFor = 0, 0, 0 }
+func (g *Gate) Forget() { g.coalescesFrom, g.run, g.waryFor, g.lookers = 0, 0, 0, g.lookers[:0] }
 
 // Bytes is the gate's memory. Tickets and queues are reused, so it is that of
 // the deepest pipeline since Shrink.
@@ -225,4 +226,5 @@ func (g *Gate) Shrink() {
 		g.spare, t.next = t.next, nil // an old pointer to one must not keep the rest
 	}
 	g.queues.shrink()
+	g.lookers = slices.Clone(g.lookers)
 }

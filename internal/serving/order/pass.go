@@ -7,8 +7,8 @@ import (
 const (
 	// longRun is so many adds or reads of one key in a row that it pays to send the rest as one.
 	longRun = 8
-	// wariness is for how many commands none passes on an edge, after one that cannot be chained. The edge would hold up all
-	// of the connection's commands while such a one waits for its key, where the gate holds up only those on that key.
+	// wariness is for how many commands none passes on an edge, after one that cannot be chained, or a reply with a string.
+	// The edge would hold up all of the connection's commands while such a one waits for its key, where the gate holds up only those on that key.
 	wariness = 1 << 10
 )
 

@@ -147,6 +147,9 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 	if s.room != (slotRoom{}) {
 		p.settleRoom(s, reply)
 	}
+	if s.room.showsValue {
+		p.gate.SeeValues(reply)
+	}
 	if reply.Code() != 0 || auth.MayHaveDenial(reply) {
 		p.sawError(p.command(tag), reply)
 		if p.resends.hidesDoubt(tag, reply) && p.command(tag).IsRead() { // a write's refusal tells that it did not run, which must not be lost
@@ -191,5 +194,5 @@ func (p *pipeline) emptyGate() order.Gate {
 }
 
 func (p *pipeline) memory() int {
-	return p.gate.Bytes() + p.slots.memory() + p.roamers.bytes + p.setAside + cap(p.ready) + cap(p.out)
+	return p.gate.Bytes() + p.gate.LookersBytes() + p.slots.memory() + p.roamers.bytes + p.setAside + cap(p.ready) + cap(p.out)
 }

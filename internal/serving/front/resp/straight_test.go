@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -90,5 +91,60 @@ func TestReadsThatGoStraightStayWithinTheBudget(t *testing.T) {
 	}
 	if budget := p.budget.(*fixedBudget); ready.Count() != 100 || budget.held() > budget.bytes+2*maxReplyBytes {
 		t.Errorf("%d reads were sent, and their replies hold %d bytes", ready.Count(), budget.held())
+	}
+}
+
+// sentAlone runs a burst, answers each GET with a value, and counts the commands that the edge was given one by one.
+func sentAlone(p *pipeline, value string, commands int, ask func(i int) command.Command) (alone int) {
+	for i := range commands {
+		p.add(ask(i), false, dates{})
+	}
+	for p.depth() > 0 {
+		ready, _ := p.takeReady()
+		for tag, cmd, rest, ok := ready.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+			var reply command.Reply
+			if parts := order.Width(cmd); command.Command(cmd).Kind() == command.KindMulti {
+				reply = command.AppendArray(nil, parts)
+			}
+			for range command.Command(cmd).Ops() {
+				reply = command.AppendBulk(reply, []byte(value))
+			}
+			if p.slot(tag).ticket == nil {
+				alone++
+			}
+			p.complete(tag, reply)
+		}
+	}
+	return alone
+}
+
+// An edge takes two round trips for each of them, if the key holds a string.
+func TestFewCommandsThatMayNeedARunnerAreLeftInARow(t *testing.T) {
+	on := func(kind command.Kind, key int) command.Command {
+		return command.Op{Kind: kind, Key: fmt.Append(nil, key), N: 1}.Append(nil)
+	}
+	for name, ask := range map[string]func(int) command.Command{
+		"reads of two keys": func(i int) command.Command { return on(command.KindGet, i%2) },
+		"expiries":          func(int) command.Command { return on(command.KindPersist, 0) },
+		"reads and writes":  func(i int) command.Command { return on([]command.Kind{command.KindGet, command.KindDel}[i%2], 0) },
+		"pairs of keys": func(i int) command.Command {
+			return slices.Concat(command.AppendGroup(nil, command.KindMulti, 2), on(command.KindGet, i), on(command.KindGet, i+1))
+		},
+	} {
+		if alone := sentAlone(pipelineOfAnEdge(1000), "1", 300, ask); alone > 30 {
+			t.Errorf("%s: %d went straight", name, alone)
+		}
+	}
+}
+
+func TestReadsStopGoingStraightOnceAStringIsSeen(t *testing.T) {
+	get := func(i int) command.Command {
+		return command.Op{Kind: command.KindGet, Key: fmt.Append(nil, i%5)}.Append(nil)
+	}
+	for value, want := range map[string]int{"-17": 20, "text": 0, "": 0} {
+		p := pipelineOfAnEdge(100)
+		if sentAlone(p, value, 1, get); sentAlone(p, value, 20, get) != want {
+			t.Errorf("after the value %q, %d of 20 reads should go straight", value, want)
+		}
 	}
 }

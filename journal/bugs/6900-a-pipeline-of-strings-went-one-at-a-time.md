@@ -1,0 +1,29 @@
+# A pipeline of strings went one at a time
+
+**How it showed.** Through an edge of an idle store, a pipeline of 300 `GET`s of three strings got `TRYAGAIN the command could not keep its place` for a third of them. Version 0.3 answered all in 20 ms.
+
+**The cause.** Whether a `GET` or an `EXPIRE` needs a runner depends on what its key holds. Since [commands go straight into the pack](../6600-straight-into-the-pack.md), the gate let all of them pass.
+The edge chained them, found that the first needed a runner, sent it again alone, and only then tried the next: two round trips each, until their deadline.
+The gate used to join such commands into transactions. The benchmarks read one string, which is a run of equal reads, or a thousand, which seldom meet.
+
+| option | verdict |
+|---|---|
+| Whatever may need a runner takes a ticket | Not built. Every write behind a read of a counter would wait a round trip. |
+| The edge hands a broken chain back to the gate | Not built. That is the mechanism which [6501](../6501-the-edge-keeps-the-whole-order.md) deleted. |
+| The edge joins the commands itself | Not built. It would be a second gate, with its own rules for long replies. |
+| **Twelve in a row on their keys may pass, and none for a while after a reply with a string** | Chosen. A burst on counters still goes whole, and a connection that reads strings pays once. |
+
+Two pipelines of 300 on a new connection, with three replicas and the edge on three cores of a very busy host. Single runs, in ms, with the number of refusals.
+
+| | before | after | 0.3's edge, both times |
+|---|---|---|---|
+| `GET` of three strings | 2,019; 192 | 131 | 35; 52 |
+| `GET` and `TTL` of one | 2,042; 422 | 318 | 81; 49 |
+| `EXPIRE` of one | 3,314; 283 | 303 | 169; 111 |
+| `MGET` of two | 2,010; 457 | 256 | 92; 90 |
+
+**What is left.** The first twelve still cost up to 24 round trips, which is too long where one takes over 40 ms. A connection that only sets the expiries of strings never sees one, and pays that for each burst.
+
+**Tests.** `resp.TestFewCommandsThatMayNeedARunnerAreLeftInARow` and `TestReadsStopGoingStraightOnceAStringIsSeen`, each with a planted bug in `chains.patch`.
+
+**Who found it.** A new reader, from the last sentence of 6501.
