@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // A group's session client keeps a source's order among the commands that it has. When a split gives a key to another
@@ -35,15 +36,25 @@ func (r *Router) awaitCrossing(now time.Duration, s *Source, commands submit.Pac
 	return true
 }
 
-// changeOwners reports whether any of the commands would have gone to another group in an earlier view.
+// changeOwners reports whether any of the commands may have gone to other groups in an earlier view.
 func (r *Router) changeOwners(earlier *View, commands submit.Pack) bool {
 	m := r.view.Map
 	for _, cmd, rest, ok := commands.Next(); ok && m != nil; _, cmd, rest, ok = rest.Next() {
-		if at := m.Of(cmd); earlier.owner(at) != r.view.owner(at) {
+		if at := m.Of(cmd); at == slot.Every || earlier.owner(at) != r.view.owner(at) {
 			return true
 		}
 	}
 	return false
+}
+
+// handOn takes what a group has handed back, or has run before it told of a child.
+func (r *Router) handOn(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
+	if terms.Ordered {
+		r.enlist(s)
+		s.crossing.moved = append(s.crossing.moved, submission{s, commands, terms, now})
+	} else {
+		r.Submit(now, s, commands, terms)
+	}
 }
 
 // enlist comes before a source is given anything to wait with.

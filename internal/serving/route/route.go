@@ -176,6 +176,9 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 
 // place adds a command to the pack of each group that must run it, or returns why it runs nowhere.
 func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) (refusal command.Reply) {
+	if len(s.spread) > 0 && r.placeInChildren(s, tag, cmd) {
+		return nil
+	}
 	m := r.view.Map
 	if m == nil {
 		return r.view.refusal()

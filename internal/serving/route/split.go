@@ -156,10 +156,5 @@ func (r *Router) forward(now time.Duration, from *Group, moved session.Moved) {
 		s.Deliver(submit.Pack(nil).Append(tag, r.view.refusal()))
 		return
 	}
-	if moved.Terms.Ordered {
-		r.enlist(s)
-		s.crossing.moved = append(s.crossing.moved, submission{s, moved.Command, moved.Terms, now})
-	} else {
-		r.Submit(now, s, moved.Command, moved.Terms)
-	}
+	r.handOn(now, s, moved.Command, moved.Terms)
 }

@@ -210,3 +210,29 @@ func TestAChildWhoseReplicasDisagreeDoesNotStopItsParent(t *testing.T) {
 		t.Errorf("every command is refused: %v", s.router.View().Fault)
 	}
 }
+
+func TestAnIDIsForgottenBehindItsTryThatIsHandedBack(t *testing.T) {
+	charge := command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 60_000))
+	for _, forgetsAfterTheNews := range []bool{false, true} {
+		s := newSplitting(t)
+		s.terms.Ordered = true
+		s.plan()
+		release := s.hold()
+		first, forget := s.submit(charge), 0
+		if !forgetsAfterTheNews {
+			forget = s.send(command.KindForget, "id")
+		}
+		s.run(time.Millisecond)
+		s.pass(slot.VerbCede)
+		if s.connect(1); forgetsAfterTheNews {
+			forget = s.send(command.KindForget, "id")
+		}
+		second := s.submit(charge)
+		s.run(5 * time.Millisecond)
+		release()
+		s.run(20 * time.Millisecond)
+		s.expect(first, "1")
+		s.expect(forget, "1")
+		s.expect(second, "2")
+	}
+}

@@ -26,6 +26,8 @@ type Run struct {
 	Source   *Source
 	Tag      uint64
 	Numbered command.Command
+	// Ordered means that its source wants order.
+	Ordered bool
 }
 
 // moves gathers both until the next Flush.
@@ -62,7 +64,7 @@ func (m *moves) noteRun(cmd *stray) {
 	if s := cmd.session; cmd.form.hasOurNumber() {
 		numbered = command.AppendNumbered(nil, cmd.body, s.id, cmd.number, s.finished.first)
 	}
-	m.runs = append(m.runs, Run{cmd.source, cmd.tag, numbered})
+	m.runs = append(m.runs, Run{cmd.source, cmd.tag, numbered, cmd.source.ordered})
 }
 
 // Succeed is for the client of a group that has just got slots from the parent's. Tries that
