@@ -238,6 +238,23 @@ func TestOneSickMachineSlowsNobody(t *testing.T) {
 	}
 }
 
+// They lag by their round trip, and lose no ground.
+func TestTwoDistantReplicasSlowNobody(t *testing.T) {
+	longtest.Mark(t)
+	c := newBusyCluster(t, 1)
+	far := c.takeOut(3, 2)
+	for _, m := range far {
+		for _, near := range c.sound {
+			c.links[near.id][m.id].slow, c.links[m.id][near.id].slow = 75*ms, 75*ms
+		}
+	}
+	c.runFor(3 * time.Second) // the quicker round trips are forgotten
+	c.offer(4 * time.Second)
+	if late, longest := c.lateTraffic(); late > 0 {
+		t.Errorf("%v of traffic was late, and the longest wait was %v", late, longest)
+	}
+}
+
 // A thousandth of ten seconds may be late.
 func TestAFailureAtSeventyPercentMakesLittleLate(t *testing.T) {
 	longtest.Mark(t)

@@ -35,6 +35,8 @@ func (t *trips) add(trip, now time.Duration) {
 	t.least, t.next, t.lastAt = min(t.least, trip), min(t.next, trip), now
 }
 
+func (t *trips) areRecent(now time.Duration) bool { return t.lastAt != 0 && now-t.lastAt <= tripSpan }
+
 // roundTrip is that of the beacon which b echoes, without the time for which the peer kept the echo.
 func (b *Beacon) roundTrip(now time.Duration) time.Duration {
 	whole, kept := now-b.echo.at, time.Duration(b.time.Wall-b.echoWall)
@@ -49,7 +51,7 @@ func (e *Exchange) Distance(now time.Duration) time.Duration {
 	const mostReplicas = 8 // which only keeps the list off the heap
 	all := make([]time.Duration, 1, mostReplicas)
 	for id := range e.peers {
-		if t := &e.peers[id].trips; t.lastAt != 0 && now-t.lastAt <= tripSpan {
+		if t := &e.peers[id].trips; t.areRecent(now) {
 			all = append(all, t.least)
 		}
 	}
@@ -58,4 +60,14 @@ func (e *Exchange) Distance(now time.Duration) time.Duration {
 	}
 	slices.Sort(all)
 	return all[quorum.Others(len(e.peers))]
+}
+
+// Farthest returns the round trip in which this replica reaches all that it hears.
+func (e *Exchange) Farthest(now time.Duration) (farthest time.Duration) {
+	for id := range e.peers {
+		if t := &e.peers[id].trips; t.areRecent(now) {
+			farthest = max(farthest, t.least)
+		}
+	}
+	return farthest
 }

@@ -10,7 +10,7 @@ import (
 // So proposers keep to the pace of the understudy, the quickest replica beyond a majority, once that is losing ground.
 //
 // They wait only for one that is working, and only while yet another is in touch and no quicker.
-// So one sick machine slows nobody, and nor does one that is stalled, or catching up by itself.
+// So one sick machine slows nobody, and nor does one that is stalled, distant, or catching up by itself.
 
 const (
 	// The understudy is waited for once it has been behind at so many looks, without gaining.
@@ -82,7 +82,7 @@ func (h *health) watchUnderstudy(now time.Duration) {
 		return
 	}
 	// An acceptor votes at once, as long as its backlog leaves room in the lanes.
-	lag := h.cfg.Timeouts.UnderstudyLag() + h.timing.distance
+	lag := h.cfg.Timeouts.UnderstudyLag() + h.timing.farthest
 	s.harmless = max(int64(h.cfg.LaneBytes/backlogShare/2), int64(float64(s.applied())*float64(lag)/float64(span)))
 	if began := s.look(); began {
 		h.cfg.Trace.Print("slowed down for the understudy")
