@@ -22,7 +22,9 @@ Two pipelines of 300 on a new connection, with three replicas and the edge on th
 | `EXPIRE` of one | 3,314; 283 | 303 | 169; 111 |
 | `MGET` of two | 2,010; 457 | 256 | 92; 90 |
 
-**What is left.** The first twelve still cost up to 24 round trips, which is too long where one takes over 40 ms. A connection that only sets the expiries of strings never sees one, and pays that for each burst.
+The edge has since learned that the followers of such a command need a runner too, which saves one of the two round trips. The figures are from before that.
+
+**What is left.** The first twelve still cost a round trip each, which passes the default deadline where one takes about 70 ms. A connection that only sets the expiries of strings never sees one, and pays that for each burst.
 
 **Tests.** `resp.TestFewCommandsThatMayNeedARunnerAreLeftInARow` and `TestReadsStopGoingStraightOnceAStringIsSeen`, each with a planted bug in `chains.patch`.
 

@@ -10,6 +10,8 @@ import (
 // Holding is what one user has in flight. With scripts, or very large commands, it
 // may have all the credit for longer than others can wait.
 type Holding struct {
+	// User is its name. A source may have another by the time that a command is answered.
+	User string
 	// Cost is the user's part of what Fly was told, and Bytes of the owner's memory.
 	Cost, Bytes int
 	// Calls is for an edge, and so is ServedAt, when one of its commands last had an outcome.

@@ -86,7 +86,7 @@ type users struct {
 func (k *users) assign(now time.Duration, s *Source, name string) {
 	if u := s.user; u == nil || !s.inLine && (u.of != k.identity || u.name != name) {
 		if s.user = k.byName[name]; s.user == nil {
-			s.user = &user{name: name, of: k.identity}
+			s.user = &user{name: name, holding: Holding{User: name}, of: k.identity}
 			s.user.calmFor.Store(longCalm)
 			k.byName[name], k.all = s.user, append(k.all, s.user)
 		}

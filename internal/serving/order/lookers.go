@@ -10,7 +10,7 @@ import (
 )
 
 // A GET or an EXPIRE needs a runner if its key holds a string, and nobody knows that before it has run. An edge then cannot chain
-// it, and such commands take two round trips each if they follow one another. The gate would have joined them. So few may pass.
+// it, and such commands take a round trip each if they follow one another. The gate would have joined them. So few may pass.
 const (
 	// longestRow is how many may pass that stand one behind the other on their keys.
 	longestRow = 12

@@ -48,20 +48,20 @@ type guests struct {
 	tendedAt time.Duration
 }
 
-func (as *accounts) makeGuest(user *admit.Holding, s *Source) {
+func (as *accounts) makeGuest(user *admit.Holding) {
 	if as.config.HasUsers && user.Guest == command.Nobody {
-		user.Guest = command.OwnerOf(s.User())
+		user.Guest = command.OwnerOf(user.User)
 	}
 }
 
 // invite is makeGuest for a user who has only sent a call. That may be slow, but so far it has taken little room.
 // It reports whether the user has become a guest by that.
-func (as *accounts) invite(user *admit.Holding, s *Source) bool {
+func (as *accounts) invite(user *admit.Holding) bool {
 	if !as.config.HasUsers || user.Guest != command.Nobody {
 		return false
 	}
-	if g := &as.guests; len(g.all) < fewGuests || g.byOwner[command.OwnerOf(s.User())] != nil {
-		as.makeGuest(user, s)
+	if g := &as.guests; len(g.all) < fewGuests || g.byOwner[command.OwnerOf(user.User)] != nil {
+		as.makeGuest(user)
 	}
 	return user.Guest != command.Nobody
 }
@@ -75,14 +75,14 @@ func sentFor(cmd command.Command, f form, user *admit.Holding, s *session) comma
 }
 
 // of returns the account in whose sessions a write goes.
-func (as *accounts) of(now time.Duration, user *admit.Holding, source *Source) *account {
+func (as *accounts) of(now time.Duration, user *admit.Holding) *account {
 	g, owner := &as.guests, user.Guest
 	if owner == command.Nobody {
 		return &as.own
 	}
 	a := g.byOwner[owner]
 	if a == nil {
-		if a = (&account{owner: owner, guest: source.User()}); g.byOwner == nil {
+		if a = (&account{owner: owner, guest: user.User}); g.byOwner == nil {
 			g.byOwner = map[command.Owner]*account{}
 		}
 		g.byOwner[owner], g.all = a, append(g.all, a)

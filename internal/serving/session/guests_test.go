@@ -273,3 +273,16 @@ func TestACrowdOfLightUsersDoesNotGetASessionEach(t *testing.T) {
 		t.Error("one who gets long replies takes another's room")
 	}
 }
+
+func TestAUserIsNotTakenForTheNextOnItsConnection(t *testing.T) {
+	s := newSharedEdge(t, 1)
+	connection, _ := s.submitAs("mallory", get("k"))
+	read := s.takeOne()
+	s.Submit(s.now, connection, submit.Pack(nil).Append(99, get("other")), submit.Terms{User: "ann"})
+	s.wait(ms)
+	s.reply(s.takeOne(), ok)
+	s.reply(read, longString())
+	if s.submitAs("mallory", add("k")); s.takeOne().command.Owner() != command.OwnerOf("mallory") {
+		t.Error("its write takes another's room")
+	}
+}

@@ -50,7 +50,7 @@ func (st *settler) handBack(now time.Duration, cmd *stray, reply command.Reply) 
 
 func (m *moves) add(now time.Duration, cmd *stray) {
 	terms := submit.Terms{
-		User: cmd.source.User(), Age: now - cmd.arrivedAt, Date: cmd.date,
+		User: cmd.holding.User, Age: now - cmd.arrivedAt, Date: cmd.date,
 		Patient: cmd.patient, Persistent: cmd.persistent, Ordered: cmd.source.ordered,
 	}
 	if !cmd.patient {

@@ -120,7 +120,7 @@ func (p *packer) pickUp(now time.Duration, r *admit.Run, turn *link) {
 	s, h := sourceOf(r.Source), &p.hand
 	*h = inHand{Run: r, now: now, source: s, link: turn}
 	if r.Holding.Bytes+len(r.Commands)+r.Count*commandOverhead > littleBytes {
-		p.accounts.makeGuest(r.Holding, s)
+		p.accounts.makeGuest(r.Holding)
 	}
 	if s.ordered && (r.Count > 1 || s.line != nil || s.lone.pack != nil) {
 		h.line = p.lines.open(s)
@@ -221,7 +221,7 @@ func (h *inHand) expectsFollowers(cmd command.Command, t traits) bool {
 
 func (p *packer) hasRoomForRunner(t traits) bool {
 	h := &p.hand
-	if t.isCall && p.accounts.invite(h.Holding, h.source) {
+	if t.isCall && p.accounts.invite(h.Holding) {
 		h.account, h.session = nil, nil
 	}
 	return p.links.haveRoom(h.Holding.RunnerBytes, p.ledger.runnerBytes)
@@ -258,7 +258,7 @@ func (p *packer) findSession(cmd command.Command) bool {
 	h := &p.hand
 	if h.session == nil || !h.session.hasRoom() {
 		if h.account == nil {
-			h.account = p.accounts.of(h.now, h.Holding, h.source)
+			h.account = p.accounts.of(h.now, h.Holding)
 		}
 		if h.pack = nil; h.line == nil {
 			h.session = p.accounts.sessionWithRoom(h.now, h.account, h.Persistent, nil)

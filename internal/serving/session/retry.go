@@ -80,7 +80,7 @@ func (r *retrier) renumber(now time.Duration, cmd *stray, after []uint64) {
 		if cmd.form = numbered; reads {
 			cmd.form = chained
 		}
-		cmd.session = r.accounts.sessionWithRoom(now, r.accounts.of(now, cmd.holding, cmd.source), cmd.persistent, cmd.session)
+		cmd.session = r.accounts.sessionWithRoom(now, r.accounts.of(now, cmd.holding), cmd.persistent, cmd.session)
 	}
 	cmd.number = cmd.session.take(cmd.body, cmd.form)
 }

@@ -46,7 +46,7 @@ func (st *settler) succeed(now time.Duration, cmd *stray, reply command.Reply) {
 	}
 	long := len(reply) > shortReplyBytes
 	if long {
-		st.accounts.makeGuest(cmd.holding, cmd.source)
+		st.accounts.makeGuest(cmd.holding)
 	}
 	if s := cmd.session; cmd.form.hasOurNumber() {
 		if s.activeAt, st.ledger.failures = st.accounts.clock.nanosAt(cmd.sentAt), (failures{}); long {

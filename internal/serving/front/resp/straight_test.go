@@ -118,7 +118,7 @@ func sentAlone(p *pipeline, value string, commands int, ask func(i int) command.
 	return alone
 }
 
-// An edge takes two round trips for each of them, if the key holds a string.
+// An edge takes a round trip for each of them, if the key holds a string.
 func TestFewCommandsThatMayNeedARunnerAreLeftInARow(t *testing.T) {
 	on := func(kind command.Kind, key int) command.Command {
 		return command.Op{Kind: kind, Key: fmt.Append(nil, key), N: 1}.Append(nil)
