@@ -178,3 +178,24 @@ func TestADamagedDirectoryHidesNoKey(t *testing.T) {
 		})
 	}
 }
+
+// A line that fails takes the same bit of several words with it.
+func TestTheSameBitOfTwoSlotsIsChecked(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 100 {
+		var sound row
+		for i := range sound.slots {
+			sound.slots[i] = slot(random.Uint64())
+		}
+		sound.seal(1)
+		pair := random.Perm(rowSlots)
+		for bit := range 64 {
+			harmed := sound
+			harmed.slots[pair[0]] ^= 1 << bit
+			harmed.slots[pair[1]] ^= 1 << bit
+			if Catch(func() { harmed.verify(1) }) == nil {
+				t.Fatalf("bit %d of slots %v goes unnoticed", bit, pair[:2])
+			}
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package table
 
-import "unsafe"
+import (
+	"math/bits"
+	"unsafe"
+)
 
 // slot is a tag and a record's place; zero if empty. The tag is all that a
 // split or a merge needs, so neither touches a record.
@@ -9,6 +12,8 @@ type slot uint64
 func newSlot(tag uint32, at offset) slot { return slot(tag)<<offsetBits | slot(at/fineStep) }
 func (s slot) tag() uint32               { return uint32(s >> offsetBits) }
 func (s slot) offset() offset            { return offset(s&(1<<offsetBits-1)) * fineStep }
+
+func (s slot) turned(by int) uint64 { return bits.RotateLeft64(uint64(s), by) }
 
 // slotRange has the slots in use whose tags lie in a range. It tests one with no branch, since that is a coin toss.
 type slotRange struct{ first, width slot }
@@ -40,12 +45,13 @@ const (
 )
 
 // checkFor multiplies each word by an odd number of its own, so that any flipped bit reaches the top of the sum.
+// Each is turned by its own amount first, or the same high bit could fail in two words and cancel.
 // The seed says which row this should be, so a damaged directory cannot pass another off for it.
 func (r *row) checkFor(seed uint64) uint32 {
 	s := &r.slots
-	sum := s[0]*0x9e3779b97f4a7c15 + s[1]*0xc2b2ae3d27d4eb4f + s[2]*0xd6e8feb86659fd93 + s[3]*0xa0761d6478bd642f +
-		s[4]*0xe7037ed1a0b428db + s[5]*0x8ebc6af09c88c6e3 + s[6]*0x589965cc75374cc3
-	return uint32((uint64(sum) + uint64(r.passed)*0x94d049bb133111eb + seed*0xbf58476d1ce4e5b9) >> 32)
+	sum := s[0].turned(8)*0x9e3779b97f4a7c15 + s[1].turned(16)*0xc2b2ae3d27d4eb4f + s[2].turned(24)*0xd6e8feb86659fd93 + s[3].turned(32)*0xa0761d6478bd642f +
+		s[4].turned(40)*0xe7037ed1a0b428db + s[5].turned(48)*0x8ebc6af09c88c6e3 + s[6].turned(56)*0x589965cc75374cc3
+	return uint32((sum + uint64(r.passed)*0x94d049bb133111eb + seed*0xbf58476d1ce4e5b9) >> 32)
 }
 
 func (r *row) seal(seed uint64) { r.check = r.checkFor(seed) }

@@ -1,6 +1,7 @@
 package deadlines
 
 import (
+	"math/bits"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -18,8 +19,10 @@ type Box struct {
 
 const _ = uint(lineBytes - unsafe.Sizeof(Box{}))
 
+// sum is made as the check of a tree is.
 func (b *Box) sum() uint64 {
-	return b.Balance*0x9e3779b97f4a7c15 + b.Generation*0xc2b2ae3d27d4eb4f + uint64(b.Soonest)*0xd6e8feb86659fd93 + uint64(b.Tree.shape)*0xa0761d6478bd642f + 1
+	return bits.RotateLeft64(b.Balance, 16)*0x9e3779b97f4a7c15 + bits.RotateLeft64(b.Generation, 32)*0xc2b2ae3d27d4eb4f +
+		bits.RotateLeft64(uint64(b.Soonest), 48)*0xd6e8feb86659fd93 + uint64(b.Tree.shape)*0xa0761d6478bd642f + 1
 }
 
 // NewBox returns the place of one that must now be filled.

@@ -16,8 +16,8 @@ import (
 type Pool struct {
 	lender Lender
 	blocks []block
-	// ends has the last byte of each block's page, or nil. Far less of the cache holds those than the blocks.
-	ends []unsafe.Pointer
+	// ends has that of each block's page. Far less of the cache holds those than the blocks.
+	ends []pageEnd
 	// empty lists the blocks that have no page.
 	empty  []int
 	bySize [sizes]blocksOfSize
@@ -26,6 +26,17 @@ type Pool struct {
 	// dropped are whole trees, which are taken apart a little at a time.
 	dropped  []Tree
 	descents descents
+}
+
+// pageEnd is zero for no page. It has a check, since no box or node shows whose it is.
+type pageEnd struct {
+	lastByte unsafe.Pointer
+	again    uintptr
+}
+
+func endOf(loan table.Loan) pageEnd {
+	lastByte := unsafe.Pointer(&loan.Bytes[table.LoanBytes-1])
+	return pageEnd{lastByte, uintptr(lastByte)}
 }
 
 // Lender has pages to spare.
@@ -111,7 +122,13 @@ func (p *Pool) checked(i int) *block {
 }
 
 // item reads nothing of the page. A loan ends with its page. So do the items, and each then begins a cache line.
-func (p *Pool) item(at Place) unsafe.Pointer { return unsafe.Add(p.ends[at.block()], 1-at.fromEnd()) }
+func (p *Pool) item(at Place) unsafe.Pointer {
+	end := p.ends[at.block()]
+	if uintptr(end.lastByte) != end.again {
+		panic(damagedTree)
+	}
+	return unsafe.Add(end.lastByte, 1-at.fromEnd())
+}
 
 // node returns all of a node's room.
 func (p *Pool) node(at Place) []Tree {
@@ -125,7 +142,7 @@ func (p *Pool) parts(t *Tree) []Tree {
 
 // has reports whether any number is a place in one of the pages.
 func (p *Pool) has(at Place) bool {
-	return at.block() < len(p.ends) && p.ends[at.block()] != nil && uint(at.fromEnd()-1) < table.LoanBytes
+	return at.block() < len(p.ends) && p.ends[at.block()].lastByte != nil && uint(at.fromEnd()-1) < table.LoanBytes
 }
 
 // take returns an item, which holds anything.
@@ -141,12 +158,12 @@ func (p *Pool) take(s size) Place {
 
 func (p *Pool) borrow(s size) {
 	if len(p.empty) == 0 {
-		p.empty, p.blocks, p.ends = append(p.empty, len(p.blocks)), append(p.blocks, block{}), append(p.ends, nil)
+		p.empty, p.blocks, p.ends = append(p.empty, len(p.blocks)), append(p.blocks, block{}), append(p.ends, pageEnd{})
 	}
 	last, of := len(p.empty)-1, &p.bySize[s]
 	i := p.empty[last]
 	p.blocks[i] = block{loan: p.lender.Borrow(), size: s}
-	p.blocks[i].check, p.ends[i] = p.blocks[i].sum(), unsafe.Pointer(&p.blocks[i].loan.Bytes[table.LoanBytes-1])
+	p.blocks[i].check, p.ends[i] = p.blocks[i].sum(), endOf(p.blocks[i].loan)
 	of.roomy, of.pages, p.empty = append(of.roomy, i), of.pages+1, p.empty[:last]
 }
 
@@ -188,7 +205,7 @@ func (p *Pool) giveBack(at Place) {
 	b.free, b.used, of.items = at, b.used-1, of.items-1
 	if b.check = b.sum(); b.used == 0 {
 		p.lender.GiveBack(b.loan)
-		*b, p.ends[i] = block{}, nil
+		*b, p.ends[i] = block{}, pageEnd{}
 		roomy := of.amongRoomy(i)
 		of.roomy, of.pages, p.empty = slices.Delete(of.roomy, roomy, roomy+1), of.pages-1, append(p.empty, i)
 	}

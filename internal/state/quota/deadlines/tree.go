@@ -7,6 +7,8 @@
 package deadlines
 
 import (
+	"math/bits"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -60,10 +62,11 @@ func (t *Tree) subtract(amount int128.Int, holds uint32) { t.add(int128.Int{}.Su
 func (t *Tree) setParts(first, width int) { t.shape = uint32(first<<widthBits | width) }
 
 // sealedShape multiplies each word by an odd number of its own, so that any flipped bit reaches the top of the sum.
+// Each is turned by its own amount first, or the same high bit could fail in two words and cancel.
 func (t *Tree) sealedShape() uint32 {
 	shape := t.shape % (1 << checkShift)
-	sum := uint64(t.Latest)*0x9e3779b97f4a7c15 + t.low*0xc2b2ae3d27d4eb4f + (uint64(uint32(t.high))|uint64(t.Count)<<32)*0xd6e8feb86659fd93 +
-		(uint64(t.node)|uint64(shape)<<32)*0xa0761d6478bd642f + 0x5bd1e9955bd1e995
+	sum := bits.RotateLeft64(uint64(t.Latest), 16)*0x9e3779b97f4a7c15 + bits.RotateLeft64(t.low, 48)*0xc2b2ae3d27d4eb4f +
+		(uint64(uint32(t.high))<<32|uint64(t.Count))*0xd6e8feb86659fd93 + (uint64(t.node)|uint64(shape)<<32)*0xa0761d6478bd642f + 0x5bd1e9955bd1e995
 	return uint32(sum>>(32+checkShift))<<checkShift | shape
 }
 

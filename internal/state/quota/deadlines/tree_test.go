@@ -153,6 +153,36 @@ func TestEveryFlippedBitOfATreeShows(t *testing.T) {
 	}
 }
 
+func TestTheSameBitOfTwoWordsOfABoxShows(t *testing.T) {
+	r, p := rand.New(rand.NewPCG(1, 0)), newPool()
+	at := p.NewBox()
+	words := (*[lineBytes / 8]uint64)(p.item(at))
+	for range 200 {
+		tree, pair := leaf(command.Time(r.Int64()), int128.Of(r.Int64()), r.Uint32()), r.Perm(len(words))
+		for bit := range 64 {
+			p.FillBox(at, &tree, r.Uint64(), r.Uint64(), command.Time(r.Int64()))
+			words[pair[0]] ^= 1 << bit
+			words[pair[1]] ^= 1 << bit
+			if table.Catch(func() { p.Box(at) }) == nil {
+				t.Fatalf("bit %d of words %v goes unnoticed", bit, pair[:2])
+			}
+		}
+	}
+}
+
+// The box next door is sound, and has another counter's balance.
+func TestADamagedWayToAPageLeadsToNoOtherBox(t *testing.T) {
+	p := newPool()
+	first, second := p.NewBox(), p.NewBox()
+	p.FillBox(first, new(Tree), 1, 1, 0)
+	p.FillBox(second, new(Tree), 2, 1, 0)
+	end := (*unsafe.Pointer)(unsafe.Pointer(&p.ends[0]))
+	*end = unsafe.Add(*end, -lineBytes)
+	if table.Catch(func() { p.Box(first) }) == nil {
+		t.Errorf("a balance of 1 has become %d", p.Box(first).Balance)
+	}
+}
+
 // BenchmarkHold opens a hold and closes another, on a counter that has so many. They leave in the order in which they came, or in any.
 func BenchmarkHold(b *testing.B) {
 	for _, c := range []struct {
