@@ -28,11 +28,15 @@ var (
 const shortHistories, longHistories, eras = 200, 2500, 40
 
 func TestReplicasAgree(t *testing.T) {
-	count, workers := uint64(longHistories), uint64(runtime.GOMAXPROCS(0))
+	count := uint64(longHistories)
 	if testing.Short() {
 		count = shortHistories
 	}
-	count = cmp.Or(*histories, count)
+	followMany(t, cmp.Or(*histories, count), newWorld)
+}
+
+func followMany(t *testing.T, count uint64, newWorld func(seed uint64, t *tools) *world) {
+	workers := uint64(runtime.GOMAXPROCS(0))
 	trace := func(...any) {}
 	if count == 1 {
 		trace = func(words ...any) { t.Log(shorten(fmt.Sprintln(words...))) }

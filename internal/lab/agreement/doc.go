@@ -29,4 +29,8 @@
 //
 //	go test ./internal/lab/agreement -run Engines -histories 5000 -reference main
 //	go test ./internal/lab/agreement -run Engines -histories 1 -first-history 541 -reference main
+//
+// Both comparisons also have a few histories with floods of holds, keys, ids, plans and numbered commands (large_test.go):
+//
+//	go test ./internal/lab/agreement -run Floods -histories 100
 package agreement

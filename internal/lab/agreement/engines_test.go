@@ -39,12 +39,16 @@ const engineHistories = 1500
 // Replicas of the last release run beside this one, and each opens what the other has saved.
 func TestEnginesAgree(t *testing.T) {
 	longtest.Mark(t)
-	release, excepted := localtest.Releases[len(localtest.Releases)-1], regexp.MustCompile(*except)
+	compareEngines(t, cmp.Or(*histories, engineHistories), regexp.MustCompile(*except), newBroadWorld)
+}
+
+func compareEngines(t *testing.T, count uint64, excepted *regexp.Regexp, newWorld func(seed uint64, newest format.Number, t *tools) *world) {
+	release := localtest.Releases[len(localtest.Releases)-1]
 	if *reference != "" {
 		release = localtest.Commit(*reference, format.Supported.Newest)
 	}
 	program := buildPlayer(t, release.Source(t))
-	count, workers := cmp.Or(*histories, engineHistories), uint64(runtime.GOMAXPROCS(0))
+	workers := uint64(runtime.GOMAXPROCS(0))
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var group sync.WaitGroup
 	for worker := range min(workers, count) {
@@ -53,7 +57,7 @@ func TestEnginesAgree(t *testing.T) {
 			tools := &tools{draft: draft.New()}
 			for i := worker; i < count && !t.Failed(); i += workers {
 				seed := *firstHistory + i
-				h, err := newBroadWorld(seed, release.Newest, tools).history(seed)
+				h, err := newWorld(seed, release.Newest, tools).history(seed)
 				if count == 1 {
 					t.Log(describe(h))
 				}

@@ -167,6 +167,9 @@ func (w *world) era() (era []logged) {
 	if w.IntN(8) == 0 {
 		w.planless = among(w, 1, 2, 1000, 1000)
 	}
+	if w.large != nil && w.IntN(2) == 0 {
+		era = w.flood()
+	}
 	for i := range w.crowd * w.IntN(among(w, 3, 12, 40)) {
 		if i%w.crowd == 0 {
 			w.now += w.unit() * command.Time(among(w, 0, 0, 0, 0, 0, 1, 1, 2))
@@ -231,9 +234,10 @@ func conflictInTheLog(a, b command.Command) bool {
 
 // reordered returns another order that keeps all conflicting commands in theirs.
 func (w *world) reordered(era []logged) (order []logged) {
+	const farthest = 64 // which only a flood can pass
 	for _, l := range era {
 		earliest := len(order)
-		for earliest > 0 && !conflictInTheLog(order[earliest-1].command, l.command) {
+		for earliest > max(len(order)-farthest, 0) && !conflictInTheLog(order[earliest-1].command, l.command) {
 			earliest--
 		}
 		order = slices.Insert(order, among(w, earliest, earliest+w.IntN(len(order)-earliest+1)), l)

@@ -48,6 +48,8 @@ type world struct {
 	// See calls_test.go.
 	customers []*customer
 	serial    int
+	// See large_test.go.
+	large *large
 
 	depth    int
 	clients  [2]client
