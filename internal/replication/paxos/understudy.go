@@ -51,10 +51,10 @@ type understudy struct {
 	// silent means that some replica may just have failed.
 	silent bool
 
-	// At the last look it had reached so far. It has been behind at so many in a row, by firstBacklog at the first.
-	lookedAt                    time.Duration
-	lookedReached, firstBacklog int64
-	looks                       int
+	// At the last look it had reached so far, with that backlog. It has been behind at so many in a row, without gaining.
+	lookedAt                     time.Duration
+	lookedReached, lookedBacklog int64
+	looks                        int
 	// harmless is the backlog that nobody would notice, if another replica failed.
 	harmless int64
 	// While it is kept, the backlog may be what was allowed at the last look, less what has been repaid since.
@@ -87,7 +87,7 @@ func (h *health) watchUnderstudy(now time.Duration) {
 	if began := s.look(); began {
 		h.cfg.Trace.Print("slowed down for the understudy")
 	}
-	s.lookedAt, s.lookedReached, s.waited = now, s.reached, false
+	s.lookedAt, s.lookedReached, s.lookedBacklog, s.waited = now, s.reached, s.backlog, false
 }
 
 // findUnderstudy goes by the peers' bases, as far as this replica has got itself.
@@ -116,11 +116,11 @@ func (s *understudy) look() (began bool) {
 	case s.lookedReached == 0 || s.backlog <= s.harmless && !s.waited:
 		s.kept, s.looks = false, 0
 	case s.applied() == 0:
-		s.kept = false
+		s.kept, s.looks = false, 0
 	case s.kept:
 		s.allowed = min(s.allowed-s.applied()/repaidShare, s.backlog+s.harmless)
-	case s.looks == 0 || s.backlog < s.firstBacklog:
-		s.looks, s.firstBacklog = 1, s.backlog
+	case s.looks == 0 || s.backlog < s.lookedBacklog:
+		s.looks = 1
 	default:
 		s.looks++
 		s.kept, s.allowed = s.looks >= looksBehind, s.backlog
