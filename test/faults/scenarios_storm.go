@@ -131,11 +131,11 @@ func troubleMinority(r *round) {
 	troubles[r.random.IntN(len(troubles))]()
 }
 
-// loaders send deep pipelines through the edge while a minority fails. They may be slowed, but not refused.
+// loaders declare their patience, and send deep pipelines through the edge while a minority fails. They may be slowed, but not refused.
 func loaders(r *round) {
 	const connections, depth = 16, 5000
 	r.fault("loaders", "")
-	pipeline := debits(depth)
+	pipeline := append([][]string{{"TH.DEADLINE", "0"}}, debits(depth)...)
 	ctx, stop := context.WithCancel(r.ctx)
 	var loading sync.WaitGroup
 	for range connections {
@@ -143,7 +143,7 @@ func loaders(r *round) {
 			for ctx.Err() == nil && r.going() {
 				replies := r.ask(r.processes[edge], pipeline)
 				if i := slices.IndexFunc(replies, func(reply string) bool { return strings.HasPrefix(reply, "-TRYAGAIN") }); i >= 0 {
-					r.broken("a deep pipeline is never refused: command %d got %q", i, replies[i])
+					r.broken("a patient pipeline is never refused: command %d got %q", i, replies[i])
 				}
 			}
 		})
