@@ -9,7 +9,9 @@ const (
 	// tightTrip is the least round trip that the credit allows for: half of a gateway's 20 ms.
 	tightTrip = 10 * time.Millisecond
 	// calmSlack is added under the usual load, so that a hiccup holds nothing back.
-	calmSlack = 15 * time.Millisecond
+	calmSlack = 20 * time.Millisecond
+	// longestUsual keeps a queue that has grown slowly from becoming the usual round trip.
+	longestUsual = 30 * time.Millisecond
 	// mostJitter keeps a stall from counting for much.
 	mostJitter = 30 * time.Millisecond
 	// leastCredit keeps a few commands moving, whatever has been measured.
@@ -45,7 +47,7 @@ func (w *interval) trip() time.Duration   { return w.trips / time.Duration(max(w
 type pressure byte
 
 const (
-	// surging is more than usual, or a bulk load. It is also how a process begins.
+	// surging is more than usual, or a bulk load beside callers who cannot wait. It is also how a process begins.
 	surging pressure = iota
 	calm
 	overloaded
@@ -65,6 +67,9 @@ type credit struct {
 	// short counts the latest intervals in a row that were limited.
 	short    int
 	baseline baseline
+	// usualTrip is the mean under the usual load. Replicas that are short of cores need that much in flight to
+	// carry it, in large batches. With less, an overload would outlast its cause.
+	usualTrip time.Duration
 	// jitter is the mean change of the round trip from one interval to the next. A queue that stands has little.
 	jitter   time.Duration
 	pressure pressure
@@ -79,7 +84,7 @@ type credit struct {
 
 // allowed is the round trip that the limit is for.
 func (c *credit) allowed() time.Duration {
-	tight, slack := c.tight(), c.trips()+calmSlack
+	tight, slack := c.tight(), max(c.trips(), 2*c.usualTrip)+calmSlack
 	switch c.pressure {
 	case calm:
 		return slack
@@ -90,7 +95,7 @@ func (c *credit) allowed() time.Duration {
 }
 
 func (c *credit) trips() time.Duration { return max(c.baseline.trip*5/2, 2*c.jitter) }
-func (c *credit) tight() time.Duration { return max(c.trips(), tightTrip) }
+func (c *credit) tight() time.Duration { return max(c.trips(), c.usualTrip*3/2, tightTrip) }
 
 // isPrompt reports that commands met little or no queue inside the cluster.
 func (c *credit) isPrompt(w *interval) bool { return w.timed > 0 && w.trip() < c.allowed()*3/4 }
@@ -193,7 +198,7 @@ func (c *credit) beginPeriod() {
 	if !b.guessed && c.period%b.periodsApart() != 0 {
 		return
 	}
-	if c.short >= steadyIntervals || w.trip() > 2*c.allowed() || b.guessed && (c.pressure != calm || c.short > 0 || w.trip() > b.trip*3/2) {
+	if c.short >= steadyIntervals && (c.pressure != calm || w.trip() > c.allowed()*5/4) || w.trip() > 2*c.allowed() || b.guessed && (c.pressure != calm || c.short > 0 || w.trip() > b.trip*3/2) {
 		c.drain(drainingTogether)
 	}
 }
@@ -246,7 +251,9 @@ func (c *credit) followTrips(w *interval) {
 			shortest, longest = min(shortest, w.trip()), max(longest, w.trip())
 		}
 	}
-	b.lower(longest)
+	if b.lower(longest); c.short == 0 && c.pressure == calm {
+		c.usualTrip += (min(w.trip(), longestUsual) - c.usualTrip) / baselineStep
+	}
 	if before := &c.recent[1]; before.timed > 0 {
 		c.jitter += (min((w.trip()-before.trip()).Abs(), mostJitter) - c.jitter) / baselineStep
 	}

@@ -5,6 +5,8 @@ import "time"
 const (
 	// A load has surged if it is surge times the usual. Retries make it twice that, or more.
 	surge = 1.5
+	// It counts as one for as long as the credit is short, up to surgeIntervals. By then its user is overloaded, or can wait.
+	surgeIntervals = 20
 	// What is usual moves by a quickStep'th of the difference in an interval, and by a slowStep'th while a queue stands.
 	quickStep, slowStep = 16, 256
 	// The credit takes at most growthTrips round trips to grow to a sudden load, or growthLasts if that is longer.
@@ -48,8 +50,8 @@ func (l *load) delayIn(w *interval, c *credit) (d delay) {
 	return d
 }
 
-// follow takes an interval, and reports whether the load is about what it has been.
-func (l *load) follow(w *interval, c *credit, asked int, stands bool) (usual bool) {
+// follow takes an interval, and reports whether the load is about what it has been, or all patient.
+func (l *load) follow(w *interval, c *credit, asked, hurried int, stands bool) bool {
 	if l.highestRate = max(l.highestRate, c.rateOf(2)); stands || w.overtime > 0 {
 		l.usualRate += (w.rate() - l.usualRate) / slowStep
 	} else {
@@ -58,8 +60,11 @@ func (l *load) follow(w *interval, c *credit, asked int, stands bool) (usual boo
 	perSecond := float64(asked) / w.length().Seconds()
 	l.askedOfLate += (perSecond - l.askedOfLate) / 2
 	l.askedUsually += (perSecond - l.askedUsually) / (2 * quickStep)
-	usual, l.patient = !l.patient && l.askedOfLate <= surge*l.askedUsually, false
-	return usual
+	if l.patient {
+		l.patient = false
+		return hurried <= 1 // such as a probe
+	}
+	return l.askedOfLate <= surge*l.askedUsually
 }
 
 // excuses are the part of one user's age that shows no overload. Both fade, so the backlog must be worked off.

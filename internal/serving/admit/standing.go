@@ -63,9 +63,10 @@ func (s *standing) noteMissed(commands int, age time.Duration) {
 
 // judge takes an interval that has ended.
 func (q *Queue) judge(w *interval) {
-	senders, sent, asked := 0, 0, 0
+	senders, sent, asked, hurried := 0, 0, 0, 0
 	for _, u := range q.known.all {
 		senders, sent, asked = senders+min(u.standing.sent, 1), sent+u.standing.sent, asked+u.standing.asked
+		hurried += u.standing.weight
 	}
 	delay, pressure, anyStands := q.load.delayIn(w, &q.credit), calm, false
 	for _, u := range q.known.all {
@@ -80,8 +81,8 @@ func (q *Queue) judge(w *interval) {
 			pressure = overloaded
 		}
 	}
-	usual := q.load.follow(w, &q.credit, asked, anyStands)
-	if pressure == calm && (!usual || q.credit.pressure != calm && w.limited) {
+	usual := q.load.follow(w, &q.credit, asked, hurried, anyStands)
+	if pressure == calm && (!usual || q.credit.pressure != calm && w.limited && q.credit.short < surgeIntervals) {
 		pressure = surging
 	}
 	q.credit.setPressure(pressure)
