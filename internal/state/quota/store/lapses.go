@@ -126,6 +126,8 @@ func (s *Store) NoteLapsesOf(key []byte, v record.Value, now command.Time) {
 			if s.noteLapsesAt(at, &count, ownerOf); count.left < left {
 				s.unlistDisowned(at)
 			}
+		} else if at.ownerBits() != ownerBits(key) {
+			s.EndingsLookedAt++
 		}
 		return count.left > 0
 	})
