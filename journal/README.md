@@ -18,7 +18,9 @@ An entry tells what was true when it was written, and a later one may replace it
 | Many gateways | Stateless edges batch for them, since packets are the first limit. | Direct connections alone: on the machines measured, a bare echo had a p99 of about a second at 60,000 lone requests a second. | [3](03-edges.md) |
 | A request's path | One thread reads the sockets, runs the protocol and writes. | A debit that met 14 goroutines. That version took twice the cores, though its peak was higher. | [64](64-one-thread-for-the-request-path.md) |
 | Applying commands | One executor, on a thread beside the protocol's. | Applying on the protocol's thread, which missed ten times as often in one run; several executors, which lost to the cost of handing commands between cores. | [87](87-the-executor.md), [1831](1831-more-threads-for-the-executor.md) |
-| Overload | Each user is judged by its own share of the best recent rate, and a verdict lasts a second. | Seven triggers; then one forecast for the whole process, which a single reader could steer. | [61](61-one-rule-for-overload.md), [75](75-overload-without-guessing.md) |
+| Overload | A user's commands are refused once its queue has stayed old, and patience is declared. | Seven triggers; one forecast for the process; a backlog's growth, which bounded retries keep level; guessing loaders from their timing. | [75](75-overload-without-guessing.md), [6700](6700-overload-goes-by-age.md) |
+| A connection's order | The edge keeps it, in packs whose commands name their predecessors. | One stream in strict order, where one slow command holds up all; the order of a lane alone, which the model refutes. | [6501](6501-the-edge-keeps-the-whole-order.md) |
+| The slowest requests | A thread that waits for a core claims an idle one. | Spinning, and quicker paces, which cost cores and left p99 as it was or worse. | [6801](6801-a-core-for-each-thread.md) |
 | Keys in memory | Slabs under an extendible index, with no pause that grows with the keys. | Go's map, which the collector scans; hashed pages, which waste room; a log, which needs compacting. | [10](10-the-table.md) |
 | The log | One sync for a group, with a page of parity to mend it. | Two syncs in a row; a second copy of each group, which the disk has no speed for. | [1681](1681-one-sync-for-a-group.md) |
 | Checkpoints | Only changes are saved, and merged into the base at one agreed cut. | Walking all keys, which ran 70 to 83% of the time with 20 million. | [57](57-checkpoints-of-changes.md) |
@@ -70,6 +72,11 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1623: [Pace the batches, and not the loop](1623-pace-the-batches-and-not-the-loop.md)
 - 2110: [Rarer elections cost more than they save](2110-rarer-elections-cost-more.md)
 - 5450: [The replica is twelve packages, and the request path sees it through ten methods](5450-the-replica-in-twelve-packages.md)
+- 6400: [Fast ballots stay, though one sequence is quicker](6400-fast-ballots-stay.md)
+- 6401: [Four delays under load](6401-four-delays-under-load.md)
+- 6402: [The proposer describes its batch](6402-the-proposer-describes-its-batch.md)
+- 6403: [An understudy](6403-an-understudy.md)
+- 6404: [A coordinator that fails under load](6404-a-coordinator-that-fails-under-load.md)
 
 ## Commands, holds and books
 
@@ -136,6 +143,10 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 65: [A lowered bound, a thin link, and commands that a proposer has not seen](65-a-lowered-bound-and-unseen-commands.md)
 - 1320: [Claims on a share](1320-claims-on-a-share.md)
 - 1601: [Sweeping a store that is nearly full](1601-sweeping-a-nearly-full-store.md)
+- 6100: [A short, wide tree for a counter's holds](6100-a-short-wide-tree-for-holds.md)
+- 6101: [Ids stay in the table, and its index takes one line](6101-ids-stay-in-the-table.md)
+- 6102: [No barrier waits for a mass of holds](6102-no-barrier-waits-for-a-mass-of-holds.md)
+- 6103: [What a session's reply costs](6103-what-a-sessions-reply-costs.md)
 
 ## The log, checkpoints and catch-up
 
@@ -162,6 +173,10 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1684: [Where a restart takes its time](1684-where-a-restart-takes-its-time.md)
 - 1814: [A restart, timed again](1814-a-restart-timed-again.md)
 - 4408: [Slowing down for a laggard](4408-slowing-down-for-a-laggard.md)
+- 6300: [What cleanup costs, and why a checkpoint was felt](6300-what-cleanup-costs.md)
+- 6301: [Replicas take turns at their cleanup](6301-replicas-take-turns.md)
+- 6302: [Cleanup and a catch-up, against a baseline](6302-cleanup-and-catch-up-against-a-baseline.md)
+- 6303: [What the log's write costs beside the skeleton's](6303-the-logs-write.md)
 
 ## The speed of a request
 
@@ -189,6 +204,10 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 2030: [What each kind of command costs](2030-what-each-kind-of-command-costs.md)
 - 2031: [The executor's longest tasks](2031-the-executors-longest-tasks.md)
 - 2070: [The executor in a real replica](2070-the-executor-in-a-real-replica.md)
+- 6000: [One path for every check](6000-one-path-for-every-check.md)
+- 6001: [Where the executor's instructions go](6001-where-the-executors-instructions-go.md)
+- 6601: [What a loop waits for](6601-what-a-loop-waits-for.md)
+- 6801: [A core for each thread that clients wait for](6801-a-core-for-each-thread.md)
 
 ## Edges and connections
 
@@ -211,6 +230,10 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1970: [A partition ends the connection](1970-a-partition-ends-the-connection.md)
 - 2000: [One master at one address](2000-one-master-at-one-address.md)
 - 2050: [An edge never guesses its address](2050-an-edge-never-guesses.md)
+- 6500: [An edge keeps a record for each pack](6500-the-pack-is-the-unit.md)
+- 6501: [The edge keeps a connection's whole order](6501-the-edge-keeps-the-whole-order.md)
+- 6600: [Straight into the pack](6600-straight-into-the-pack.md)
+- 6602: [Five interfaces, small and large](6602-five-interfaces-small-and-large.md)
 
 ## Envoy
 
@@ -222,6 +245,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5201: [Envoy's settings that lose no usage](5201-envoy-settings-that-lose-no-usage.md)
 - 5202: [A report that an edge leaves has a name](5202-a-left-report-has-a-name.md)
 - 5501: [A refund goes back by the books](5501-a-refund-goes-back-by-the-books.md)
+- 6201: [An Envoy rule counts only with its record](6201-a-rule-counts-only-with-its-record.md)
 
 ## Overload
 
@@ -242,6 +266,9 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1873: [Loaders make way](1873-loaders-make-way.md)
 - 1874: [Refusing dials](1874-refusing-dials.md)
 - 2100: [Cheaper dials, and quiet addresses first](2100-cheaper-dials-and-quiet-addresses.md)
+- 6700: [Overload goes by the age of the queue](6700-overload-goes-by-age.md)
+- 6701: [All processes measure the baseline together](6701-the-baseline-is-measured-together.md)
+- 6702: [Patience is declared](6702-patience-is-declared.md)
 
 ## Hostile clients
 
@@ -330,6 +357,9 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5350: [One queue for CI, with cores of its own for each job](5350-one-queue-for-ci.md)
 - 5530: [The mends of format 10, by other routes](5530-the-mends-of-format-10-by-other-routes.md)
 - 5550: [The operator's side of 0.4, tried by other routes](5550-the-operators-side-of-0.4-tried-by-other-routes.md)
+- 6200: [Two engines, one history](6200-two-engines-one-history.md)
+- 6202: [The soak's rule for a wiped folder](6202-the-soaks-rule-for-a-wiped-folder.md)
+- 6930: [Floods in both comparisons](6930-floods-in-both-comparisons.md)
 
 ## Recorded runs
 
@@ -362,6 +392,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 4950: [The long suites, on cores of their own](4950-the-long-suites-on-cores-of-their-own.md)
 - 4980: [The last timings, and the checks on calm cores](4980-the-last-timings-and-the-checks-on-calm-cores.md)
 - 4990: [The last checks of 0.3](4990-the-last-checks-of-0.3.md)
+- 6800: [Where the time goes, before the rebuild](6800-where-the-time-goes-before-the-rebuild.md)
+- 6803: [The rebuild on separate machines](6803-the-rebuild-on-separate-machines.md)
 
 ## Other decisions
 

@@ -693,5 +693,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 5204: [Reports have sessions of their own](5204-reports-have-sessions-of-their-own.md)
 - 5250: [Another cluster's backups, secret files, and slips in files](5250-backups-secrets-and-slips.md)
 - 5500: [A debt could still end with its key](5500-a-debt-could-still-expire.md)
+- 6900: [A pipeline of strings went one at a time](6900-a-pipeline-of-strings-went-one-at-a-time.md)
+- 6901: [A `TH.FORGET` passed its try in a split](6901-a-forget-passed-its-try-in-a-split.md)
+- 6902: [A user was taken for the next on its connection](6902-a-user-was-taken-for-the-next-on-its-connection.md)
+- 6930: [Two flipped bits cancelled in the new checks](6930-two-flips-cancelled.md)
+- 6960: [Distant replicas were waited for](6960-distant-replicas-were-waited-for.md)
+- 6961: [An understudy that was gaining was waited for](6961-an-understudy-that-was-gaining-was-waited-for.md)
 
 <!-- End of the generated part. -->
