@@ -125,17 +125,14 @@ func (r *retrier) mayFollow(now time.Duration, cmd *stray, after []uint64) bool 
 	if cmd.done || cmd.goesAlone || cmd.withdrawing || cmd.awaitsRoom || cmd.isTroubled && ln.allowance <= 0 {
 		return false
 	}
-	first := ln.places.at(after[0])
 	for _, position := range after {
 		p := ln.places.at(position)
-		if !p.nameable || p.sentAt <= ln.places.at(cmd.place).sentAt || p.link != first.link || p.session != first.session {
-			return false
-		}
-		if cmd.form == chained && (p.session != cmd.session || p.number > cmd.number) {
+		if p.sentAt <= ln.places.at(cmd.place).sentAt || cmd.form == chained && (p.session != cmd.session || p.number > cmd.number) {
 			return false
 		}
 	}
-	return len(after) <= command.MaxPredecessors && first.link.health(now) <= Silent && (cmd.form == chained || first.session.hasRoom())
+	first := ln.places.at(after[0])
+	return ln.canName(after, first.session, first.link) && first.link.health(now) <= Silent && (cmd.form == chained || first.session.hasRoom())
 }
 
 // together returns the link for another copy of a command without predecessors. The first to leave a link takes its line along.

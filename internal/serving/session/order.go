@@ -90,19 +90,21 @@ func (ln *line) hasPredecessors(position uint64) bool {
 	return len(ln.predecessors(room[:0], position)) > 0
 }
 
-// leftBy reports whether the latest copy had left by some time, for a replica that is healthy now.
-func (p *place) leftBy(now, by time.Duration) bool {
-	sent := p.link.sentPack(p.pack)
-	return sent != nil && sent.sentAt <= by && p.link.health(now) == Healthy
+// canName reports whether a command in that session, on that link, can name these places and expect to run.
+func (ln *line) canName(after []uint64, s *session, l *link) bool {
+	for _, position := range after {
+		if p := ln.places.at(position); !p.nameable || p.session != s || p.link != l {
+			return false
+		}
+	}
+	return len(after) <= command.MaxPredecessors
 }
 
-// name returns the names of some places for a follower, and the earliest pack of its link in which it may go.
-func (ln *line) name(dst command.Predecessors, after []uint64, follower uint64, l *link) (_ command.Predecessors, pack uint64) {
+// name returns the names of some places for a follower, and the earliest pack in which it may go.
+func (ln *line) name(dst command.Predecessors, after []uint64, follower uint64) (_ command.Predecessors, pack uint64) {
 	for _, position := range after {
 		p := ln.places.at(position)
-		if dst = dst.Append(follower - p.number); p.link == l {
-			pack = max(pack, p.pack)
-		}
+		dst, pack = dst.Append(follower-p.number), max(pack, p.pack)
 	}
 	return dst, pack
 }

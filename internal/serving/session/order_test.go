@@ -108,16 +108,16 @@ func TestALineStaysThroughAFalseAlarmAndGoesWithItsHedge(t *testing.T) {
 	}
 }
 
-func TestALineThatMovesWaitsOnlyForAHeadStart(t *testing.T) {
+func TestALineThatMovesWaitsForItsPredecessors(t *testing.T) {
 	s := newOrderedScript(t)
 	s.submitOrdered(add("a"), add("a"))
-	from := s.take()[0].replica
+	first := s.take()
+	from := first[0].replica
 	s.source.line.moveTo(&s.links.all[(from+1)%3])
 	s.submitOrdered(add("a"))
 	s.wantSent("")
-	s.now += s.links.trip.mean / 3
-	s.flush()
-	if moved := s.wantSent("3 [2]")[0]; moved.replica == from {
+	s.reply(first[1], ok)
+	if moved := s.wantSent("3 []")[0]; moved.replica == from {
 		t.Error("it went to the old replica")
 	}
 }

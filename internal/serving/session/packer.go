@@ -194,7 +194,7 @@ func (p *packer) write(tag uint64, cmd command.Command, t traits) bool {
 	if len(after) > 0 || h.expectsFollowers(cmd, t) {
 		t.form = chained
 	}
-	if t.form.hasOurNumber() && !p.findSession(cmd) || len(after) > 0 && !p.mayName(after) {
+	if t.form.hasOurNumber() && !p.findSession(cmd) || len(after) > 0 && !h.line.canName(after, h.session, h.link) {
 		return false
 	}
 	if t.isCall && h.Patient {
@@ -241,18 +241,6 @@ func (p *packer) mayFollow(cmd command.Command, t traits, after []uint64) bool {
 	return ln.troubled == 0 && t.marks&uncommon == 0 && cmd.MayBeChained()
 }
 
-// mayName reports whether a command of the run in hand can expect to run behind these places. One that went to another
-// healthy replica needs a head start. To wait for its answer would hold up a line that has moved for a whole round trip.
-func (p *packer) mayName(after []uint64) bool {
-	h := &p.hand
-	for _, position := range after {
-		if at := h.line.places.at(position); !at.nameable || at.session != h.session || at.link != h.link && !at.leftBy(h.now, h.now-p.links.trip.mean/3) {
-			return false
-		}
-	}
-	return len(after) <= command.MaxPredecessors
-}
-
 // findSession gives the run in hand a session with room for a command, or reports false if that must wait.
 func (p *packer) findSession(cmd command.Command) bool {
 	h := &p.hand
@@ -279,7 +267,7 @@ func (p *packer) encode(cmd command.Command, t traits, after []uint64) *entry {
 		n = h.session.numbering(h.session.take(cmd, t.form))
 	}
 	if len(after) > 0 {
-		p.names, from = h.line.name(p.names, after, n.Number, h.link)
+		p.names, from = h.line.name(p.names, after, n.Number)
 		t.marks |= namesOthers
 		p.stats.Chained++
 	}

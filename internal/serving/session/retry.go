@@ -97,7 +97,7 @@ func (r *retrier) writeCopy(now time.Duration, cmd *stray, l *link, after []uint
 		n = cmd.session.numbering(cmd.number)
 	}
 	if len(after) > 0 {
-		r.names, from = cmd.line.name(r.names, after, cmd.number, l)
+		r.names, from = cmd.line.name(r.names, after, cmd.number)
 	}
 	to := r.links.packFor(now, l, sentFor(cmd.body, cmd.form, cmd.holding, cmd.session), cmd.date, from)
 	e := to.write(body, f, &n, r.names)
