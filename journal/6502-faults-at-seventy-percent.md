@@ -17,7 +17,7 @@ Real figures are from [experiments/packs](../experiments/packs) on a calm 32-cor
 
 At 320,000 to 360,000 commands a second, still with the head start. The host withheld cores from the first run of each kind, which is left out: there a fault made up to all of the traffic late.
 
-| | as kept | hedging sooner |
+| | the usual hedges | hedging sooner |
 |---|---|---|
 | no fault | 5; 39 | 15; 3 |
 | a replica is frozen for good | 66; 13 | 25; 46 |
