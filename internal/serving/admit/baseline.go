@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// longestBaseline is the slowest cluster that is allowed for. A longer round trip is of a stall.
-	longestBaseline = 150 * time.Millisecond
+	// longestBaseline is the slowest cluster that is allowed for. A round trip of over stalledTrip is of a stall, unless such keep coming.
+	longestBaseline, stalledTrip = time.Second, 150 * time.Millisecond
 	// With next to nothing in flight, the baseline rises by a baselineStep'th of the difference in an interval.
 	baselineStep = 16
 	// Drains begin when the cluster's time passes a multiple of drainPeriod, and leave drainedTrip of work in flight.

@@ -259,6 +259,7 @@ func (c *credit) followTrips(w *interval) {
 	}
 	// The first long round trips may be of a stall that is over.
 	lasting := min(w.trip(), w.lastTrip, c.recent[1].trip())
+	stalled := longest > stalledTrip && min(lasting, c.recent[2].trip()) <= stalledTrip || lasting > longestBaseline
 	switch {
 	case c.short == 0 && c.pressure == calm && c.inFlight <= 2*leastCredit && shortest > b.trip:
 		b.trip += (shortest - b.trip) / baselineStep
@@ -266,7 +267,7 @@ func (c *credit) followTrips(w *interval) {
 		if !b.doubted && w.lastTrip > b.trip*3/2 && w.rate() < c.best()*3/4 { // more in flight was only a longer queue
 			c.drain(drainingAlone)
 		}
-	case c.short < 2 || c.short > steadyIntervals || lasting <= c.allowed() || longest > longestBaseline:
+	case c.short < 2 || c.short > steadyIntervals || lasting <= c.allowed() || stalled:
 	case c.pressure == calm && c.rateOf(2) < c.best()/2 && c.now-b.drainedAt >= b.spacing():
 		b.guess(lasting) // more likely a slow disk than a sudden queue
 	default:
