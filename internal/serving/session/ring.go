@@ -12,8 +12,6 @@ type ring[T any] struct {
 
 func (r *ring[T]) len() int { return int(r.end - r.first) }
 
-func (r *ring[T]) holds(position uint64) bool { return r.first <= position && position < r.end }
-
 func (r *ring[T]) at(position uint64) *T { return &r.items[position&uint64(len(r.items)-1)] }
 
 func (r *ring[T]) push(item T) (position uint64) {
