@@ -37,7 +37,10 @@ func onBoth(t *testing.T, test func(*testing.T, *Loop)) {
 
 // connect returns both ends of a connection. The loop's is not started.
 func connect(t *testing.T, l *Loop) (*Conn, *net.TCPConn) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	return connectThrough(t, l, must(net.Listen("tcp", "127.0.0.1:0")))
+}
+
+func connectThrough(t *testing.T, l *Loop, listener net.Listener) (*Conn, *net.TCPConn) {
 	defer listener.Close()
 	client := must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
 	client.SetDeadline(time.Now().Add(timeout))

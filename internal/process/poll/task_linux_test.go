@@ -2,6 +2,7 @@ package poll
 
 import (
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -36,7 +37,8 @@ func TestAnEndThatComesDuringARead(t *testing.T) {
 // The kernel joins all three to one buffer, dates that by the last, and reads only up to the urgent one.
 func TestAnUrgentByteHidesNoInputAndVouchesForNoDate(t *testing.T) {
 	onBoth(t, func(t *testing.T, l *Loop) {
-		conn, client := connect(t, l)
+		// As on every port for clients. Go's own read waits for ever if a signal is pending just at the urgent byte.
+		conn, client := connectThrough(t, l, Watch(must(net.Listen("tcp", "127.0.0.1:0"))))
 		stamped := make(chan bool, 1)
 		conn.Go(func() {
 			buffer := make([]byte, 16)
