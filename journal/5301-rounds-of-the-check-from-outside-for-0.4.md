@@ -1,6 +1,6 @@
 # 5301: Rounds of the check from outside for 0.4
 
-All ran on five cores of their own, one of which the soak shared from round 6 on. [5300](5300-checks-that-can-pass.md) has the changes to the judges.
+Rounds 1 to 15 ran on five cores of their own, one of which the soak shared from round 6 on. [5300](5300-checks-that-can-pass.md) has the changes to the judges.
 Rounds 1 to 4 ran 0.3's store.
 
 | round | commit | seed | kind | verdict |
@@ -20,8 +20,25 @@ Rounds 1 to 4 ran 0.3's store.
 | 13 | 0e28c01d | 5313 | `no-coordinator` alone | **P41**, in 1 freeze of 60 |
 | 14 | ed586bf9 | 101 | plain | passed, though other tests shared its cores for most of it |
 | 15 | ed586bf9 | 102 | secure | **P59**; every group held |
+| 16 | 3950584b | 6201 | plain, on three busy cores | passed |
+| 17 | 5a13231f | 1 | `loaders` alone, likewise | **P59**, which that commit narrowed: loaders must now declare their patience, and the episode's do |
+| 18 | just before 3cafd076 | 6202 | secure, likewise | **P41**, **P36** and **P132**; every group held |
 
-So one plain round has passed, and no secure one. The last search gave up on none of round 11's 8,217 groups.
+So two plain rounds have passed, and no secure one. The last search gave up on none of round 11's 8,217 groups.
+
+## After the rebuild of the request path
+
+Rounds 16 and 18 had the new sessions, and the second also the refusals by age. They judged 905,000 replies of deep pipelines, each against its one right value, and none was wrong.
+They had three cores of a machine with a load of 60, where a timed round wants five calm ones. So what follows may be the machine's doing. **None of it was traced.**
+
+| in round 18 | |
+|---|---|
+| P36 once, in `long-absence`, and P132 14 times, first in `members-heal` | An edge gave probes `TRYAGAIN` after 7 to 53 ms in the four that were read. That looks like an overload's refusal. Credit was loosened afterwards, in 835f9d26. |
+| P41 in 3 freezes of 5 | It had been about one in 25, and was none of 5 in round 16. |
+| `greedy-tenant` took 348 s | That is over a second for each `SET` into a full share. No earlier build was timed on these cores. |
+| `loaders` took 456 s | In plain rounds it took 231 s here, and 290 s on e26063bf, where it also broke P59 by standing still. |
+
+An undeclared loader lost nine commands in ten once another connection of its user sent 32 KiB at once, on 5a13231f. So `undeclared-loaders` has those rest.
 
 ## The broken groups
 
