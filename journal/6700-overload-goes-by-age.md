@@ -36,6 +36,13 @@ Five uneven replicas of 10,000 a second, behind two edges. Callers try three tim
 | in time within 25 ms, at four edges under three times the capacity | 11 a second | over 8,500 |
 | a freeze at 70% with no retries | nothing refused | the same |
 
+## Real processes
+
+Three replicas on two cores and an edge on one, with 100 gateways that give up after 100 ms. After a freeze of 0.8 s at 20,000 requests a second, the next second had 93% in time, against 18% by the old rules. At 16,000 on a noisier day the old rules never recovered. These are single runs.
+
+Six of the storms of `make storms` were played once each on a calm machine, at 85% of a capacity that had been measured while it was noisy, and so is too low. Five ended: gateways, a crowd at an edge and at the replicas, and two of Redis pools.
+The one of HTTP pools did not. Nor did two over gRPC, in an earlier run on the noisy host. Refusing those uses up the edge, which no rule of the queue can mend.
+
 ## Wrong guesses
 
 - The least age in an interval, as in CoDel, does not work with turns. One light connection is always fresh.

@@ -185,7 +185,7 @@ func (e *edge) perform(effects *session.Effects) {
 		}
 		w.after(delay, func() {
 			e.serve(l, func() {
-				l.process.node.Submit(&l.source, commands, submit.Terms{For: s.For, Date: s.Date, Timeout: timeout})
+				l.process.node.Submit(&l.source, commands, submit.Terms{For: s.For, Date: s.Date, Timeout: timeout, Routed: e.store == nil})
 			})
 		})
 	}

@@ -12,6 +12,8 @@ const (
 	calmSlack = 20 * time.Millisecond
 	// longestUsual keeps a queue that has grown slowly from becoming the usual round trip.
 	longestUsual = 30 * time.Millisecond
+	// routedFactor times the starting credit is what a replica then takes of edges.
+	routedFactor = 8
 	// mostJitter keeps a stall from counting for much.
 	mostJitter = 30 * time.Millisecond
 	// leastCredit keeps a few commands moving, whatever has been measured.
@@ -35,6 +37,8 @@ type interval struct {
 	timed           int
 	// limited says that the credit was used up.
 	limited bool
+	// routed counts the commands that came from edges and Go clients, and direct the others.
+	routed, direct int
 	// drained says that a drain held commands back.
 	drained bool
 }
@@ -57,6 +61,8 @@ const (
 // By Little's law, that limit grows while commands return sooner than that, and shrinks while they return later.
 type credit struct {
 	inFlight, limit int
+	// routedUntil is a moment after the last interval in which the cluster slowed, and nearly all commands came from edges and Go clients.
+	routedUntil time.Duration
 	// boarding has left the queue, and Fly has yet to be told of it.
 	boarding int
 	starting int // Config.StartingCredit
@@ -142,12 +148,20 @@ func (c *credit) setPressure(p pressure) {
 }
 
 // most is the limit, or what a drain leaves of it.
+//
+// Edges and Go clients have limited what they send already. When the cluster slows, they send in bursts, and a
+// replica that held those back would only add a wait. So it then takes more of them, unless they overload it.
 func (c *credit) most() int {
+	if c.trustsSenders() {
+		return max(c.limit, routedFactor*c.starting)
+	}
 	if c.baseline.drain != notDraining {
 		return max(leastCredit/4, inTrip(c.best(), drainedTrip))
 	}
 	return c.limit
 }
+
+func (c *credit) trustsSenders() bool { return c.now < c.routedUntil && c.pressure != overloaded }
 
 // free is the cost that may leave now.
 func (c *credit) free() int {
@@ -205,7 +219,7 @@ func (c *credit) beginPeriod() {
 
 func (c *credit) drain(kind drainKind) {
 	w := &c.recent[0]
-	if w.trip() <= 2*longestBaseline {
+	if !c.trustsSenders() && w.trip() <= 2*longestBaseline {
 		c.baseline.beginDrain(c.now, kind, min(max(w.trip(), c.timeFor(c.inFlight)), 2*longestBaseline))
 	}
 }
@@ -225,6 +239,11 @@ func (c *credit) endInterval() *interval {
 	c.bests[0] = max(c.bests[0], c.steadyRate())
 	if c.short++; !w.limited {
 		c.short, c.baseline.drain = 0, notDraining
+	}
+	if slowed := w.trip() > 2*tightTrip && w.trip() <= stalledTrip && c.rateOf(2) < c.best()*3/4; slowed && w.routed > 16*w.direct {
+		c.routedUntil = c.now + drainPeriod
+	} else if w.direct > w.routed || w.trip() > 2*stalledTrip {
+		c.routedUntil = 0
 	}
 	if w.timed > 0 {
 		c.followTrips(w)

@@ -100,6 +100,11 @@ func (q *Queue) accept(now time.Duration, s *Source, commands submit.Pack, terms
 	}
 	q.offered, q.refused = q.offered+uint64(count+terms.Refused), q.refused+uint64(terms.Refused)
 	s.user.standing.asked, s.user.standing.refused = s.user.standing.asked+count+terms.Refused, s.user.standing.refused+terms.Refused
+	if w := &q.credit.current; terms.Routed {
+		w.routed += count
+	} else {
+		w.direct += count
+	}
 	s.patient = terms.Patient && terms.Timeout == 0
 	return q.enqueue(now, s, commands, count, terms)
 }

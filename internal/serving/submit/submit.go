@@ -86,7 +86,7 @@ type Terms struct {
 	Ordered bool
 	// Ranked says that the source's commands may always be taken in the order of their tags, and that their replies are needed in it.
 	Ranked bool
-	// Routed means that they come from an edge or a Go client that follows a split.
+	// Routed means that they come from an edge or a Go client that follows a split, and has a credit of its own.
 	Routed bool
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.
