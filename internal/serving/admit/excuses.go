@@ -99,8 +99,9 @@ func (e *excuses) follow(w *interval, d delay, age time.Duration, asked int, wai
 		}
 	}
 	e.waited, e.busy, e.asked = e.waited+w.length(), e.busy+w.length()-w.overtime, e.asked+asked
+	// What follows a long stall is no sudden load.
 	fade := w.length() / drainShare
-	if e.growth = max(e.growth-fade, 0) + d.drained; e.busy < d.growingFor {
+	if e.growth = max(e.growth-fade, 0) + d.drained; e.busy < d.growingFor && e.waited-e.busy < growthLasts {
 		e.growth = max(e.growth, min(age, e.busy))
 	}
 	if d.lost > 0 {
