@@ -281,7 +281,7 @@ func lowerAfterWrites(lower func(*storm, []*machine)) Result {
 		for range 250 {
 			send(nil)
 		}
-		w.runUntil(time.Second, func() bool { return sent > 1000 })
+		w.runUntil(time.Second, func() bool { return sent > 3000 }) // by when the credit lets them all fly at once
 		stopped = true
 		w.runFor(20 * ms)
 		m.crash()
