@@ -16,3 +16,5 @@
 **Test.** `admit.TestADistantClusterCarriesItsLoad`, with a planted bug in `admission.patch`.
 
 **The cost.** A few commands still wait for up to a second, in the first seconds after round trips have grown so long.
+
+**Later.** With round trips of 600 ms, a light load was then drained nearly all the time, to four commands in flight, and `sim.TestAScriptGetsItsTurnOnAHotKeyFromAfar` failed. Where round trips are as long as a stall, a drain now leaves sixteen commands, and drains are sixteen round trips apart. The spacing alone did not mend the test.

@@ -14,6 +14,8 @@ const (
 	// A slow cluster skips some, so that they are drainSpacing of its round trips apart, or else mostPeriods.
 	drainPeriod, drainedTrip, drainSpacing = 500 * time.Millisecond, 2 * time.Millisecond, 64
 	mostPeriods                            = 8
+	// One whose round trips are as long as a stall still leaves leastSpacing of them.
+	leastSpacing = 16
 	// longestHold is the most that a process which is drained waits for the others.
 	longestHold = 60 * time.Millisecond
 )
@@ -51,6 +53,9 @@ const (
 
 // beginDrain takes the round trip that what is in flight is expected to have.
 func (b *baseline) beginDrain(now time.Duration, kind drainKind, trip time.Duration) {
+	if b.trip > stalledTrip && now-b.drainedAt < leastSpacing*b.trip {
+		return // a drain takes two round trips, so a distant cluster would do little else
+	}
 	if b.drain == notDraining && (kind == drainingTogether || now-b.drainedAt >= b.spacing()) {
 		b.drain, b.drainedAt, b.drainsUntil = kind, now, now+2*max(trip, tightTrip)
 		b.heldUntil, b.found = now+min(max(trip, tightTrip)*3/2+tightTrip, longestHold), longestBaseline

@@ -155,6 +155,9 @@ func (c *credit) most() int {
 	if c.trustsSenders() {
 		return max(c.limit, routedFactor*c.starting)
 	}
+	if c.baseline.drain != notDraining && c.recent[0].trip() > stalledTrip {
+		return max(leastCredit, inTrip(c.best(), drainedTrip)) // so few add nothing to so long a round trip
+	}
 	if c.baseline.drain != notDraining {
 		return max(leastCredit/4, inTrip(c.best(), drainedTrip))
 	}
