@@ -9,12 +9,6 @@ import (
 )
 
 const (
-	// clientPace is the mean time between a busy thread's looks at its clients.
-	clientPace = 250 * time.Microsecond
-	// longestRest keeps the date of their input within what counts as exact.
-	longestRest = time.Millisecond
-	// quickPace is about what a round with a few system calls takes anyway.
-	quickPace = 50 * time.Microsecond
 	// idleSleep is how long a loop with no backend sleeps at a time.
 	idleSleep = time.Hour
 )

@@ -11,6 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// clientPace is the mean time between a busy thread's looks at its clients.
+	clientPace = 250 * time.Microsecond
+	// longestRest keeps the date of their input within what counts as exact.
+	longestRest = time.Millisecond
+	// quickPace is about what a round with a few system calls takes anyway.
+	quickPace = 50 * time.Microsecond
+)
+
 // epoll is the system on Linux. It deals its sockets out to sets, and those to threads.
 type epoll struct {
 	loop *Loop

@@ -1,8 +1,5 @@
 package thread
 
-// anyCore is the core of a thread that has none of its own.
-const anyCore = -1
-
 // These are shares of one core's time.
 const (
 	// A thread that runs for less than busyShare needs no core of its own.
@@ -31,9 +28,6 @@ type commonCores struct {
 	// idle is the sum of their idle shares.
 	idle float64
 }
-
-// leastCommon is how many of so many cores always stay common.
-func leastCommon(allowed int) int { return max(2, allowed/4) }
 
 func (c commonCores) areFull() bool { return c.idle < fullShare*float64(c.count) }
 

@@ -9,6 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// leastCommon is how many of so many cores always stay common.
+func leastCommon(allowed int) int { return max(2, allowed/4) }
+
+// anyCore is the core of a thread that has none of its own.
+const anyCore = -1
+
 // reviewEvery is twenty of the ticks in which the kernel counts a core's idle time.
 const reviewEvery = 200 * time.Millisecond
 
