@@ -38,9 +38,8 @@ func underLeastDiskIn(f format.Number, seed uint64, story func(s *storm)) error 
 }
 
 // outrunPeers has the first replica propose all that it may, while the others' disks stall.
-func (s *storm) outrunPeers() { s.outrunPeersWith(command.KindMDel, command.KindDel) }
-
-func (s *storm) outrunPeersWith(group, kind command.Kind) {
+// With a pause, all that came before is settled by then.
+func (s *storm) outrunPeers(group, kind command.Kind, pause time.Duration) {
 	b, sent, stopped := s.newBallast(), 0, false
 	var send func([]command.Reply)
 	send = func([]command.Reply) {
@@ -48,10 +47,19 @@ func (s *storm) outrunPeersWith(group, kind command.Kind) {
 			s.submitRaw(s.machines[0], []command.Command{b.command(group, kind, mostBatches+sent)}, send)
 		}
 	}
-	for range 250 {
-		send(nil)
+	flood := func() {
+		for range 250 {
+			send(nil)
+		}
 	}
+	flood()
 	s.runUntil(time.Second, func() bool { return sent > 500 })
+	if pause > 0 {
+		stopped = true
+		s.runFor(pause)
+		stopped = false
+		flood()
+	}
 	for _, m := range s.machines[1:] {
 		m.diskStalledUntil = s.now + time.Second
 	}
@@ -83,7 +91,7 @@ func outrunASmallPeer(t *testing.T, f format.Number, group, kind command.Kind) {
 			small.maxDiskBytes = leastDiskBytes
 			s.restartWith(raisedDiskBytes)
 			s.machines[1].kill()
-			s.outrunPeersWith(group, kind)
+			s.outrunPeers(group, kind, 0)
 			s.requireAnswers([]*machine{large, small})
 		})
 		if err != nil {
@@ -98,7 +106,7 @@ func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 	var err error
 	for seed := uint64(0); seed < 40 && err == nil; seed++ {
 		err = underLeastDisk(seed, func(s *storm) {
-			s.crashUnderARaisedBound()
+			s.crashUnderARaisedBound(0)
 			s.formerDiskBytes, s.maxDiskBytes = raisedDiskBytes, leastDiskBytes
 			s.machines[0].start()
 			s.startAndWatchFolder(s.machines[2])
@@ -112,7 +120,7 @@ func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 func TestAReplicaWhoseLogHasShrunkStopsRatherThanGrowIt(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	for seed, wedged := uint64(0), 0; wedged < 2; seed++ { // about every second seed is
+	for seed, wedged := uint64(0), 0; wedged < 2; seed++ { // nearly every seed is
 		if seed == 20 {
 			t.Fatal("the peer's batches seldom fill the log")
 		}
@@ -126,11 +134,11 @@ func TestAReplicaWhoseLogHasShrunkStopsRatherThanGrowIt(t *testing.T) {
 	}
 }
 
-func (s *storm) crashUnderARaisedBound() {
+func (s *storm) crashUnderARaisedBound(pause time.Duration) {
 	s.newBallast().add(mostBatches)
 	s.saveCheckpoint()
 	s.restartWith(raisedDiskBytes)
-	s.outrunPeers()
+	s.outrunPeers(command.KindMDel, command.KindDel, pause)
 	for _, m := range s.machines {
 		m.crash()
 		m.diskStalledUntil = 0
@@ -151,7 +159,7 @@ func (s *storm) startAndWatchFolder(m *machine) {
 }
 
 func (s *storm) lowerOneOfABareMajority() {
-	s.crashUnderARaisedBound()
+	s.crashUnderARaisedBound(100 * ms)
 	large, small := s.machines[0], s.machines[2]
 	small.maxDiskBytes, s.formerDiskBytes, s.mayBeTooLow = leastDiskBytes, raisedDiskBytes, true
 	large.start()
