@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
@@ -22,14 +24,15 @@ func limitOnUser(limit string) string {
 // edited is a server whose rules can be changed at once.
 type edited struct {
 	*fixture
-	t *testing.T
+	t    *testing.T
+	conn *grpc.ClientConn
 	// admits makes so many calls for Ann at once.
 	admits func(calls int) int
 }
 
 func startEdited(t *testing.T, f *fixture) edited {
 	conn := dial(t, f.listen(t), nil)
-	return edited{f, t, func(calls int) int {
+	return edited{f, t, conn, func(calls int) int {
 		var admitted atomic.Int64
 		var callers sync.WaitGroup
 		for range calls {
@@ -136,7 +139,7 @@ func TestEveryEdgeOfARolloutCarriesCounts(t *testing.T) {
 	weekly := limitOnUser("unit: week, requests_per_unit: 10")
 	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
 	old.admits(4)
-	callAs(dial(t, old.another(weekly).listen(t), nil), "", "shop", "user=bob")
+	callAs(old.another(weekly).conn, "", "shop", "user=bob")
 	old.admits(3)
 	old.another(weekly).expect("at the second edge", 3)
 }
@@ -170,7 +173,7 @@ func TestARuleCountsOnlyOnceItsRecordIsStored(t *testing.T) {
 	} {
 		old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
 		old.backend.change(func(b *faulty) { fault(b, old.recordName()+"0") })
-		if got := callAs(dial(t, old.listen(t), nil), "", "shop", "user=ann"); !strings.HasPrefix(got, "OVER_LIMIT") { // Envoy would admit a call that failed
+		if got := callAs(old.conn, "", "shop", "user=ann"); !strings.HasPrefix(got, "OVER_LIMIT") { // Envoy would admit a call that failed
 			t.Errorf("after %s the answer is %s", cause, got)
 		}
 		if keys, _ := old.backend.Keys(t.Context()); keys != 0 || !strings.Contains(old.log.String(), cause) {
@@ -217,7 +220,7 @@ func TestALimitThatIsWithheldLetsNoOtherBeCharged(t *testing.T) {
 	t.Parallel()
 	e := startEdited(t, start(t, `{domain: shop, descriptors: [{key: user, rate_limit: {unit: day, requests_per_unit: 10}},
 		{key: team, rate_limit: {unit: day, requests_per_unit: 1, charge: admitted}}]}`, Config{}))
-	conn := dial(t, e.listen(t), nil)
+	conn := e.conn
 	e.backend.change(func(b *faulty) { b.broken[e.recordName()+"0"] = command.CodeUnknown })
 	if got := callAs(conn, "", "shop", "user=ann", "team=red"); strings.HasPrefix(got, "OK") {
 		t.Errorf("the answer is %s", got)
@@ -231,7 +234,7 @@ func TestAReportIsKeptWhileItsRulesRecordIsInDoubt(t *testing.T) {
 	t.Parallel()
 	e := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10, charge: always"), Config{}))
 	e.backend.change(func(b *faulty) { b.broken[e.recordName()+"0"] = command.CodeUnknown })
-	callAs(dial(t, e.listen(t), nil), "", "shop", "user=ann hits=7")
+	callAs(e.conn, "", "shop", "user=ann hits=7")
 	e.backend.change((*faulty).mend)
 	e.awaitReports(t)
 	e.expect("after the report", 3)
@@ -242,7 +245,7 @@ func TestARecordLastsAsLongAsItsRulesCountsAndThenEnds(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, idle := range []time.Duration{timeouts.RuleRecordTrusted / 2, 7 * day} { // read again in the background, or waited for
 		old := startEdited(t, start(t, limitOnUser("algorithm: sliding, unit: day, requests_per_unit: 10"), Config{}))
-		conn := dial(t, old.listen(t), nil)
+		conn := old.conn
 		for range 4*day/idle + 1 { // to when the first write ends
 			callAs(conn, "", "shop", "user=bob")
 			old.clock.Add(int64(idle))
@@ -277,7 +280,7 @@ func TestEdgesWithOldAndNewRulesCarryBothWaysAndOnlyOnce(t *testing.T) {
 	e.expect("at the new edge", 4)
 	readAgain := func(e edited, after time.Duration) {
 		old.clock.Add(int64(after))
-		callAs(dial(t, e.listen(t), nil), "", "shop", "user=bob")
+		callAs(e.conn, "", "shop", "user=bob")
 	}
 	readAgain(old, timeouts.RuleRecordTrusted-time.Second)
 	eventually(t, "the old edge knows of the edit", func() bool {
