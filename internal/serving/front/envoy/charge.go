@@ -32,6 +32,8 @@ type charging struct {
 	arrived time.Time
 	checks  []*check
 	done    func(error)
+
+	countedAsFailed bool // see countWithheld
 }
 
 // start fills in the checks' outcomes, and then calls done, perhaps before it

@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // A rate limit counts only while the store has a record that names its period and algorithm, and only once its former counts
@@ -62,6 +64,15 @@ func (c *charging) withhold(one *check, err error) {
 		one.err = &ask.Error{Code: command.CodeTryAgain, Text: "the limit was not charged, since its earlier counts are not known: " + err.Error()}
 	}
 	c.blame([]*check{one})
+	c.countWithheld(one)
+}
+
+// countWithheld counts a call once among its tenant's failed requests. The edge's own commands count for nobody.
+func (c *charging) countWithheld(one *check) {
+	if failure, ok := errors.AsType[*ask.Error](one.err); ok && usage.IsFailure(failure.Code) && !c.countedAsFailed {
+		c.countedAsFailed = true
+		c.line.Usage.Sheet().For(one.op().Append(nil)).CountFailure()
+	}
 }
 
 // keepRecords reads some rules' records, writes those that are out of date, and gives done an error or nil for each.
