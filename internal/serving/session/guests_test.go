@@ -75,6 +75,15 @@ func TestAUserWhoNeedsMuchIsNamed(t *testing.T) {
 	}
 }
 
+// Its own share may be full of what it has done elsewhere.
+func TestTheStartOfALongRunStillUsesTheEdgesSession(t *testing.T) {
+	s := newSharedEdge(t, 1)
+	sent := s.burst(100)
+	if first, last := sent[0].command.Owner(), sent[99].command.Owner(); first != command.OwnerOf("edge") || last == first {
+		t.Errorf("the first is in a session of %d, and the last of %d", first, last)
+	}
+}
+
 func TestAGuestWhomTheReplicasDoNotKnowIsServedAllTheSame(t *testing.T) {
 	s := newSharedEdge(t, 1)
 	_, tag := s.submitAs("ann", callOf(10))

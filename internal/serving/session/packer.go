@@ -119,9 +119,6 @@ func (p *packer) fill(now time.Duration, turn *link, credit int) (sent int) {
 func (p *packer) pickUp(now time.Duration, r *admit.Run, turn *link) {
 	s, h := sourceOf(r.Source), &p.hand
 	*h = inHand{Run: r, now: now, source: s, link: turn}
-	if r.Holding.Bytes+len(r.Commands)+r.Count*commandOverhead > littleBytes {
-		p.accounts.makeGuest(r.Holding)
-	}
 	if s.ordered && (r.Count > 1 || s.line != nil || s.lone.pack != nil) {
 		h.line = p.lines.open(s)
 		h.link = h.line.steer(now, turn)
@@ -182,6 +179,10 @@ func (p *packer) refusalOf(cmd command.Command, t traits) command.Reply {
 // write puts a command in a pack, or reports false if it must wait.
 func (p *packer) write(tag uint64, cmd command.Command, t traits) bool {
 	h := &p.hand
+	if p.config.HasUsers && h.Holding.Guest == command.Nobody && h.Holding.Bytes+h.bytes+len(cmd)+commandOverhead > littleBytes {
+		p.accounts.makeGuest(h.Holding)
+		h.account, h.session = nil, nil
+	}
 	if t.marks&mayWait != 0 && !p.hasRoomForRunner(t) {
 		return false
 	}
