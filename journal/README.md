@@ -234,6 +234,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6501: [The edge keeps a connection's whole order](6501-the-edge-keeps-the-whole-order.md)
 - 6600: [Straight into the pack](6600-straight-into-the-pack.md)
 - 6602: [Five interfaces, small and large](6602-five-interfaces-small-and-large.md)
+- 6502: [What an edge does when one replica fails at 70% of the peak](6502-faults-at-seventy-percent.md)
 
 ## Envoy
 
