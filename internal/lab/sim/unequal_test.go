@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -37,9 +38,14 @@ func underLeastDiskIn(f format.Number, seed uint64, story func(s *storm)) error 
 	}).Failures...)
 }
 
+// runUp is the commands that come before the disks stall. With a pause, they are all settled by then.
+type runUp struct {
+	commands int
+	pause    time.Duration
+}
+
 // outrunPeers has the first replica propose all that it may, while the others' disks stall.
-// With a pause, all that came before is settled by then.
-func (s *storm) outrunPeers(group, kind command.Kind, pause time.Duration) {
+func (s *storm) outrunPeers(group, kind command.Kind, first runUp) {
 	b, sent, stopped := s.newBallast(), 0, false
 	var send func([]command.Reply)
 	send = func([]command.Reply) {
@@ -53,10 +59,10 @@ func (s *storm) outrunPeers(group, kind command.Kind, pause time.Duration) {
 		}
 	}
 	flood()
-	s.runUntil(time.Second, func() bool { return sent > 500 })
-	if pause > 0 {
+	s.runUntil(time.Second, func() bool { return sent > first.commands })
+	if first.pause > 0 {
 		stopped = true
-		s.runFor(pause)
+		s.runFor(first.pause)
 		stopped = false
 		flood()
 	}
@@ -91,7 +97,7 @@ func outrunASmallPeer(t *testing.T, f format.Number, group, kind command.Kind) {
 			small.maxDiskBytes = leastDiskBytes
 			s.restartWith(raisedDiskBytes)
 			s.machines[1].kill()
-			s.outrunPeers(group, kind, 0)
+			s.outrunPeers(group, kind, runUp{commands: 500})
 			s.requireAnswers([]*machine{large, small})
 		})
 		if err != nil {
@@ -106,7 +112,7 @@ func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 	var err error
 	for seed := uint64(0); seed < 40 && err == nil; seed++ {
 		err = underLeastDisk(seed, func(s *storm) {
-			s.crashUnderARaisedBound(0)
+			s.crashUnderARaisedBound(runUp{commands: 500})
 			s.formerDiskBytes, s.maxDiskBytes = raisedDiskBytes, leastDiskBytes
 			s.machines[0].start()
 			s.startAndWatchFolder(s.machines[2])
@@ -125,7 +131,7 @@ func TestAReplicaWhoseLogHasShrunkStopsRatherThanGrowIt(t *testing.T) {
 			t.Fatal("the peer's batches seldom fill the log")
 		}
 		err := underLeastDisk(seed, func(s *storm) {
-			s.lowerOneOfABareMajority()
+			s.lowerOneOfABareMajority(runUp{500, 100 * ms})
 			wedged += s.reached["refused a wedged log"]
 		})
 		if err != nil {
@@ -134,11 +140,31 @@ func TestAReplicaWhoseLogHasShrunkStopsRatherThanGrowIt(t *testing.T) {
 	}
 }
 
-func (s *storm) crashUnderARaisedBound(pause time.Duration) {
+// Here the replica mostly has some of the large batches.
+func TestAFolderStaysWithinABoundThatWasLoweredAmidABurst(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	lower := func(seed uint64, commands int) error {
+		return underLeastDisk(seed, func(s *storm) { s.lowerOneOfABareMajority(runUp{commands: commands}) })
+	}
+	for seed := range uint64(4) {
+		if err := lower(seed, 500); err != nil {
+			t.Error(err)
+		}
+	}
+	knownbug.Expect(t, "A folder can pass a bound that was lowered after a crash.", `grown again, to 1[67]\d{6} bytes$`, func() (err error) {
+		for seed := uint64(10); seed < 60 && err == nil; seed++ {
+			err = lower(seed, 1500)
+		}
+		return err
+	})
+}
+
+func (s *storm) crashUnderARaisedBound(first runUp) {
 	s.newBallast().add(mostBatches)
 	s.saveCheckpoint()
 	s.restartWith(raisedDiskBytes)
-	s.outrunPeers(command.KindMDel, command.KindDel, pause)
+	s.outrunPeers(command.KindMDel, command.KindDel, first)
 	for _, m := range s.machines {
 		m.crash()
 		m.diskStalledUntil = 0
@@ -158,8 +184,8 @@ func (s *storm) startAndWatchFolder(m *machine) {
 	})
 }
 
-func (s *storm) lowerOneOfABareMajority() {
-	s.crashUnderARaisedBound(100 * ms)
+func (s *storm) lowerOneOfABareMajority(first runUp) {
+	s.crashUnderARaisedBound(first)
 	large, small := s.machines[0], s.machines[2]
 	small.maxDiskBytes, s.formerDiskBytes, s.mayBeTooLow = leastDiskBytes, raisedDiskBytes, true
 	large.start()

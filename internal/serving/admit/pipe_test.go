@@ -33,3 +33,15 @@ func TestWhichConnectionsArePipes(t *testing.T) {
 		t.Error("none is after a close, or after a silence")
 	}
 }
+
+func TestAPipeIsPatientForOnlyASecondAfterItsBacklog(t *testing.T) {
+	var p Pipe
+	var all Pipes
+	for now, commands := time.Duration(0), DeepPipeline; now < 2*second; now, commands = now+100*ms, 1 {
+		p.Begin(now, Backlog{})
+		p.Add(Backlog{Commands: commands})
+		if patient := p.Judge(now, &all, "", false); patient != (now <= second) {
+			t.Errorf("at %v, patient is %t", now, patient)
+		}
+	}
+}

@@ -39,9 +39,10 @@ func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
 					})
 					m.run(5 * second)
 					for at := second; at < to; at += second {
-						// Callers that hurry and do not say so lose the time that it takes to notice them.
-						if good := sum(&g.good, at, at+second); good < capacity*85/100 && (at > from || good < capacity*55/100) {
-							t.Errorf("%d answers in time in the second from %v: %v", good, at, g.good[:50])
+						if at == from && conns == 4 && giveUp == 20*ms && kind == "silent" {
+							knownbug.Expect(t, "A storm is noticed late.", `^6\d%`, func() error { return keptGoodput(g, at, 80) })
+						} else if err := keptGoodput(g, at, during(from, from+second, 80, 85)(at)); err != nil {
+							t.Error(err)
 						}
 					}
 					if missed := sum(&g.missed, to+second/2, 5*second); missed > 0 || m.Overloaded() {
@@ -51,6 +52,14 @@ func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
 			}
 		}
 	}
+}
+
+// keptGoodput judges one second.
+func keptGoodput(g *group, from time.Duration, percent int) error {
+	if good := sum(&g.good, from, from+second); good < capacity*percent/100 {
+		return fmt.Errorf("%d%% of the capacity was answered in time in the second from %v: %v", good*100/capacity, from, g.good[:50])
+	}
+	return nil
 }
 
 // wantRecovery fails unless every request was answered in time from two seconds after a storm's end.
@@ -356,6 +365,15 @@ func TestInputIsJudgedByWhenItArrived(t *testing.T) {
 	}
 }
 
+func TestAGrowingBacklogIsAnOverloadWithinHalfASecond(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.add(64, &group{rate: during(0, 3*second, 0.9*capacity, 1.4*capacity)})
+	if m.run(3500 * ms); !m.Overloaded() {
+		t.Error("two fifths too much were no overload")
+	}
+}
+
 // Its disks are busy, or it has lost a replica. It could still answer as many, if it were given them.
 func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
 	t.Parallel()
@@ -367,7 +385,7 @@ func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
 			m.run(5 * second)
 			// What is sent before the first long round trips are back cannot be known to need more credit.
 			first, later := slices.Max(g.longest[:tenth(2500*ms)]), slices.Max(g.longest[tenth(2500*ms):])
-			if first > 2*trip+tightTrip || later > trip+5*ms || g.refusals > 0 {
+			if first > 2*trip || later > trip+5*ms || g.refusals > 0 {
 				t.Errorf("at a load of %v, round trips of %v gave %d refusals and these waits: %v", load, trip, g.refusals, g.longest[20:45])
 			}
 		}
@@ -457,7 +475,56 @@ func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
 	if err := besideALoader(t, "lone"); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "On a busy host, a bulk load makes way only for other users of its own edge.", `^\d+ of \d+ requests`, func() error { return besideALoader(t, "loader") })
+	knownbug.Expect(t, "On a busy host, a bulk load makes way only for other users of its own edge.", `^\d\d? of \d+ requests`, func() error { return besideALoader(t, "loader") })
+}
+
+// The host is busy, so the other user is slow however little the loader sends.
+func TestASlowUserCostsLoadersOnlyPartOfTheirRateAndOnlyMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, trip := range []time.Duration{2 * ms, 10 * ms, 40 * ms} {
+		m := newModel(t)
+		m.speed = func(now time.Duration) float64 { return during(0, 50*ms, 0.2, 1)(now % (250 * ms)) }
+		m.distance = during(0, 0, 0, trip)
+		loader := m.add(4, &group{user: "loader", depth: 1000, patient: true})
+		m.add(8, &group{user: "lone", rate: during(second, 3*second, 200.0, 0)})
+		m.run(6 * second)
+		free, held, after := sum(&loader.good, 0, second), sum(&loader.good, 2*second, 3*second), sum(&loader.good, 5*second, 6*second)
+		if held < free/3 || after < free*95/100 || loader.refusals > 0 {
+			t.Errorf("with round trips of %v it loaded %d a second, then %d, and then %d, with %d refusals", trip, free, held, after, loader.refusals)
+		}
+	}
+}
+
+func TestALoaderThatBeginsInAStallDoesNotCrawlAfterIt(t *testing.T) {
+	t.Parallel()
+	for _, speed := range []float64{0, 0.002, 0.05} {
+		m := newModel(t)
+		m.speed = during(0, second, speed, 1)
+		loader := m.add(1, &group{user: "loader", depth: 1000, patient: true})
+		m.add(8, &group{user: "lone", rate: steady(200)})
+		if m.run(4 * second); sum(&loader.good, 3*second, 4*second) < capacity/3 {
+			t.Errorf("after a second at %v of the cluster's speed, it loaded %v", speed, loader.good[:40])
+		}
+	}
+}
+
+// besideABurst has a second connection of an undeclared loader's user send one deep pipeline.
+func besideABurst(t *testing.T, at time.Duration) error {
+	m := newModel(t)
+	loader := m.add(1, &group{depth: 1000})
+	m.add(1, &group{rate: during(at, at+tick, 2000/tick.Seconds(), 0)})
+	if m.run(4 * second); loader.refusals > 0 {
+		return fmt.Errorf("%d%% of the loader's commands were refused", loader.refusals*100/sum(&loader.asked, 0, m.now))
+	}
+	return nil
+}
+
+func TestAPipeKeepsItsPatienceBesideABurst(t *testing.T) {
+	t.Parallel()
+	if err := besideABurst(t, 1500*ms); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "A burst on another connection can get an undeclared bulk load refused.", `^6\d%`, func() error { return besideABurst(t, 500*ms) })
 }
 
 // Three tries for each request are just what the cluster can do, so the backlog neither grows nor drains.

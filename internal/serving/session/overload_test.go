@@ -1,8 +1,11 @@
 package session
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // The round trip grows for a reason that holding back cannot cure.
@@ -73,9 +76,31 @@ func TestASurgeIsShedBeforeItsBacklogGrowsOld(t *testing.T) {
 	w.offer(1500*ms, 2500*ms, peak*5/2)
 	w.run(4 * second)
 	onset, rest := w.tally(1500*ms, 1650*ms, ""), w.tally(1650*ms, 2500*ms, "")
-	if good := rest.offered - rest.missed; onset.longest > 180*ms || good < peak*85/100*8/10 {
+	if good := rest.offered - rest.missed; good < peak*85/100*8/10 {
 		t.Errorf("the first 150 ms %+v, the rest %+v", onset, rest)
 	}
+	knownbug.Expect(t, "A storm is noticed late.", `took 1[2-4]\d[.m]`, func() error {
+		if onset.longest > 120*ms {
+			return fmt.Errorf("an answer took %v", onset.longest)
+		}
+		return nil
+	})
+}
+
+// Half a second's work comes at once, and then just what the cluster can do. Nobody retries.
+func TestStandingQueueIsNotOverload(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, Config{})
+	w.cost = second / 8000
+	w.offer(0, 10*ms, 400_000)
+	w.offer(0, 2*second, 8000)
+	w.run(4 * second)
+	knownbug.Expect(t, "A backlog that does not shrink is refused, though its callers would wait.", `^3\d{3} of 20000 failed`, func() error {
+		if got := w.tally(0, never, ""); got.failed > 0 || got.longest < 400*ms {
+			return fmt.Errorf("%d of %d failed, and the longest wait was %v", got.failed, got.offered, got.longest)
+		}
+		return nil
+	})
 }
 
 func TestWhatOnlyLooksLikeASurgeIsWaitedOut(t *testing.T) {
