@@ -190,7 +190,7 @@ func (m *measurer) crowd(connections int) {
 	m.add(name, result, fmt.Sprintf("%s cores=%.1f edge=%.1f", waits(report), numberIn(path+".cores"), numberIn(path+".edge-cores")*1e6/report.Overall.Rate))
 }
 
-var votedAgain = regexp.MustCompile(`voted again after \d+ s`)
+var votedAgain = regexp.MustCompile(`voted again after [\d.]+ s`)
 
 func (m *measurer) fault(name, seconds string, settings []string) {
 	out := filepath.Join(m.dir, name)
