@@ -361,6 +361,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6200: [Two engines, one history](6200-two-engines-one-history.md)
 - 6202: [The soak's rule for a wiped folder](6202-the-soaks-rule-for-a-wiped-folder.md)
 - 6930: [Floods in both comparisons](6930-floods-in-both-comparisons.md)
+- 6990: [The changed tests, read again](6990-the-changed-tests-read-again.md)
 
 ## Recorded runs
 
@@ -395,6 +396,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 4990: [The last checks of 0.3](4990-the-last-checks-of-0.3.md)
 - 6800: [Where the time goes, before the rebuild](6800-where-the-time-goes-before-the-rebuild.md)
 - 6803: [The rebuild on separate machines](6803-the-rebuild-on-separate-machines.md)
+- 6802: [Where the time goes, after the rebuild](6802-where-the-time-goes-after-the-rebuild.md)
 
 ## Other decisions
 
