@@ -155,8 +155,8 @@ func (c *credit) most() int {
 	if c.trustsSenders() {
 		return max(c.limit, routedFactor*c.starting)
 	}
-	if c.baseline.drain != notDraining && c.recent[0].trip() > stalledTrip {
-		return max(leastCredit, inTrip(c.best(), drainedTrip)) // so few add nothing to so long a round trip
+	if c.limit <= leastCredit && c.recent[0].trip() > stalledTrip {
+		return c.limit // so few cannot have made so long a round trip, so a drain would only starve them
 	}
 	if c.baseline.drain != notDraining {
 		return max(leastCredit/4, inTrip(c.best(), drainedTrip))
