@@ -33,3 +33,5 @@ The outside check's trial `edited-rule` gives a rule a new period and any algori
 
 The carry takes the higher of two counts, and not their sum. So hits are forgotten if one visitor comes to edges with different files in turn, or has a report waiting while the count is carried. The guide says so.
 It would be exact if edges with the edit also charged the old key. That would double the keys of new visitors for as long as the old period lasts, which may be a year.
+
+The case of the waiting report is a known issue, since it needs only one edge. The mend is to carry the count before the report is sent again. A waiting sum must then name its rule, also in the file that the next process inherits.
