@@ -53,7 +53,7 @@ const (
 
 // beginDrain takes the round trip that what is in flight is expected to have.
 func (b *baseline) beginDrain(now time.Duration, kind drainKind, trip time.Duration) {
-	if b.trip > stalledTrip && now-b.drainedAt < leastSpacing*b.trip {
+	if b.least > stalledTrip && now-b.drainedAt < leastSpacing*b.least {
 		return // a drain takes two round trips, so a distant cluster would do little else
 	}
 	if b.drain == notDraining && (kind == drainingTogether || now-b.drainedAt >= b.spacing()) {
