@@ -21,3 +21,5 @@ The old tests of a slowed loader told its window that another user was slow. Tha
 **A pipe loses its patience.** In the model, a burst on another connection of its user gets 67% of its commands refused if it comes 0.5 s after the pipe began, and none at 1.5 s. So only the first second is open to it, but the loss lasts for as long as the connection keeps sending.
 
 **A report is forgotten at an edit.** A visitor has used 4 of 10, and a report of 3 waits in an outage. It reaches the new key first, and the carry raises that to 4 and not to 7. So 13 hits pass a limit of 10, with only one edge serving. [6201](6201-a-rule-counts-only-with-its-record.md) has the design.
+
+One change came after this reading, and has had no other. `TestPipelinesOfLongRepliesAreSlowedAndLoseNone` ran several undeclared loaders at once, which [may now be refused](6702-patience-is-declared.md), and on overloaded cores two were. Those cases now declare their patience. A loader that is alone still does not.

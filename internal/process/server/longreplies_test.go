@@ -32,8 +32,17 @@ func loadLongValues(t *testing.T, p *local.Process) (mid, longest string) {
 }
 
 // pipeIn sends a request so many times, with a key's number for each #, and wants the same replies to each.
-func pipeIn(t *testing.T, addr, request, want string, times int) {
+// Only a loader that is alone need not declare its patience.
+func pipeIn(t *testing.T, addr, request, want string, times int, alone bool) {
 	conn := say(t, addr, "")
+	if !alone {
+		io.WriteString(conn, "TH.DEADLINE 0\r\n")
+		reply := make([]byte, len("+OK\r\n"))
+		if _, err := io.ReadFull(conn, reply); string(reply) != "+OK\r\n" {
+			t.Errorf("its declaration got %q, %v", reply, err)
+			return
+		}
+	}
 	var text bytes.Buffer
 	for i := range times {
 		text.WriteString(strings.ReplaceAll(request, "#", fmt.Sprint(i%longKeys)) + "\r\n")
@@ -73,7 +82,7 @@ func TestPipelinesOfLongRepliesAreSlowedAndLoseNone(t *testing.T) {
 			t.Run(pipeline.name+" at "+p.Name, func(t *testing.T) {
 				var loaders sync.WaitGroup
 				for range pipeline.loaders {
-					loaders.Go(func() { pipeIn(t, p.Addr, pipeline.request, pipeline.want, pipeline.times) })
+					loaders.Go(func() { pipeIn(t, p.Addr, pipeline.request, pipeline.want, pipeline.times, pipeline.loaders == 1) })
 				}
 				loaders.Wait()
 			})
@@ -92,6 +101,6 @@ func TestLongRepliesThatAreNeverReadStayInsideTheBound(t *testing.T) {
 	}
 	hoard(t, replica.Addr, 10, "", requests, 100)
 	hoard(t, replica.Addr, 10, "", bytes.Repeat([]byte("EVAL \"return ('x'):rep(48000)\" 0\r\n"), longKeys), 100)
-	pipeIn(t, replica.Addr, "GET max:#", longest, 100)
+	pipeIn(t, replica.Addr, "GET max:#", longest, 100, true)
 	checkPeak(t, replica, leastMemoryMiB)
 }
