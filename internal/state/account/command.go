@@ -4,21 +4,27 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// Op says what a command does. The values are part of the disk format.
+// Op says what a command does.
 type Op uint8
 
 const (
-	OpCharge Op = iota + 1
-	OpBegin
-	OpEnd
-	OpGrant
-	OpRefund
-	OpSet
-	OpGet
-	OpDelete
-	OpList
+	OpCharge = Op(command.VerbCharge)
+	OpBegin  = Op(command.VerbBegin)
+	OpEnd    = Op(command.VerbEnd)
+	OpGrant  = Op(command.VerbGrant)
+	OpRefund = Op(command.VerbRefund)
+	OpSet    = Op(command.VerbSet)
+	OpGet    = Op(command.VerbGet)
+	OpDelete = Op(command.VerbDelete)
+)
+
+// These have no customer.
+const (
+	OpList = OpDelete + 1 + iota
 	OpSetTier
 	OpGetTier
 	OpListTiers

@@ -1,12 +1,13 @@
 package account
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// The byte after a command's path says which of these it has. Its low bits say which meters have an amount.
+// The first byte of a command's arguments says which of these it has. Its low bits say which meters have an amount.
 const (
 	hasLeft = 1 << (int(meters) + iota)
 	hasIfOpen
@@ -20,9 +21,29 @@ func bitIf(set bool, bit byte) byte {
 	return 0
 }
 
-// Append encodes a valid command, as it is sent and logged.
-func (c *Command) Append(dst []byte) []byte {
-	dst = command.AppendBytes(append(dst, byte(c.Op)), c.Path)
+// Append encodes a valid command, as it is sent and logged. OpList is no such command: see Listing.
+func (c *Command) Append(dst []byte) command.Command {
+	switch c.Op {
+	case OpSetTier:
+		return command.Op{Kind: command.KindPlan, Key: command.TierKey(c.Path), Flags: command.FlagPlan, Facts: c.Change.append(nil)}.Append(dst)
+	case OpGetTier, OpListTiers:
+		return command.GetPlan(command.TierKey(c.Path)).Append(dst)
+	}
+	var keySpace [MaxLevelBytes + 1]byte
+	var restSpace [128]byte
+	customer, below, isLower := bytes.Cut(c.Path, []byte("/"))
+	rest, verb := append(restSpace[:0], 0), int64(c.Op)
+	if isLower {
+		rest = append(append(rest, below...), '/')
+		rest[0] = byte(len(rest) - 1)
+	}
+	if rest = c.appendArguments(rest); len(c.ID) > 0 {
+		rest, verb = append(rest, make([]byte, command.AccountArrivalBytes)...), verb|command.AccountHasID
+	}
+	return command.Op{Kind: command.KindAccount, Key: append(append(keySpace[:0], customer...), '/'), Hold: rest, N: verb}.Append(dst)
+}
+
+func (c *Command) appendArguments(dst []byte) []byte {
 	switch c.Op {
 	case OpCharge, OpBegin, OpEnd:
 		flags := len(dst)
@@ -36,14 +57,15 @@ func (c *Command) Append(dst []byte) []byte {
 	case OpGrant, OpRefund:
 		dst = command.AppendBytes(append(dst, bitIf(c.Promotion, hasPromotion)), c.ID)
 		dst = binary.AppendVarint(binary.AppendVarint(dst, c.N), c.Expires)
-	case OpList:
-		dst = binary.AppendUvarint(binary.AppendVarint(append(dst, byte(c.Filter)), c.N), c.Cursor)
-	case OpSet, OpSetTier:
-		w := writing(dst)
-		c.Change.code(&w)
-		dst = w.bytes
+	case OpSet:
+		dst = append(dst, c.Change.append(nil)...)
 	}
 	return dst
+}
+
+// Listing is what a valid OpList asks for, but for its Count. Its reply is the next cursor, and the first element of each item.
+func (c *Command) Listing() command.Listing {
+	return command.Listing{Of: command.Accounts + command.Listed(c.Filter), Prefix: c.Path, Cursor: c.Cursor, N: c.N}
 }
 
 func (ch *Change) code(c *codec) {
@@ -51,10 +73,36 @@ func (ch *Change) code(c *codec) {
 	ch.given.code(c)
 }
 
-// Decode is safe on any bytes, and fails unless they are a valid command. That then points into them.
-func (c *Command) Decode(encoded []byte) error {
-	r := command.NewReader(encoded)
-	*c = Command{Op: Op(r.Byte()), Path: r.Bytes()}
+func (ch *Change) append(dst []byte) []byte {
+	w := writing(dst)
+	ch.code(&w)
+	return w.bytes
+}
+
+func decodeChange(encoded []byte) (*Change, error) {
+	ch, r := new(Change), reading(encoded)
+	ch.code(&r)
+	return ch, r.end()
+}
+
+// Decode is safe on any bytes, and fails unless Append could have made them. The command then points into them.
+func (c *Command) Decode(cmd command.Command) error {
+	if err := cmd.Validate(); err != nil {
+		return err
+	}
+	switch op, _ := cmd.Op(); {
+	case op.Kind == command.KindAccount && op.Verb() != command.VerbPurge:
+		return c.decodeAccount(&op, op.AppendAccountName(nil))
+	case op.IsOnTier() && !op.CopiesPlan():
+		return c.decodeTier(&op)
+	}
+	return errMalformed
+}
+
+// decodeAccount takes a valid op, and its path with a slash.
+func (c *Command) decodeAccount(op *command.Op, name []byte) (err error) {
+	r := command.NewReader(op.AccountArguments())
+	*c = Command{Op: Op(op.Verb()), Path: name[:len(name)-1]}
 	switch c.Op {
 	case OpCharge, OpBegin, OpEnd:
 		flags := r.Byte()
@@ -66,17 +114,24 @@ func (c *Command) Decode(encoded []byte) error {
 		}
 	case OpGrant, OpRefund:
 		c.Promotion, c.ID, c.N, c.Expires = r.Byte()&hasPromotion != 0, r.Bytes(), r.Varint(), r.Varint()
-	case OpList:
-		c.Filter, c.N, c.Cursor = Filter(r.Byte()), r.Varint(), r.Uvarint()
-	case OpSet, OpSetTier:
-		c.Change = new(Change)
-		rest := reading(r.Take(uint64(len(r.Rest()))))
-		if c.Change.code(&rest); rest.end() != nil {
-			return errMalformed
-		}
+	case OpSet:
+		c.Change, err = decodeChange(r.Take(uint64(len(r.Rest()))))
 	}
-	if r.Broken() || !r.Done() {
+	if err != nil || r.Broken() || !r.Done() || name[len(name)-1] != '/' || (len(c.ID) > 0) != (op.N&command.AccountHasID != 0) {
 		return errMalformed
+	}
+	return c.Validate()
+}
+
+func (c *Command) decodeTier(op *command.Op) (err error) {
+	*c = Command{Op: OpGetTier}
+	if c.Path, _ = command.TierOf(op.Key); len(c.Path) == 0 {
+		c.Op, c.Path = OpListTiers, nil
+	} else if op.Flags.Any(command.FlagPlan) {
+		c.Op = OpSetTier
+		if c.Change, err = decodeChange(op.Facts); err != nil {
+			return err
+		}
 	}
 	return c.Validate()
 }

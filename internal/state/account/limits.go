@@ -1,5 +1,7 @@
 package account
 
+import "github.com/tallyhouse/tallyhouse/internal/state/command"
+
 // Meter is something that is counted. The values are part of the disk format.
 type Meter uint8
 
@@ -57,7 +59,7 @@ const (
 // The limits on what commands may say.
 const (
 	MaxLevels     = 4
-	MaxLevelBytes = 64 // also of a tier's name
+	MaxLevelBytes = command.MaxLevelBytes // also of a tier's name
 	MaxIDBytes    = 128
 	MaxAmount     = 1_000_000_000_000_000
 	MaxDate       = 4_000_000_000_000

@@ -81,12 +81,12 @@ func TestWhatARequestTouchesIsSmall(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, line := range append(gateway, "th.charge a/b id c cost 5 left", "th.end a b ifopen units 1", "th.grant a b 5 expires 9", "th.account list a 1 below 4", "th.account set a every month tier -") {
+	for _, line := range append(gateway, "th.charge a/b id c cost 5 left", "th.end a b ifopen units 1", "th.grant a b 5 expires 9", "th.tier list", "th.account set a every month tier -") {
 		var c account.Command
 		if err := account.Parse(&c, words(line)); err != nil {
 			f.Fatal(err)
 		}
-		f.Add(c.Append(nil))
+		f.Add([]byte(c.Append(nil)))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var c, again account.Command

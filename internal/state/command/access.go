@@ -23,6 +23,8 @@ func (op Op) Access() Access {
 		if op.Flags.Any(FlagGet) {
 			return AccessRead
 		}
+	case KindAccount:
+		return op.Verb().access()
 	case KindWatch:
 		if op.N > 0 {
 			return AccessSpend // it takes room

@@ -9,7 +9,8 @@ import (
 
 // A TH.ONCE carries its arrival: the cluster's time when the first edge, replica or Go
 // client got it. Its id is judged as of then, however long it is held up afterwards.
-// A call carries one too, for the ids in its script. Zero means that none was set.
+// A call carries one too, for the ids in its script, and so does a command on an account that has an id.
+// Zero means that none was set.
 //
 // Until then a front end may keep a correction there, as a negative number: see Backdate.
 //
@@ -48,6 +49,10 @@ func arrivalField(part Command) []byte {
 		return part[onceArrivalAt:][:arrivalBytes]
 	case KindCall:
 		return part[callArrivalAt:][:arrivalBytes]
+	case KindAccount:
+		if accountHasID(part) {
+			return part[len(part)-1-arrivalBytes:][:arrivalBytes]
+		}
 	}
 	return nil
 }
@@ -70,7 +75,7 @@ func (c Command) ArrivalAndDoubt() (arrival Time, doubt time.Duration) {
 // has a number, since the copies of that must stay alike, whichever way they take.
 func (c Command) TakesArrival() bool {
 	kind := c.Kind()
-	return kind == KindOnce || kind == KindCall || kind == KindMulti
+	return kind == KindOnce || kind == KindCall || kind == KindMulti || kind == KindAccount && accountHasID(c)
 }
 
 // SetArrival dates, in place, each part of a valid command that has no arrival yet.
@@ -181,13 +186,13 @@ func (c Command) MayReserve() bool {
 	return bytes.Contains(text, []byte("TH.RESERVE")) || bytes.Contains(text, []byte("TH.ALL")) && bytes.Contains(text, []byte("RESERVE"))
 }
 
-// MayHaveID reports whether a valid command without a number has a TH.ONCE. Of a script it can only tell that the word is in it.
+// MayHaveID reports whether a valid command without a number has an id. Of a script it can only tell that the word is in it.
 func (c Command) MayHaveID() bool {
 	if !c.TakesArrival() {
 		return false
 	}
 	for part := range c.Parts() {
-		if kind := part.Kind(); kind == KindOnce || kind == KindCall && (mentions(part, ".once") || mentions(part, ".hold") || mentions(part, ".close")) {
+		if kind := part.Kind(); kind == KindOnce || kind == KindAccount || kind == KindCall && (mentions(part, ".once") || mentions(part, ".hold") || mentions(part, ".close")) {
 			return true
 		}
 	}

@@ -37,6 +37,8 @@ func (c Command) MayBeChained() bool {
 	switch c.Kind() {
 	case KindNumbered, KindCall, KindCommit, KindInspect, KindForget, KindPlan:
 		return false
+	case KindAccount:
+		return lastVerb(c) != VerbGet
 	case KindMulti:
 		return len(c) <= maxChainedBytes && string(c) != DoNothing && !c.HasCall()
 	}

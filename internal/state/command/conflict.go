@@ -67,8 +67,8 @@ func (c Command) Mode() Mode {
 }
 
 // IsRead reports whether the command is a read, the Strict copy of one, a call that
-// cannot write, a WATCH that takes no room, or a transaction of nothing else. All but
-// the first conflict as writes. No chained command counts, since it leaves an outcome.
+// cannot write, a WATCH that takes no room, a transaction of nothing else, or TH.ACCOUNT GET.
+// All but the first conflict as writes. No chained command counts, since it leaves an outcome.
 func (c Command) IsRead() bool {
 	r := c.Body()
 	return r.IsRead() && !c.IsChained()
@@ -78,6 +78,8 @@ func (c Command) IsRead() bool {
 func (r *Reader) IsRead() bool {
 	if kind := r.Kind(); kind == KindMulti || kind == KindCall || kind == KindWatch {
 		return r.onlyReads()
+	} else if kind == KindAccount {
+		return lastVerb(r.data) == VerbGet
 	}
 	return r.Mode() == ModeRead
 }

@@ -85,10 +85,10 @@ func (d *Decoded) DecodeForLog(c Command) error {
 	return d.decodeAnyForLog(c)
 }
 
-// decodeLoneCharge is a short cut for most of all traffic: one check, add or settle, with no flags. All that
+// decodeLoneCharge is a short cut for most of all traffic: one check, add, settle or command on an account, with no flags. All that
 // it accepts is valid. For anything else the validator, which defines what it must do, takes over.
 func (d *Decoded) decodeLoneCharge(c Command) (valid bool) {
-	const charges = 1<<KindAdd | 1<<KindDebit | 1<<KindTake | 1<<KindWindow | 1<<KindSlide | 1<<KindReserve | 1<<KindSettle
+	const charges = 1<<KindAdd | 1<<KindDebit | 1<<KindTake | 1<<KindWindow | 1<<KindSlide | 1<<KindReserve | 1<<KindSettle | 1<<KindAccount
 	var r Reader
 	r.data = c
 	if d.readNumbering(&r); r.Done() || uint64(charges)>>c[r.at]&1 == 0 {

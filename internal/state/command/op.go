@@ -52,9 +52,11 @@ const (
 	KindSlide = KindExpectVersion + 1
 	// KindPlan is TH.PLAN, and its Key is a plan's name: FlagPlan (set), FlagGet, or neither (delete). It stands alone. See also PlanCopy.
 	KindPlan = KindSlide + 1
+	// KindAccount is any command on an account: Hold, N. It stands alone. See account.go.
+	KindAccount = KindPlan + 1
 	// OpKindsEnd follows the last kind of Op, to size tables with.
 	// docs/internals/adding-a-command.md lists what else a new kind needs.
-	OpKindsEnd = KindPlan + 1
+	OpKindsEnd = KindAccount + 1
 )
 
 // The kinds of group, each with the parts that it takes.
@@ -205,6 +207,7 @@ var shapes = [kindMask + 1]struct {
 	KindInspect:  {"th.inspect", HasRate | HasBurst, 0, ModeRead, AccessRead},
 	KindWatch:    {"watch", HasN, 0, ModeWrite, AccessRead},
 	KindPlan:     {"th.plan", 0, FlagPlan | FlagGet, ModeWrite, AccessAdmin},
+	KindAccount:  {"th.account", HasHold | HasN, 0, ModeWrite, AccessAdmin},
 
 	KindDeclare:    {"declare", HasN, 0, ModeWrite, AccessRead},
 	KindExpectKey:  {"expect key", HasN, FlagFacts, ModeWrite, AccessAdmin},

@@ -9,7 +9,7 @@ func TestKindsKeepTheirNumbers(t *testing.T) {
 		8: "get", 9: "set", 10: "setnx", 11: "getdel", 12: "del", 13: "exists", 14: "type", 15: "incrby",
 		16: "expire", 17: "ttl", 18: "pttl", 19: "persist", 20: "th.forget",
 		21: "declare", 22: "expect key", 23: "expect hold", 24: "expect id", 25: "put", 26: "th.inspect",
-		27: "watch", 28: "expect version", 29: "th.slide", 30: "th.plan",
+		27: "watch", 28: "expect version", 29: "th.slide", 30: "th.plan", 31: "th.account",
 
 		32: "th.all", 33: "mget", 34: "mset", 35: "del", 36: "exists", 37: "multi", 38: "call", 39: "commit",
 		40: "th.hold", 41: "th.close", 42: "th.spend",

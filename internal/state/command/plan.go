@@ -98,7 +98,7 @@ func (op *Op) validatePlan() error {
 		return errPlanName
 	case op.Flags == 0 || op.Flags&^flagCopy == FlagGet:
 		return nil
-	case op.Flags == FlagPlan|flagCopy:
+	case op.Flags == FlagPlan|flagCopy && !isTier(op.Facts[min(planVersionBytes, len(op.Facts)):]):
 		return PlanCopy(op.Facts).validate()
 	case op.Flags != FlagPlan:
 		return errMalformed
@@ -160,8 +160,12 @@ func IsMarkedID(id []byte) bool { return bytes.HasSuffix(id, []byte(recordMark))
 // a command's Touches: thousands of commands read one plan, and need no order among themselves.
 func (op *Op) Plans(yield func(name []byte, mode Mode) bool) {
 	switch {
+	case op.Kind == KindAccount:
+		yield(allTiers, ModeRead)
 	case op.Kind == KindPlan && op.Flags.Any(FlagGet):
 		yield(op.Key, ModeRead)
+	case op.IsOnTier():
+		_ = yield(op.Key, ModeWrite) && yield(allTiers, ModeWrite)
 	case op.Kind == KindPlan:
 		yield(op.Key, ModeWrite)
 	case op.Flags.Any(FlagPlan):
@@ -182,7 +186,7 @@ func conflictOnAPlan(change, other Command) bool {
 			return true
 		}
 		for name := range op.Plans {
-			if bytes.Equal(name, changed.Key) {
+			if bytes.Equal(name, changed.Key) || string(name) == AllTiers && changed.IsOnTier() {
 				return true
 			}
 		}

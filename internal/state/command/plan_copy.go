@@ -33,7 +33,7 @@ func (c PlanCopy) validate() error {
 	switch {
 	case len(c) < planVersionBytes:
 		return errMalformed
-	case len(c.Plan()) == 0:
+	case len(c.Plan()) == 0, isTier(c.Plan()):
 		return nil
 	}
 	return ValidatePlan(c.Plan())

@@ -197,7 +197,7 @@ func mayHold(parent, part Kind) bool {
 	switch part {
 	case KindHold, KindClose: // onceCommand takes these
 		return false
-	case KindCommit, KindInspect, KindPlan:
+	case KindCommit, KindInspect, KindPlan, KindAccount:
 		return parent == 0
 	case KindCall:
 		return parent == 0 || parent == KindMulti
@@ -285,6 +285,10 @@ func (f Flags) all(of Flags) bool { return f&of == of }
 func (op *Op) validate() error {
 	shape := &shapes[op.Kind]
 	switch {
+	case op.Kind == KindAccount:
+		return op.validateAccount()
+	case op.IsOnTier():
+		return op.validateTier()
 	case op.Kind == KindPlan:
 		return op.validatePlan()
 	case !ValidName(op.Key):

@@ -16,6 +16,9 @@ func clientOps(t *testing.T) (ops []command.Op) {
 		if kind >= command.KindDeclare && kind <= command.KindPut || kind == command.KindExpectVersion {
 			continue // only a part of a call or a commit
 		}
+		if kind == command.KindAccount {
+			continue // it works on no key
+		}
 		op := command.Op{Kind: kind, Key: []byte("k"), Hold: []byte("h"), N: 1, Limit: 1, PeriodMs: 1, TTLMs: 1}
 		if err := op.Append(nil).Validate(); err != nil {
 			t.Fatalf("%v needs other arguments here: %v", kind, err)

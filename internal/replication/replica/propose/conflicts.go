@@ -48,7 +48,7 @@ func (q *Conflicts) useKeys(d *command.Decoded, keys *paxos.Keys) {
 	for i := range d.Parts {
 		if part := &d.Parts[i]; !part.Kind.IsGroup() {
 			keys.Use(part.Key, modes[d.Mode])
-			if part.Flags.Any(command.FlagPlan) || part.Kind == command.KindPlan {
+			if part.Flags.Any(command.FlagPlan) || part.Kind == command.KindPlan || part.Kind == command.KindAccount {
 				q.usePlans(&part.Op, keys)
 			}
 		}

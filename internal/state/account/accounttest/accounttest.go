@@ -77,6 +77,9 @@ func (s *Store) Do(now int64, args ...string) command.Reply {
 	if err := account.Parse(&parsed, words); err != nil {
 		return command.AppendError(nil, command.CodeErr, err.Error())
 	}
+	if parsed.Op == account.OpList {
+		return s.machine.Apply(nil, &parsed, now)
+	}
 	if err := logged.Decode(parsed.Append(nil)); err != nil {
 		panic(err)
 	}

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
@@ -215,6 +216,9 @@ func (a *Admission) AdmitFound(c *command.Decoded, f Finding, t Ticket) Decision
 }
 
 func (a *Admission) decide(c *command.Decoded, reserved bool) Decision {
+	if a.summary.Format < format.Ten && c.Parts[0].NeedsFormat10() {
+		return Decision{Refusal: command.NeedsFormat10}
+	}
 	if c.Numbering.Chained {
 		return a.admitChained(c, reserved)
 	}
