@@ -11,7 +11,7 @@ const toleratedExcess, toleratedCores = 1.5, 1.15
 
 var crowds = []int{16_000, 40_000}
 
-var mainWorkloads = []string{"norrland", "metered", "calls"}
+var mainWorkloads = []string{"norrland", "metered", "calls", "accounts"}
 
 // checkMainJob measures the main targets once, and fails if they have fallen behind the recorded runs.
 func checkMainJob() error {

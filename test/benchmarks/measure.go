@@ -25,6 +25,7 @@ var series = []struct{ keysOf, runs string }{
 	{"requests", "steady:requests:40 saturated:requests:10"},
 	{"calls", "steady:calls:40 saturated:calls:10"},
 	{"plans", "steady:plans:40 saturated:plans:10"},
+	{"accounts", "steady:accounts:40 saturated:accounts:10"},
 	{"combined", "steady:combined:10"},
 	{"long-keys", "steady:long-keys:10"},
 }

@@ -116,6 +116,7 @@ const atLowerRate = ", at two thirds of that rate"
 
 // timed lists the lines that have waits, in the page's order.
 var timed = []struct{ line, label string }{
+	{"accounts", "`accounts`"},
 	{"calls", "`calls`" + atLowerRate},
 	{"plans", "`plans`" + atLowerRate},
 	{"requests", "`requests`"},

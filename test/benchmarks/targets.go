@@ -73,6 +73,7 @@ func slowdown(during string) target {
 var speedTargets = []target{
 	overSkeleton("p99 of", "metered", "p99", 2.5),
 	overSkeleton("p99 of", "norrland", "p99", 2),
+	peak("accounts", 800),
 	peak("calls", 350),
 	peak("plans", 300),
 	peak("requests", 500),

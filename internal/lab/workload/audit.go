@@ -1,6 +1,9 @@
 package workload
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // auditGroups is how many sums a stream's keys are spread over. Sums, unlike
 // balances, stay small enough to collect from a thousand generators.
@@ -14,10 +17,21 @@ type Books struct {
 	MayFall int64 `json:"may_fall,omitempty"`
 }
 
+func (b *Books) merge(o Books) {
+	b.Moved, b.MayRise, b.MayFall = b.Moved+o.Moved, b.MayRise+o.MayRise, b.MayFall+o.MayFall
+}
+
 // Tally is the balances of a stream's counters at a quiet moment.
 type Tally struct {
 	Keys int                `json:"keys"`
 	Sums [auditGroups]int64 `json:"sums"`
+	// Of customers, Sums has the tokens used, negated. Unsound describes some whose own figures do not add up.
+	Requests [auditGroups]int64 `json:"requests,omitzero"`
+	Unsound  []string           `json:"unsound,omitempty"`
+}
+
+func (t *Tally) note(unsound ...string) {
+	t.Unsound = append(t.Unsound, unsound[:min(len(unsound), maxExamples-len(t.Unsound))]...)
 }
 
 func (t *Tally) add(index uint32, balance int64) {
@@ -27,8 +41,10 @@ func (t *Tally) add(index uint32, balance int64) {
 
 func (t *Tally) merge(o *Tally) {
 	t.Keys += o.Keys
-	for i, sum := range o.Sums {
-		t.Sums[i] += sum
+	t.note(o.Unsound...)
+	for i := range auditGroups {
+		t.Sums[i] += o.Sums[i]
+		t.Requests[i] += o.Requests[i]
 	}
 }
 
@@ -60,16 +76,22 @@ func (r *Result) audit() (a Audit) {
 			return Audit{Skipped: fmt.Sprintf("of the %d keys of %s, %d were opened and %d read back", keys, s.Prefix, opening.Keys, closing.Keys)}
 		}
 		a.Keys += keys
-		for group, b := range r.Traffic.Streams[i].Books {
-			a.Leeway += b.MayRise + b.MayFall
-			if moved := closing.Sums[group] - opening.Sums[group]; moved < b.Moved-b.MayFall || moved > b.Moved+b.MayRise {
-				a.Mismatch = append(a.Mismatch, fmt.Sprintf("group %d of %s moved by %d, but the replies allow %d to %d",
-					group, s.Prefix, moved, b.Moved-b.MayFall, b.Moved+b.MayRise))
-			}
-		}
+		a.Mismatch = slices.Concat(a.Mismatch, opening.Unsound, closing.Unsound)
+		a.compare(s.Prefix, &r.Traffic.Streams[i].Books, &opening.Sums, &closing.Sums)
+		a.compare("the requests of "+s.Prefix, &r.Traffic.Streams[i].Requests, &opening.Requests, &closing.Requests)
 	}
 	if a.Keys == 0 {
 		a.Skipped = "the workload has no lasting counters"
 	}
 	return a
+}
+
+func (a *Audit) compare(what string, books *[auditGroups]Books, opening, closing *[auditGroups]int64) {
+	for group, b := range books {
+		a.Leeway += b.MayRise + b.MayFall
+		if moved := closing[group] - opening[group]; moved < b.Moved-b.MayFall || moved > b.Moved+b.MayRise {
+			a.Mismatch = append(a.Mismatch, fmt.Sprintf("group %d of %s moved by %d, but the replies allow %d to %d",
+				group, what, moved, b.Moved-b.MayFall, b.Moved+b.MayRise))
+		}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
@@ -25,34 +27,93 @@ type sweep struct {
 	stage  string
 	covers func(*Stream) bool
 	encode func(p *plan, out []byte, index uint32) []byte
-	// value gives the key's balance by the reply, and whether that is a right one.
-	value func(p *plan, reply *frame) (int64, bool)
+	// take adds a key to the tally, and reports false if its reply is no right one.
+	take func(p *plan, index uint32, reply *frame, raw []byte, tally *Tally) bool
 }
 
 // load gives this generator's share of the keys their initial values. Counters
 // that start at 0 are set too, so that the store is full from the start.
 func (r *run) load(ctx context.Context) ([]Tally, error) {
-	if err := r.setPlans(ctx); err != nil {
+	if err := r.setTerms(ctx); err != nil {
 		return nil, err
 	}
-	return r.sweep(ctx, sweep{
+	customers, err := r.loadCustomers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tallies, err := r.sweep(ctx, sweep{
 		stage:  "loading",
-		covers: func(s *Stream) bool { return s.audited() || s.Initial != 0 },
+		covers: func(s *Stream) bool { return !s.isOfAccounts() && (s.audited() || s.Initial != 0) },
 		encode: (*plan).encodeInitial,
-		value:  func(p *plan, reply *frame) (int64, bool) { return p.Initial, reply.kind != '-' },
+		take: func(p *plan, index uint32, reply *frame, _ []byte, tally *Tally) bool {
+			if reply.kind != '-' {
+				tally.add(index, p.Initial)
+			}
+			return reply.kind != '-'
+		},
 	})
+	for i := range tallies {
+		tallies[i].merge(&customers[i])
+	}
+	return tallies, err
 }
 
-// count reads this generator's share of the counters.
-func (r *run) count(ctx context.Context, stage string) ([]Tally, error) {
-	return r.sweep(ctx, sweep{
-		stage:  stage,
-		covers: (*Stream).audited,
-		encode: func(p *plan, out []byte, index uint32) []byte {
-			return p.encode(out, &Request{Op: Get, keys: [maxAllKeys]uint32{index}})
-		},
-		value: func(_ *plan, reply *frame) (int64, bool) { return reply.counter() },
-	})
+// setTerms sets the streams' plans and tiers.
+func (r *run) setTerms(ctx context.Context) error {
+	for _, s := range r.Spec.Streams {
+		for _, args := range slices.Concat(s.planCommands(), s.tierCommands()) {
+			if err := r.expectOK(ctx, args); err != nil {
+				return fmt.Errorf("%s: %w", strings.Join(args[:3], " "), err)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) expectOK(ctx context.Context, args []string) error {
+	client, _, err := r.dialFirst(ctx, r.Generator)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	request, sent := AppendCommand(nil, args...), r.now()
+	if err := client.Send(request, sweepTimeout); err != nil {
+		return err
+	}
+	reply, err := client.Receive()
+	if r.Recorder != nil {
+		var block check.Block
+		block.Add(0, sent, r.now(), request, reply)
+		r.Recorder.Write(&block)
+	}
+	if err == nil && string(reply) != check.OK {
+		return fmt.Errorf("got %q", reply)
+	}
+	return err
+}
+
+// count reads this generator's share of some streams' counters or customers.
+func (r *run) count(ctx context.Context, stage string, covers func(*Stream) bool) ([]Tally, error) {
+	return r.sweep(ctx, sweep{stage: stage, covers: covers, encode: (*plan).encodeCount, take: (*plan).takeCount})
+}
+
+func (p *plan) encodeCount(out []byte, index uint32) []byte {
+	if p.ofAccounts {
+		return p.encodeLook(out, index)
+	}
+	return p.encode(out, &Request{Op: Get, keys: [maxAllKeys]uint32{index}})
+}
+
+func (p *plan) takeCount(index uint32, reply *frame, raw []byte, tally *Tally) bool {
+	if p.ofAccounts && reply.kind != '-' {
+		p.takeCustomer(index, raw, tally)
+		return true
+	}
+	balance, ok := reply.counter()
+	if ok {
+		tally.add(index, balance)
+	}
+	return ok
 }
 
 type keyRange struct{ stream, from, to int }
@@ -84,7 +145,7 @@ func (r *run) sweep(ctx context.Context, s sweep) ([]Tally, error) {
 				}
 				r.mu.Lock()
 				tallies[batch.stream].merge(&tally)
-				r.progress.Done += float64(tally.Keys)
+				r.progress.Done += float64(batch.to - batch.from)
 				r.mu.Unlock()
 			}
 			return nil
@@ -174,14 +235,14 @@ func (w *sweeper) attempt(p *plan, todo []uint32, tally *Tally) (again []uint32,
 			request = w.encode(p, request[:0], index)
 			w.block.Add(0, sent, w.run.now(), request, raw)
 		}
-		switch value, ok := w.value(p, reply); {
+		switch {
 		case final:
 		case broken != nil:
 			again, why = append(again, index), broken
-		case ok:
-			tally.add(index, value)
 		default:
-			again, why, final = append(again, index), fmt.Errorf("%s got %q", p.appendKey(nil, 0, index), raw), !reply.passing()
+			if taken := w.take(p, index, reply, raw, tally); !taken {
+				again, why, final = append(again, index), fmt.Errorf("%s got %q", p.appendKey(nil, 0, index), raw), !reply.passing()
+			}
 		}
 	}
 	if w.run.Recorder != nil {

@@ -82,6 +82,10 @@ func (w *worker) readChecks(p *plan, f *flight, taken *shares) (verdict, room, f
 // counterBooks yields the checks on counters, each with the books of the request's key.
 func (w *worker) counterBooks(p *plan, f *flight) func(func(*checkPlan, *Books) bool) {
 	return func(yield func(*checkPlan, *Books) bool) {
+		if p.ofAccounts {
+			yield(allTokens, w.books(f, 0))
+			return
+		}
 		for i := range p.checks {
 			if c := &p.checks[i]; c.onCounter() && !yield(c, w.books(f, i)) {
 				return
@@ -111,11 +115,15 @@ func (w *worker) continueCall(p *plan, f *flight, granted, mayHaveRun bool) {
 			return
 		}
 		w.bookOpenCall(p, f, 1)
+		if p.ofAccounts && !granted {
+			w.requestBooks(f).MayRise++
+			f.expect = f.firstSent + p.safeNanos
+		}
 	}
 	next := flight{Request: f.Request, due: w.time + p.callStep(), expect: f.expect}
 	if granted {
 		next.grants++
-		next.expect = f.sent + p.ttlMs()*1e6 - holdMargin
+		next.expect = f.sent + p.safeNanos
 	}
 	if !granted || int(next.grants) > p.Raises {
 		next.Op = Close

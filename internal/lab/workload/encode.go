@@ -51,6 +51,9 @@ func (p *plan) encode(out []byte, r *Request) []byte {
 	n := int64(r.Amount)
 	switch r.Op {
 	case WholeRequest, Hold, Close:
+		if p.ofAccounts {
+			return p.encodeAccountCall(out, r)
+		}
 		return p.encodeChecks(out, r)
 	case Get:
 		return p.start(out, "*2\r\n$3\r\nGET\r\n", r, 0)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,13 +120,13 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		r.result.Opening, err = r.load(ctx)
 	}
 	if err == nil && r.Steps&StepCount != 0 {
-		r.result.Opening, err = r.count(ctx, "counting")
+		r.result.Opening, err = r.count(ctx, "counting", (*Stream).audited)
 	}
 	if err == nil && r.Steps&StepSend != 0 {
 		err = r.send(ctx)
 	}
 	if err == nil && r.Steps&StepAudit != 0 && ctx.Err() == nil {
-		r.result.Closing, err = r.count(ctx, "auditing")
+		r.result.Closing, err = r.count(ctx, "auditing", (*Stream).audited)
 	}
 	return r.result, err
 }
@@ -139,6 +140,8 @@ func newRun(c Config) (*run, error) {
 	switch {
 	case len(c.Addresses) == 0:
 		return nil, errors.New("there is no address to send to")
+	case c.Recorder != nil && slices.ContainsFunc(c.Spec.Streams, func(s Stream) bool { return s.isOfAccounts() }):
+		return nil, errors.New("check does not know accounts, so this workload cannot be recorded; its audit judges it")
 	case c.Rounds && (c.Tick <= 0 || c.Depth > 0):
 		return nil, errors.New("rounds need a tick, and an open loop")
 	case c.Generator < 0 || c.Generator >= c.Generators:

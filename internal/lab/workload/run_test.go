@@ -108,6 +108,9 @@ func judged(t *testing.T, c workload.Config) (*workload.Report, check.Report) {
 
 func TestEveryWorkloadPassesOnARightStore(t *testing.T) {
 	for _, name := range workloads.Names() {
+		if name == "accounts" { // which cannot be recorded, and has tests of its own
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := small(name, openFrontEnd(t, submittest.New(submittest.Options{})))

@@ -65,6 +65,9 @@ type plan struct {
 	checks []checkPlan
 	// perCustomer is how many keys in a row are partners.
 	perCustomer uint64
+	// ofAccounts is Stream.isOfAccounts, without a look into a map. safeNanos is how long a hold surely lasts.
+	ofAccounts bool
+	safeNanos  int64
 }
 
 // NewSource starts a fresh random sequence on the keys that runID names.
@@ -88,7 +91,10 @@ func newPlan(s Stream, runID string, seed uint64) plan {
 		p.ops, weights = append(p.ops, opsByName[name]), append(weights, s.Ops[name])
 	}
 	p.mix, p.offset, p.wire = newChooser(weights), p.firstOffset, newWireParts(&s)
-	p.checks = newCheckPlans(&s)
+	p.checks, p.safeNanos = newCheckPlans(&s), s.ttlMs()*1e6-holdMargin
+	if p.ofAccounts = s.isOfAccounts(); p.ofAccounts {
+		p.safeNanos = s.leaseMs()*1e6 - holdMargin
+	}
 	if s.audited() && !s.has("reserve") {
 		p.trend = bit(s.has("add") || s.has("incr")) - bit(s.has("debit") || s.has("all") || s.has("once"))
 	}
@@ -131,6 +137,7 @@ func (s *Source) Next(r *Request) {
 	case WholeRequest, Hold:
 		r.id = s.random.Uint64()
 		p.chooseKeys(r)
+		s.chooseLevels(p, r)
 	case All:
 		s.addPartners(p, r)
 	}

@@ -77,6 +77,11 @@ type Stream struct {
 	// Checks are the parts of a request or a call, and Raises is how often a call raises its hold.
 	Checks []Check `json:"checks,omitempty"`
 	Raises int     `json:"raises,omitempty"`
+	// Levels is the fan-out of each level below an account's customer. Tiers has the options of the customers, and of each of those.
+	Levels []int              `json:"levels,omitempty"`
+	Tiers  []map[string]int64 `json:"tiers,omitempty"`
+	// Price is what an account pays for a token.
+	Price int64 `json:"price,omitempty"`
 	// Conflicting marks the streams whose share SetConflicts sets.
 	Conflicting bool `json:"conflicting,omitempty"`
 }
@@ -98,21 +103,19 @@ const (
 	Incr
 	Set
 	Settle
-	// The rest have Checks.
+	// The rest have Checks, or are of accounts.
 	WholeRequest
 	Hold
 	Close
 )
 
-func (op Op) hasChecks() bool { return op >= WholeRequest }
-
 // isSafeToRepeat reports whether all attempts at such a request take effect once together.
-func (op Op) isSafeToRepeat() bool { return op == Once || op.hasChecks() }
+func (op Op) isSafeToRepeat() bool { return op == Once || op >= WholeRequest }
 
 var opsByName = map[string]Op{
 	"add": Add, "debit": Debit, "get": Get, "take": Take, "window": Window, "slide": Slide,
 	"reserve": Reserve, "all": All, "once": Once, "incr": Incr, "set": Set,
-	"request": WholeRequest, "call": Hold,
+	"request": WholeRequest, "call": Hold, "account": Hold,
 }
 
 const maxAllKeys = 16
@@ -161,6 +164,10 @@ func (s *Stream) validate() error {
 		return errors.New("with all_together or tagged, keys must be a multiple of all_keys")
 	case s.FreshEveryS > 0 && s.Initial != 0:
 		return errors.New("fresh keys cannot be loaded beforehand, so initial must be 0")
+	case s.isOfAccounts():
+		return s.validateAccounts()
+	case s.Levels != nil || s.Tiers != nil || s.Price != 0:
+		return errors.New("levels, tiers and price are for the op account")
 	}
 	return s.validateChecks()
 }

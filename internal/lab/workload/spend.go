@@ -1,11 +1,8 @@
 package workload
 
 import (
-	"context"
 	"fmt"
 	"strconv"
-
-	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 )
 
 // A "spend" and each "then" behind it are the keys of one SPEND. A key with an allowance is spent
@@ -33,45 +30,17 @@ func (p *checkPlan) prepareSource() {
 	}
 }
 
-// setPlans is a part of loading.
-func (r *run) setPlans(ctx context.Context) error {
-	for _, s := range r.Spec.Streams {
-		for _, c := range s.Checks {
-			if c.Allowance == 0 {
-				continue
-			}
-			if err := r.setPlan(ctx, c); err != nil {
-				return fmt.Errorf("setting the plan %s: %w", c.planName(), err)
-			}
+func (s *Stream) planCommands() (commands [][]string) {
+	for _, c := range s.Checks {
+		args := []string{"TH.PLAN", "SET", c.planName(), "ALLOWANCE", strconv.FormatInt(c.Allowance, 10), "ZONE", "Europe/Stockholm"}
+		if c.PeriodMs > 0 {
+			args = append(args[:len(args)-2], "EVERY", strconv.FormatInt(c.PeriodMs, 10))
+		}
+		if c.Allowance > 0 {
+			commands = append(commands, args)
 		}
 	}
-	return nil
-}
-
-func (r *run) setPlan(ctx context.Context, c Check) error {
-	client, _, err := r.dialFirst(ctx, r.Generator)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	args := []string{"TH.PLAN", "SET", c.planName(), "ALLOWANCE", strconv.FormatInt(c.Allowance, 10), "ZONE", "Europe/Stockholm"}
-	if c.PeriodMs > 0 {
-		args = append(args[:len(args)-2], "EVERY", strconv.FormatInt(c.PeriodMs, 10))
-	}
-	request, sent := AppendCommand(nil, args...), r.now()
-	if err := client.Send(request, sweepTimeout); err != nil {
-		return err
-	}
-	reply, err := client.Receive()
-	if r.Recorder != nil {
-		var block check.Block
-		block.Add(0, sent, r.now(), request, reply)
-		r.Recorder.Write(&block)
-	}
-	if err == nil && string(reply) != check.OK {
-		return fmt.Errorf("got %q", reply)
-	}
-	return err
+	return commands
 }
 
 // readSpend takes the numbers of the SPEND that begins at a check, and notes each key's share.

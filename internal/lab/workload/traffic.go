@@ -50,6 +50,8 @@ func (s *Step) reset() {
 type StreamTraffic struct {
 	Step
 	Books [auditGroups]Books `json:"books"`
+	// Requests are for a stream of accounts, whose Books have the tokens.
+	Requests [auditGroups]Books `json:"requests,omitzero"`
 }
 
 // Traffic is what became of the requests. Times are Unix nanoseconds.
@@ -128,9 +130,9 @@ func (t *Traffic) merge(o *Traffic) {
 	for i := range o.Streams {
 		mine := grown(&t.Streams, i)
 		mine.merge(&o.Streams[i].Step)
-		for group, b := range o.Streams[i].Books {
-			m := &mine.Books[group]
-			m.Moved, m.MayRise, m.MayFall = m.Moved+b.Moved, m.MayRise+b.MayRise, m.MayFall+b.MayFall
+		for group := range auditGroups {
+			mine.Books[group].merge(o.Streams[i].Books[group])
+			mine.Requests[group].merge(o.Streams[i].Requests[group])
 		}
 	}
 	for why, count := range o.Failures {

@@ -56,6 +56,9 @@ func (w *worker) verify(f *flight) bool {
 	case Take, Window, Slide:
 		return r.count == 4 && p.limiterReplyFits(f.Op, r, n)
 	case WholeRequest, Hold, Close:
+		if p.ofAccounts {
+			return w.verifyAccountCall(p, f)
+		}
 		return w.verifyChecks(p, f)
 	case All:
 		return r.count == 1+2*p.allKeys() && w.verifyAll(p, f)
@@ -90,7 +93,7 @@ func (w *worker) settleLater(p *plan, f *flight) {
 	n := int64(f.Amount)
 	// Until it is settled, the hold may be open or may have lapsed.
 	w.books(f, 0).MayFall += n
-	settle := flight{Request: f.Request, due: w.time + p.HoldMs*1e6, expect: f.sent + p.ttlMs()*1e6 - holdMargin}
+	settle := flight{Request: f.Request, due: w.time + p.HoldMs*1e6, expect: f.sent + p.safeNanos}
 	settle.Op, settle.held, settle.Amount = Settle, f.Amount, int32(f.id%uint64(n+1))
 	w.sequels[f.stream].push(settle)
 }
