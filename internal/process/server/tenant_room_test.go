@@ -15,6 +15,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -125,25 +126,32 @@ var (
 	}
 )
 
-// grab sends pipelines until one has had nothing but the tenant's OOM, and counts what was granted.
+// grab sends pipelines until a hundred replies in a row have been the tenant's OOM, and counts what was granted.
+// Commands on one key may each take a round trip. So if a pipeline outlasts the deadline, the next is half as deep.
 func (g grabbing) grab(t *testing.T, client *redis.Client, names, granted *atomic.Int64) {
-	const depth = 100
-	for ctx, refused := localtest.Context(t), 0; refused < depth && !t.Failed(); {
+	const inARow = 100
+	for ctx, depth, refused := localtest.Context(t), inARow, 0; refused < inARow && !t.Failed(); {
 		pipeline, lasts := client.Pipeline(), make([]*redis.Cmd, depth)
 		for i := range lasts {
 			for _, args := range g.commands(fmt.Sprintf("%s:%06d", g.tenant, names.Add(1))) {
 				lasts[i] = pipeline.Do(ctx, args...)
 			}
 		}
+		sentAt := time.Now()
 		pipeline.Exec(ctx)
-		refused = 0
+		if time.Since(sentAt) >= timeouts.DefaultDeadline {
+			depth = (depth + 1) / 2
+		}
 		for _, last := range lasts {
 			switch err := last.Err(); {
 			case err == nil:
+				refused = 0
 				granted.Add(1)
 			case strings.HasPrefix(err.Error(), "OOM tenant '"+g.tenant+"'"):
 				refused++
-			case !strings.HasPrefix(err.Error(), "TRYAGAIN") && !isBusy(err):
+			case strings.HasPrefix(err.Error(), "TRYAGAIN") || isBusy(err):
+				refused = 0
+			default:
 				t.Errorf("%s: %v", g.tenant, err)
 				return
 			}
