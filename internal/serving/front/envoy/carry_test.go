@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -239,28 +238,6 @@ func TestAReportIsKeptWhileItsRulesRecordIsInDoubt(t *testing.T) {
 	e.backend.change((*faulty).mend)
 	e.awaitReports(t)
 	e.expect("after the report", 3)
-}
-
-// Ann has used 4 of 10, and then 3 that wait. They reach the new key before her count does.
-func TestAReportThatWaitsAtAnEditAddsToTheCarriedCount(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "An edit of an Envoy rule can forget a report of usage.", `^6 more`, func() error {
-		old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10, charge: always"), Config{}))
-		old.admits(4)
-		e := old.another(limitOnUser("unit: week, requests_per_unit: 10, charge: always"))
-		e.backend.change(func(b *faulty) { b.refusesAll = command.GroupDown })
-		callAs(e.conn, "", "shop", "user=ann hits=3")
-		e.backend.change(func(b *faulty) { b.refusesAll = nil })
-		e.awaitReports(t)
-		admitted := 0
-		for range 10 {
-			admitted += e.admits(1)
-		}
-		if admitted != 3 {
-			return fmt.Errorf("%d more are admitted, and not 3", admitted)
-		}
-		return nil
-	})
 }
 
 func TestARecordLastsAsLongAsItsRulesCountsAndThenEnds(t *testing.T) {

@@ -16,8 +16,9 @@ import (
 // didNotRun refuses a request in a flood, and fails its call in an outage.
 var didNotRun = admit.Overloaded
 
-// dater keeps reports that stall on their way from counting in a later window. It tells the replicas when each lapses.
-// One that comes too late is then like any other that did not run, and the backlog charges what still counts.
+// dater keeps reports that stall on their way from counting in a later window, or under a rule that has been edited since.
+// It tells the replicas to take each for a moment only. One that comes later is sent again if neither has happened.
+// Otherwise it is like any other that did not run, and the backlog charges what still counts.
 type dater struct {
 	config *Config
 	// pausedUntil is in Unix nanoseconds.
@@ -30,40 +31,37 @@ func (d *dater) ask(line *ask.Line, caller ask.Caller, came time.Time, commands 
 		line.Ask(caller, commands, done)
 		return
 	}
-	dated, at := make([]command.Command, len(commands)), d.config.Now().Add(-time.Since(came))
+	loaded, sent, now := d.config.Rules.Rules(), time.Now(), d.config.Now()
+	dated, at := make([]command.Command, len(commands)), now.Add(-sent.Sub(came))
 	for i, cmd := range commands {
-		dated[i] = withDates(cmd, at)
+		dated[i] = withDates(cmd, at, now)
 	}
 	line.Ask(caller, dated, func(replies []command.Reply, err error) {
-		var misdated []int
+		var places []int
+		var again []command.Command
 		for i, reply := range replies {
-			switch lapsed := string(reply) == string(command.Lapsed); {
-			case lapsed && time.Since(came) > timeouts.LateUsage/2:
-				replies[i] = didNotRun
-			case lapsed: // its group's time is ahead of ours
-				misdated = append(misdated, i)
+			if string(reply) != string(command.Lapsed) {
+				continue
 			}
+			replies[i] = didNotRun // which stays if the user has lost its rights
+			switch {
+			case time.Since(came) <= timeouts.LateUsage/2: // its group's time is ahead of ours
+				d.pausedUntil.Store(time.Now().Add(timeouts.UndatedUsage).UnixNano())
+			case time.Since(sent) <= timeouts.LateUsage/2, loaded != d.config.Rules.Rules(), !countsAt(commands[i], at, d.config.Now()):
+				continue
+			}
+			places, again = append(places, i), append(again, commands[i])
 		}
-		if misdated == nil {
+		if again == nil {
 			done(replies, err)
 			return
 		}
-		d.pausedUntil.Store(time.Now().Add(timeouts.UndatedUsage).UnixNano())
-		askAgain(line, caller.FromNow(), commands, misdated, replies, done)
-	})
-}
-
-// askAgain replaces the replies at some places.
-func askAgain(line *ask.Line, caller ask.Caller, commands []command.Command, places []int, replies []command.Reply, done func([]command.Reply, error)) {
-	again := make([]command.Command, len(places))
-	for i, place := range places {
-		again[i], replies[place] = commands[place], didNotRun // which stays if the user has lost its rights
-	}
-	line.Ask(caller, again, func(later []command.Reply, _ error) {
-		for i, reply := range later {
-			replies[places[i]] = reply
-		}
-		done(replies, nil)
+		d.ask(line, caller.FromNow(), came, again, func(later []command.Reply, _ error) {
+			for i, reply := range later {
+				replies[places[i]] = reply
+			}
+			done(replies, nil)
+		})
 	})
 }
 
@@ -76,13 +74,24 @@ func mayLapse(cmd command.Command) bool {
 	return false
 }
 
-func withDates(cmd command.Command, now time.Time) command.Command {
+func withDates(cmd command.Command, came, now time.Time) command.Command {
 	return rewriteOps(cmd, func(op command.Op) command.Op {
 		if !op.MayLapse() {
 			return op
 		}
-		return op.LapsingAt(max(lapseOf(op, now.UnixMilli()), now.Add(timeouts.LateUsage).UnixMilli()))
+		last := max(lapseOf(op, came.UnixMilli()), came.Add(timeouts.LateUsage).UnixMilli())
+		return op.LapsingAt(min(last, now.Add(timeouts.LateUsage).UnixMilli()))
 	})
+}
+
+// countsAt reports whether none of a command's reports has lapsed.
+func countsAt(cmd command.Command, came, now time.Time) bool {
+	for op := range cmd.Ops() {
+		if op.MayLapse() && lapseOf(op, came.UnixMilli()) <= now.UnixMilli() {
+			return false
+		}
+	}
+	return true
 }
 
 // lapseOf returns when hits that came at some time begin not to count, as sum.lapse has it.

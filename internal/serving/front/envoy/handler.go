@@ -182,7 +182,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		response, err := answer(domain, checks)
 		h.finish(call, response, err)
 	}
-	c.recall(now, func() { c.carryCounts(h.server.config.Now(), c.start) })
+	c.prepare(now, c.start)
 }
 
 // shed answers a call of which no check will be run, by what its rules make of that.

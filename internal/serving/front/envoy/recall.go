@@ -18,6 +18,11 @@ import (
 // A rate limit counts only while the store has a record that names its period and algorithm, and only once its former counts
 // have been carried over. So an edit finds every count. A check for which either step fails ends as if its own charge had failed.
 
+// prepare takes both steps, and then goes on to next.
+func (c *charging) prepare(now time.Time, next func()) {
+	c.recall(now, func() { c.carryCounts(c.server.config.Now(), next) })
+}
+
 // recall sees that the call's rate limits have their records. After a start or a reload, each call waits
 // for that until one has succeeded. Later a call has them read again now and then, and does not wait.
 func (c *charging) recall(now time.Time, next func()) {

@@ -43,6 +43,7 @@ const (
 // not run. While that is in doubt, the backend repeats the command under its one number in a
 // session (submit.Terms.Persistent). The same two rules hold for each sum that is sent from here.
 type reports struct {
+	server  *Server
 	backlog *backlog
 	senders senders
 	dater   dater
@@ -65,8 +66,9 @@ type reports struct {
 	loggedIn int64
 }
 
-func newReports(config Config, m *metrics) *reports {
-	r := &reports{backlog: newBacklog(), senders: senders{added: map[string]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
+func newReports(s *Server) *reports {
+	config, m := s.config, s.metrics
+	r := &reports{server: s, backlog: newBacklog(), senders: senders{added: map[string]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
 	r.dater.config = &r.config
 	r.lastClusters.Store(new(""))
 	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped, lostUndated} {
@@ -94,6 +96,9 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		}
 		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(came))
 		s.ID.Store, _ = r.store()
+		if c.History != nil {
+			s.ID.Origin, s.Trail = originFile, c.Trail
+		}
 		s.noteRefusal(c.err)
 		if reason, err := r.vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)

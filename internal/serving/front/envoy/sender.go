@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -67,6 +68,8 @@ type sender struct {
 	reports *reports
 	domain  string
 	line    *ask.Line
+	// progress is its own, since the calls' tells a flood from an outage by what they alone have asked.
+	progress progress
 	// charged says that a sum has been since the latest round began.
 	charged bool
 }
@@ -135,14 +138,27 @@ func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 			r.loseLoudly(one, lostRefused, errOtherCluster)
 			r.backlog.drop(one)
 			done()
-		case !r.backlog.markSent(one, r.now()):
-			done()
 		default:
-			s.ask(caller.FromNow(), one.command(), func(err error) {
-				r.settle(one, err)
-				s.charged = s.charged || err == nil
-				done()
-			})
+			s.charge(caller.FromNow(), one, done)
+		}
+	})
+}
+
+func (s *sender) charge(caller ask.Caller, one *sum, done func()) {
+	r := s.reports
+	settle := func(err error) {
+		r.settle(one, err)
+		s.charged = s.charged || err == nil
+		done()
+	}
+	s.retrace(caller, one, func(present *rules.Match, err error) {
+		switch {
+		case err != nil:
+			settle(err)
+		case r.backlog.markSent(one, r.now()):
+			s.ask(caller.FromNow(), one.commandUnder(present), settle)
+		default:
+			done()
 		}
 	})
 }

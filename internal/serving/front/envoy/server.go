@@ -14,7 +14,7 @@
 //
 // Usage that Envoy reports after a response is real whatever we answer. So a report that
 // cannot be charged at once is kept, and charged later (reports.go, backlog.go, sender.go),
-// if need be by the edge's next process (inherit.go).
+// if need be by the edge's next process (inherit.go), and under the rule as it is by then (retrace.go).
 //
 // Package rpc carries the calls, and handler.go takes them from it.
 //
@@ -111,7 +111,9 @@ func New(config Config) *Server {
 		config.Clusters = func() ([]uint64, bool) { return nil, false }
 	}
 	metrics := newMetrics(config.Metrics)
-	return &Server{config: config, metrics: metrics, reports: newReports(config, metrics), progress: progress{backend: config.Progress}}
+	s := &Server{config: config, metrics: metrics, progress: progress{backend: config.Progress}}
+	s.reports = newReports(s)
+	return s
 }
 
 // Serve answers calls and follows the rules folder until ctx ends. Then it

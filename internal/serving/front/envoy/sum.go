@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -30,6 +31,9 @@ type sum struct {
 	Logged bool
 	// KeepMs is the life of its receipt, if it has a name.
 	KeepMs int64
+	// CameMs is when the latest report came, and Trail that of its rules.Match.
+	CameMs int64
+	Trail  *rules.Trail
 
 	serial uint64
 	// isStuck means that it is a budget's, and that a cluster which answers lacks the room or the right for it.
@@ -42,6 +46,7 @@ type sumID struct {
 	// Window counts a fixed window's periods since the epoch, or a sliding one's steps.
 	Window int64
 	Store  storeID
+	Origin origin
 	// Name is empty until a budget's sum is left by a stopping edge. See receipt.go.
 	Name string
 	// inherited means that they came to an earlier process.
@@ -51,7 +56,7 @@ type sumID struct {
 // newSum takes one report, which came at some time by the cluster's clock.
 func newSum(domain, user string, op command.Op, sources []command.Source, at time.Time) *sum {
 	op.Key = bytes.Clone(op.Key) // it may have room to spare
-	s := &sum{ID: sumID{User: user, Target: string(target(op.Key, sources))}, Domain: domain, Op: op, Sources: sources, Reports: 1}
+	s := &sum{ID: sumID{User: user, Target: string(target(op.Key, sources)), Origin: originCall}, Domain: domain, Op: op, Sources: sources, Reports: 1, CameMs: at.UnixMilli()}
 	switch op.Kind {
 	case command.KindWindow:
 		s.ID.Window = at.UnixMilli() / op.PeriodMs
@@ -75,7 +80,7 @@ func (s *sum) add(later *sum) {
 		s.RefilledAt = max(later.RefilledAt, s.RefilledAt+later.refillMs(later.Op.N))
 	}
 	hits := s.Op.N + later.Op.N
-	s.Op, s.Reports = later.Op, s.Reports+later.Reports
+	s.Op, s.Reports, s.CameMs = later.Op, s.Reports+later.Reports, max(s.CameMs, later.CameMs)
 	s.Op.N = hits
 }
 
@@ -98,7 +103,7 @@ func (s *sum) lapse(now time.Time) {
 	}
 }
 
-func (s *sum) bytes() int { return sumBytes*(1+len(s.Sources)) + 2*len(s.ID.Target) }
+func (s *sum) bytes() int { return sumBytes*(1+len(s.Sources)) + 2*len(s.ID.Target) + s.Trail.Bytes() }
 
 func (s *sum) command() command.Command {
 	if s.ID.Name != "" {

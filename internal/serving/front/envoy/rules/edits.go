@@ -50,6 +50,7 @@ type History struct {
 
 	rule    *Rule
 	formers atomic.Pointer[[]Former] // without keys
+	sinceMs atomic.Int64             // when the rule got its present shape
 	// confirmed is when the record was last known to be up to date, and asked when an edge last set out to see.
 	confirmed, asked atomic.Pointer[time.Time]
 }
@@ -64,6 +65,11 @@ func (h *History) Confirm(now time.Time) {
 func (h *History) IsKnown(now time.Time) bool {
 	confirmed := h.confirmed.Load()
 	return confirmed != nil && now.Sub(*confirmed) < timeouts.RuleRecordTrusted
+}
+
+// Counts reports whether the rule still counts hits that came at some time under another shape. Those from before the edit count from it.
+func (h *History) Counts(came, now time.Time) bool {
+	return now.Before(h.rule.forgetsAt(time.UnixMilli(max(came.UnixMilli(), h.sinceMs.Load()))))
 }
 
 // TakeTurn is true for one caller each time that a record which is known should be read again.
@@ -91,6 +97,7 @@ func (h *History) Learn(record Record, now time.Time) Record {
 		sinceMs = max(now.UnixMilli(), newestMs+1)
 	}
 	record[place] = Use{shape, sinceMs, now.Truncate(timeouts.RuleRecordRenewal).UnixMilli()}
+	h.sinceMs.Store(sinceMs)
 	h.formers.Store(new(h.formersIn(record, sinceMs, now)))
 	return record
 }
@@ -188,7 +195,7 @@ func recordName(domain string, path []Entry) string {
 // FindFormers is for a match that awaits its history, once that has been confirmed.
 func (m *Match) FindFormers() {
 	for _, former := range *m.History.formers.Load() {
-		former.Key = keyOf(slices.Clone(m.stem), former.Before)
+		former.Key = m.keyUnder(former.Before)
 		m.Formers = append(m.Formers, former)
 	}
 	m.stem = nil
@@ -197,8 +204,8 @@ func (m *Match) FindFormers() {
 // AwaitsHistory reports that the match lacks its Formers, if it has any.
 func (m *Match) AwaitsHistory() bool { return m.stem != nil }
 
-// StemBytes is the memory that a match holds while it awaits its history.
-func (m *Match) StemBytes() int { return len(m.stem) }
+// StemBytes is the memory that a match holds to find its other keys.
+func (m *Match) StemBytes() int { return max(len(m.stem), m.Trail.Bytes()) }
 
 // forgetsAt is when a rate limit that is used up at some time is whole again.
 func (r *Rule) forgetsAt(usedAt time.Time) time.Time {

@@ -94,6 +94,8 @@ func appendEscaped(key []byte, text string) []byte {
 	return key
 }
 
+const hashMark = "#h"
+
 // shorten replaces the tail of a long key by a hash of the whole. The head
 // stays, because users are confined by key prefix. The hash must be
 // cryptographic, because an attacker chooses its input.
@@ -101,8 +103,7 @@ func shorten(key []byte, most int) []byte {
 	if len(key) <= most {
 		return key
 	}
-	const mark = "#h"
 	sum := sha256.Sum256(key)
-	head := key[:most-len(mark)-hex.EncodedLen(len(sum))]
-	return slices.Concat(head, []byte(mark), hex.AppendEncode(nil, sum[:]))
+	head := key[:most-len(hashMark)-hex.EncodedLen(len(sum))]
+	return slices.Concat(head, []byte(hashMark), hex.AppendEncode(nil, sum[:]))
 }

@@ -21,6 +21,8 @@ type Match struct {
 	// Formers may still have counts from before the rule was edited. See FindFormers.
 	Formers []Former
 	stem    []byte // kept for as long as it is not known whether there are any
+	// Trail is nil unless there is a History, and Key is too long to spell its descriptor.
+	Trail *Trail
 	// Label names the rule in metrics. Detail is the same with those of the
 	// request's values that the rule asks to show, so callers must bound how
 	// many different ones they keep. It is Label if those values are long, or not text.
@@ -45,7 +47,9 @@ func (d *Domain) Match(entries []Entry) (Match, bool) {
 	match := Match{Rule: at.rule, History: at.history, Key: keyOf(stem, at.rule)}
 	match.Sources = at.rule.sourcesFor(match.Key, entries)
 	if at.history != nil {
-		match.stem = stem
+		if match.stem, match.Trail = stem, newTrail(d.Name, entries, path, stem, match.Key); match.Trail != nil {
+			match.stem = match.Trail.Stem
+		}
 	}
 	match.Label, match.Detail = labels(entries, path)
 	return match, true
