@@ -247,6 +247,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5202: [A report that an edge leaves has a name](5202-a-left-report-has-a-name.md)
 - 5501: [A refund goes back by the books](5501-a-refund-goes-back-by-the-books.md)
 - 6201: [An Envoy rule counts only with its record](6201-a-rule-counts-only-with-its-record.md)
+- 7300: [A waiting report follows its rule](7300-a-waiting-report-follows-its-rule.md)
 
 ## Overload
 
