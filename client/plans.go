@@ -191,6 +191,8 @@ func (c *connection) listingError(err error) error {
 		return nil
 	case c.closed.Load():
 		return &Error{Kind: ErrClosed}
+	case command.IsBelowFormat10(err):
+		return &Error{Kind: ErrInvalid, cause: err}
 	case strings.HasPrefix(err.Error(), command.CodeNoPerm.String()):
 		return &Error{Kind: ErrDenied, cause: err}
 	}

@@ -57,6 +57,7 @@ func TestTheReferenceHasEveryCommandOfTheStateMachine(t *testing.T) {
 // commands are in the order of the reference.
 var commands = []string{
 	"serve", "edge", "init", "certs", "status", "members", "split", "activate", "vouch", "backup", "restore", "promote", "export", "import",
+	"accounts", "accounts show", "accounts set", "accounts list", "accounts tiers", "accounts apply", "accounts statements",
 	"dev", "demo", "bench", "bench merge", "bench echo", "check",
 }
 
@@ -86,7 +87,7 @@ func TestTheFlagsAreTheBinarys(t *testing.T) {
 }
 
 func TestCommandLinesUseFlagsThatExist(t *testing.T) {
-	commandLine := regexp.MustCompile(`(?m)(?:^\s*|[;&"] ?)tallyhouse +(bench merge|bench echo|[a-z]+)((?:\\\n|[^\n#|&;])*)`)
+	commandLine := regexp.MustCompile(`(?m)(?:^\s*|[;&"] ?)tallyhouse +(bench merge|bench echo|accounts [a-z]+|[a-z]+)((?:\\\n|[^\n#|&;])*)`)
 	flagName := regexp.MustCompile(` --[a-z-]+`)
 	helps := map[string]string{}
 	for _, command := range commands {

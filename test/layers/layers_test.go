@@ -85,7 +85,7 @@ func isForTests(pkg string) bool {
 func TestTheGoClientIsSmall(t *testing.T) {
 	allowed := []string{
 		"internal/serving/admit", "internal/serving/submit", "internal/state/command", "internal/serving/edge", "internal/serving/edge/upstream",
-		"internal/serving/route", "internal/state/slot", "internal/serving/books", "internal/state/events",
+		"internal/serving/route", "internal/state/slot", "internal/serving/books", "internal/state/events", "internal/state/account",
 		"internal/serving/front/native/frame", "internal/base/health", "internal/base/latency", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
 		"internal/base/format", "internal/base/prefetch",
 		"github.com/zeebo/xxh3",

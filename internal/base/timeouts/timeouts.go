@@ -245,6 +245,9 @@ const (
 	// PlansApart is how long groups may seem to have different plans before an edge reads all their records to mend that.
 	// After any change they seem so until the next pings. A repair that has failed is tried again after PlansAgain.
 	PlansApart, PlansAgain = 2 * LongestPing, 30 * time.Second
+	// EndCall is how long the Go client goes on trying to end a call, and how long it relies on a receipt. A last try
+	// may then be held up for five seconds, and still comes within the 30 that the shortest receipt lasts.
+	EndCall = 20 * time.Second
 	// A report of usage that could not be charged is tried again after FirstResendOfUsage, in which others can be added to it.
 	// The pause doubles while nothing is charged, up to LongestResendOfUsage, which is how late a budget can be after an outage.
 	FirstResendOfUsage, LongestResendOfUsage = 10 * time.Millisecond, 500 * time.Millisecond

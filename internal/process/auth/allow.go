@@ -129,6 +129,11 @@ func (u *User) AllowBooks(prefix []byte) error {
 var roleFor = [...]Role{command.AccessRead: Read, command.AccessSpend: Spend, command.AccessAdmin: Admin}
 
 func (u *User) allowOp(r *rights, op *command.Op, whole command.Command) error {
+	if op.Kind == command.KindAccount {
+		return u.allowOnAccount(r, op)
+	} else if op.IsOnTier() {
+		return u.allowOnTier(op)
+	}
 	has, needs := r.over(op.Key), roleFor[op.Access()]
 	switch {
 	case op.Kind == command.KindPlan && needs == Admin: // a plan may serve any key

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -56,5 +57,33 @@ func AuditReply(trail *audit.Log, c audit.Caller, reply command.Reply) {
 		if denied {
 			trail.Denied(c, string(reason))
 		}
+	}
+}
+
+// IsAudited is a quick test for AuditCommand: whether a valid command changes a plan, a tier, an account's terms or its money.
+func IsAudited(cmd command.Command) bool {
+	body := cmd.Body()
+	return (body.Kind() == command.KindPlan || body.Kind() == command.KindAccount && command.AccountAccess(cmd) == command.AccessAdmin) && !cmd.IsRead()
+}
+
+// AuditCommand records such a command, which its user has been allowed, just before it is submitted.
+func AuditCommand(trail *audit.Log, c audit.Caller, cmd command.Command) {
+	if !IsAudited(cmd) {
+		return
+	}
+	var decoded account.Command
+	switch op, _ := cmd.Op(); {
+	case decoded.Decode(cmd) == nil:
+		name, arguments := decoded.Describe()
+		trail.Admin(c, name, arguments)
+	case op.Kind == command.KindAccount && op.Verb() == command.VerbPurge:
+		trail.Admin(c, "th.purge", "of the account "+string(op.Key))
+	case op.IsOnTier():
+		name, _ := command.TierOf(op.Key)
+		trail.Admin(c, "th.tier", "SET "+string(name)+", as a copy of another group's")
+	case op.Kind == command.KindPlan && op.Flags.Any(command.FlagPlan):
+		trail.Admin(c, "th.plan", "SET "+string(op.Key))
+	case op.Kind == command.KindPlan:
+		trail.Admin(c, "th.plan", "DEL "+string(op.Key))
 	}
 }

@@ -39,7 +39,7 @@ func (e *Edge) Scan(ctx context.Context, cursor uint64, count int) (next uint64,
 
 // List is Scan for other records.
 func (e *Edge) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
-	if l.Of == command.Books && !command.IsFresh(l.Cursor) {
+	if l.Of.ShowsEachOnce() && !command.IsFresh(l.Cursor) {
 		return e.listEachOnce(ctx, l)
 	}
 	return e.list(ctx, l)

@@ -14,7 +14,7 @@ import (
 
 var errPlansNotLevel = errors.New("a group is down or full, a plan from format 8 must be set again, or this edge's user is no admin")
 
-// RepairPlans gives groups the changes of plans that they have missed, until the edge is closed.
+// RepairPlans gives groups the changes of plans and tiers that they have missed, until the edge is closed.
 func (e *Edge) RepairPlans() {
 	var seen sightings
 	for tick := time.Tick(timeouts.PlansApart / 10); ; {
@@ -84,6 +84,9 @@ func (e *Edge) levelPlans(ctx context.Context) error {
 			levelled[string(name)] = true
 		}
 	}
+	if !e.levelPlan(ctx, repair, []byte(command.AllTiers)) {
+		failure = errPlansNotLevel
+	}
 	if unlisted == nil && ctx.Err() == nil {
 		e.mu.Lock()
 		defer e.mu.Unlock()
@@ -103,9 +106,7 @@ func (e *Edge) plansOf(ctx context.Context, g *group) (all page) {
 		})
 		cancel()
 		for _, item := range p.items {
-			_, fields, _ := command.Reply(item).CutArray()
-			name, _, _ := fields.Next()
-			all.items = append(all.items, name.Bytes)
+			all.items = append(all.items, command.ListedName(item))
 		}
 		all.number, all.err = p.number, p.err
 	}

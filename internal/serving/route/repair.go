@@ -93,7 +93,7 @@ func (p *Repair) End() {
 // reviewPlans begins a doubt or ends it.
 func (r *Router) reviewPlans() {
 	if slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.suspect }) {
-		r.levelled = map[string]bool{}
+		r.levelled, r.beingLevelled = map[string]bool{}, map[string][]func(time.Duration, []*Group){}
 		for _, g := range r.inUse {
 			g.plans.suspect, g.plans.fresh = false, false
 		}
@@ -165,13 +165,8 @@ func (r *Router) levelFor(now time.Duration, s *Source) {
 	}
 	count, names, lacking := len(s.held.queue), r.doubtedPlans(commands), map[string][]*Group{}
 	for _, name := range names {
-		levelled := r.levelled
-		r.level(now, levelling{name: []byte(name), forUse: true}, func(now time.Duration, groups []*Group) {
-			if len(levelled) >= mostLevelled {
-				clear(levelled)
-			}
-			levelled[name], lacking[name] = !slices.ContainsFunc(groups, (*Group).serves), groups
-			if len(lacking) == len(names) {
+		r.levelForUse(now, name, func(now time.Duration, groups []*Group) {
+			if lacking[name] = groups; len(lacking) == len(names) {
 				r.release(now, s, count, lacking)
 			}
 		})
@@ -179,6 +174,25 @@ func (r *Router) levelFor(now time.Duration, s *Source) {
 	if len(names) == 0 {
 		r.release(now, s, count, nil)
 	}
+}
+
+// levelForUse levels a plan once for all the sources that wait for it in this doubt. Every gateway may be waiting for the tiers.
+func (r *Router) levelForUse(now time.Duration, name string, then func(time.Duration, []*Group)) {
+	levelled, waiting := r.levelled, r.beingLevelled
+	if waiting[name] = append(waiting[name], then); len(waiting[name]) > 1 {
+		return
+	}
+	r.level(now, levelling{name: []byte(name), forUse: true}, func(now time.Duration, lacking []*Group) {
+		if len(levelled) >= mostLevelled {
+			clear(levelled)
+		}
+		levelled[name] = !slices.ContainsFunc(lacking, (*Group).serves)
+		due := waiting[name]
+		delete(waiting, name)
+		for _, then := range due {
+			then(now, lacking)
+		}
+	})
 }
 
 func (r *Router) release(now time.Duration, s *Source, count int, lacking map[string][]*Group) {

@@ -5,7 +5,7 @@
 //
 // The Router learns the map from the groups (words.go, map.go), sends each command to its slot's owner (here), or
 // to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
-// It follows a split (split.go) without a change of order (crossing.go), and keeps the groups' plans alike (plans.go, repair.go). With one cluster it only passes commands on.
+// It follows a split (split.go) without a change of order (crossing.go), and keeps the groups' plans alike (plans.go, tiers.go, repair.go). With one cluster it only passes commands on.
 package route
 
 import (
@@ -45,6 +45,8 @@ type Router struct {
 	sequels []sequel
 	// levelled is nil unless the groups' plans are in doubt. It then has the names of those that no longer are.
 	levelled map[string]bool
+	// beingLevelled has, by name, what follows each levelling that this doubt has begun.
+	beingLevelled map[string][]func(time.Duration, []*Group)
 	// comparison paces comparePlans.
 	comparison struct{ dueAt, rest time.Duration }
 
@@ -274,6 +276,9 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 		return
 	}
 	replies := answer.Replies
+	if g.isBelowFormat10() {
+		replies = explainFormat(replies)
+	}
 	if len(r.inUse) > 1 {
 		replies = s.confineWithdrawn(blameGroup(replies))
 	}
@@ -284,14 +289,20 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 
 // blameGroup rewords the refusals that would tell a Go client to leave this edge, which still serves other keys.
 func blameGroup(replies submit.Pack) submit.Pack {
-	isOutage := func(reply command.Reply) bool {
-		return reply.Code() == command.CodeClusterDown || reply.Code() == command.CodeLoading
+	isOutage := func(reply []byte) bool {
+		code := command.Reply(reply).Code()
+		return code == command.CodeClusterDown || code == command.CodeLoading
 	}
+	return reword(replies, isOutage, command.GroupDown)
+}
+
+// reword replaces some replies. It copies nothing if there are none such.
+func reword(replies submit.Pack, matches func(reply []byte) bool, better command.Reply) submit.Pack {
 	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
-		if isOutage(reply) {
+		if matches(reply) {
 			return replies.Rewritten(func(_ uint64, reply []byte) []byte {
-				if isOutage(reply) {
-					return command.GroupDown
+				if matches(reply) {
+					return better
 				}
 				return reply
 			})

@@ -24,6 +24,10 @@ func traitsOf(cmd command.Command) traits {
 		if t.marks |= isSpecial; cmd.CopiesPlan() { // it may run twice, and so needs no room for a session
 			t.form = foreign
 		}
+	case kind == command.KindAccount:
+		if cmd.TakesArrival() {
+			t.marks |= hasID
+		}
 	case kind.IsOp():
 		t.mayReserve = kind == command.KindReserve
 	default:

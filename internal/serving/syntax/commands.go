@@ -12,8 +12,10 @@ import (
 type Command struct {
 	Name string
 	// Arity counts the name too. Minus n means at least n, as in Redis.
-	Arity           int
-	ReadOnly        bool
+	Arity    int
+	ReadOnly bool
+	// StandsAlone means that no transaction, TH.ONCE or script may hold it.
+	StandsAlone     bool
 	Syntax, Summary string
 
 	upperName  string
@@ -28,10 +30,11 @@ const (
 	readOnly   flags = 1 << iota
 	cellErrors       // its errors start as redis-cell's do
 	hasID            // so TH.ONCE cannot wrap it
+	standsAlone
 )
 
 func row(name string, arity int, f flags, build func(*Translator), syntax, summary string) *Command {
-	return &Command{name, arity, f&readOnly != 0, syntax, summary, strings.ToUpper(name), f&cellErrors != 0, f&hasID != 0, build}
+	return &Command{name, arity, f&readOnly != 0, f&standsAlone != 0, syntax, summary, strings.ToUpper(name), f&cellErrors != 0, f&hasID != 0, build}
 }
 
 var (
@@ -59,6 +62,14 @@ func init() {
 		row("th.inspect", -2, readOnly, (*Translator).inspect, "key [limit period_ms [BURST b]]", "Describes a key of any kind, and charges nothing."),
 		row("th.forget", 2, 0, (*Translator).forget, "id", "Forgets an id of TH.ONCE."),
 		row("cl.throttle", -5, cellErrors, (*Translator).throttle, "key max_burst count period [quantity]", "Applies a rate limit as redis-cell does."),
+
+		row("th.charge", -2, standsAlone, (*Translator).onAccounts, "path [ID id] [meter n ...] [LEFT]", "Charges an account, if every limit and its money allow."),
+		row("th.begin", -3, standsAlone, (*Translator).onAccounts, "path id [meter n ...] [LEFT]", "Opens a call that holds an estimate, or raises it."),
+		row("th.end", -3, standsAlone, (*Translator).onAccounts, "path id [IFOPEN] [meter n ...]", "Ends a call at its real amounts, once."),
+		row("th.grant", -4, standsAlone, (*Translator).onAccounts, "customer id n [EXPIRES unix_ms]", "Gives a customer money, once for each id."),
+		row("th.refund", 4, standsAlone, (*Translator).onAccounts, "customer id n", "Gives back what a customer's balance has paid, once for each id."),
+		row("th.account", -3, standsAlone, (*Translator).onAccounts, "SET|GET|DEL|LIST path [argument ...]", "Sets, shows, deletes or lists accounts."),
+		row("th.tier", -2, standsAlone, (*Translator).onAccounts, "SET|GET|LIST [name] [option value ...]", "Sets, shows or lists tiers: terms that accounts share."),
 
 		row("get", 2, readOnly, onKey(command.KindGet), "key", "Reads a counter or a string."),
 		row("mget", -2, readOnly, onKeys(command.KindMGet, command.KindGet), "key [key ...]", "Reads several counters at one moment."),

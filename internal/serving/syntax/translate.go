@@ -128,7 +128,7 @@ func (t *Translator) once() {
 		return
 	}
 	switch inner := Lookup(t.Args[0]); {
-	case inner == nil || inner.hasID:
+	case inner == nil || inner.hasID || inner.StandsAlone:
 		t.Fail(&NotInOnceError{t.Args})
 	case !inner.Accepts(len(t.Args)):
 		t.Fail(inner.ErrArity())

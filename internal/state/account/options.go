@@ -106,8 +106,8 @@ func (n *tierName) set(name []byte) { n.length = uint8(copy(n.bytes[:], name)) }
 func (n *tierName) get() []byte     { return n.bytes[:n.length] }
 
 func checkTierName(name []byte) error {
-	if len(name) == 0 || len(name) > MaxLevelBytes || string(name) == removal {
-		return fmt.Errorf("a tier's name has 1 to %d bytes, and is not %q", MaxLevelBytes, removal)
+	if len(name) == 0 || len(name) > MaxLevelBytes || string(name) == Removal {
+		return fmt.Errorf("a tier's name has 1 to %d bytes, and is not %q", MaxLevelBytes, Removal)
 	}
 	return nil
 }
@@ -157,8 +157,8 @@ func (t *terms) text(o option) []byte {
 	return strconv.AppendInt(nil, t.numbers[o], 10)
 }
 
-// removal is the value that removes an option.
-const removal = "-"
+// Removal is the value that removes an option.
+const Removal = "-"
 
 // Change sets some options, and removes some. The zero value changes nothing.
 type Change struct {
@@ -176,7 +176,7 @@ func (ch *Change) Set(name, value []byte) error {
 	switch {
 	case ch.named().has(o):
 		return fmt.Errorf("%v is given twice", o)
-	case string(value) == removal:
+	case string(value) == Removal:
 		ch.removed |= 1 << o
 		return nil
 	}
@@ -196,7 +196,7 @@ func (t *terms) parse(o option, value []byte) error {
 		t.members.set(value)
 		return checkTierName(value)
 	case o == optionSuspended && !isWord(value, "yes"):
-		return fmt.Errorf("suspended is yes, or %q to end the suspension", removal)
+		return fmt.Errorf("suspended is yes, or %q to end the suspension", Removal)
 	case o == optionSuspended:
 	case o == optionEvery && isWord(value, "month"):
 		t.numbers[o] = everyMonth

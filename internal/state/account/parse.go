@@ -28,8 +28,18 @@ var errNoCommand = errors.New("the commands are TH.CHARGE, TH.BEGIN, TH.END, TH.
 
 // Parse makes a valid command of Redis's arguments, which begin with its name. The command points into them.
 func Parse(c *Command, args [][]byte) error {
+	for _, s := range syntaxes[OpCharge:] {
+		if len(args) > 0 && isWord(args[0], s.name) {
+			return ParseNamed(c, s.name, args[1:])
+		}
+	}
+	return errNoCommand
+}
+
+// ParseNamed is Parse for a caller that has found the name, and gives it in upper case.
+func ParseNamed(c *Command, name string, args [][]byte) error {
 	p := parser{args: args}
-	if *c = (Command{Op: p.op()}); c.Op == 0 {
+	if *c = (Command{Op: p.op(name)}); c.Op == 0 {
 		return errNoCommand
 	}
 	if c.Op != OpListTiers {
@@ -84,13 +94,11 @@ func (p *parser) number(what string) int64 {
 	return n
 }
 
-func (p *parser) op() Op {
-	all := p.args
+func (p *parser) op(name string) Op {
 	for op := OpCharge; op <= OpListTiers; op++ {
-		if s := &syntaxes[op]; p.takes(s.name) && (s.verb == "" || p.takes(s.verb)) {
+		if s := &syntaxes[op]; s.name == name && (s.verb == "" || p.takes(s.verb)) {
 			return op
 		}
-		p.args = all
 	}
 	return 0
 }

@@ -35,3 +35,22 @@ func VerdictOf(reply command.Reply) (v Verdict, ok bool) {
 	}
 	return v, ok
 }
+
+// Advice is what RateLimit headers should say.
+type Advice struct {
+	// Size is -1 if it is unknown, and ResetAfterMs if waiting does not help.
+	Size, Remaining, ResetAfterMs int64
+}
+
+// Advice reports false if there is nothing to say. A refusal has nothing remaining until its wait is over,
+// whatever is left of other limits. Its Size is known only if a limit on requests refused it.
+func (v *Verdict) Advice() (a Advice, ok bool) {
+	if v.Granted {
+		return Advice{v.Size, v.Remaining, v.ResetAfterMs}, v.HasLeft
+	}
+	a = Advice{Size: -1, ResetAfterMs: v.RetryAfterMs}
+	if name := meterNames[Requests]; v.HasLeft && len(v.Limit) > len(name) && string(v.Limit[:len(name)]) == name {
+		a.Size = v.Size
+	}
+	return a, true
+}

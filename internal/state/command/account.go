@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 )
 
@@ -50,6 +51,12 @@ const (
 // NeedsFormat10 is a proposer's refusal of an account or a tier.
 var NeedsFormat10 = AppendError(nil, CodeErr, "accounts and tiers need format 10: upgrade every replica, and activate it")
 
+// ErrFormat10 is the same for a listing.
+var ErrFormat10 = errors.New(NeedsFormat10.String())
+
+// IsBelowFormat10 recognises that, also in the text that another process has sent.
+func IsBelowFormat10(err error) bool { return err != nil && err.Error() == ErrFormat10.Error() }
+
 // Verb is for a valid op of KindAccount.
 func (op *Op) Verb() AccountVerb { return AccountVerb(op.N &^ AccountHasID) }
 
@@ -85,6 +92,9 @@ func (op *Op) validateAccount() error {
 func lastVerb(account []byte) AccountVerb {
 	return AccountVerb(account[len(account)-1] / 2 &^ AccountHasID)
 }
+
+// AccountAccess is Op.Access for a valid command of KindAccount, numbered or not, and decodes nothing.
+func AccountAccess(c Command) Access { return lastVerb(c).access() }
 
 func accountHasID(account []byte) bool { return account[len(account)-1]/2&AccountHasID != 0 }
 

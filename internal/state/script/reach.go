@@ -39,8 +39,8 @@ func findKeys(args [][]byte, more bool) (places []int, ok bool) {
 	switch {
 	case onValues != nil:
 		return onValues.KeyPlaces(padded)
-	case plain == nil:
-		return nil, true // it takes no key, or is unknown
+	case plain == nil || plain.StandsAlone:
+		return nil, true // it takes no key, or is refused
 	case plain.Name == "th.forget":
 		return []int{1}, true
 	case plain.Name == "th.once":

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -26,6 +27,15 @@ func ReadVerdict(reply command.Reply) (Verdict, error) {
 		return Verdict{}, unexpected(reply)
 	}
 	return Verdict{fields[0] == 1, fields[1], fields[2], fields[3]}, nil
+}
+
+// ReadAccountVerdict decodes the reply to a TH.CHARGE or a TH.BEGIN.
+func ReadAccountVerdict(reply command.Reply) (account.Verdict, error) {
+	v, ok := account.VerdictOf(reply)
+	if !ok {
+		return v, cmp.Or(Failure(reply), unexpected(reply))
+	}
+	return v, nil
 }
 
 // ReadSpent decodes the reply to a SPEND.

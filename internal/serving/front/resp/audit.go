@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // The methods in this file need mu.
@@ -23,6 +24,13 @@ func (c *conn) caller(user string) audit.Caller {
 
 func (r *request) auditAction(action, detail string) {
 	r.server.config.Audit.Admin(r.caller(r.userName()), action, detail)
+}
+
+// auditCommand takes each command that is about to be submitted.
+func (r *request) auditCommand(cmd command.Command) {
+	if auth.IsAudited(cmd) {
+		auth.AuditCommand(r.server.config.Audit, r.caller(r.userName()), cmd)
+	}
 }
 
 // auditRefusal takes the error of any command that did not reach the backend.

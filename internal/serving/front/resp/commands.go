@@ -43,6 +43,9 @@ func forwarded(plain *syntax.Command) *commandSpec {
 	if plain.ReadOnly {
 		cmd.flags = readOnly
 	}
+	if plain.Name == "th.tier" {
+		cmd.flags, cmd.answer = quick, answerTier
+	}
 	return cmd
 }
 

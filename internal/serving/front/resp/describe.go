@@ -66,7 +66,7 @@ func (cmd *commandSpec) describe(r *output) {
 	switch {
 	case cmd.flags&readOnly != 0:
 		r.status("readonly")
-	case cmd.answer == nil:
+	case cmd.answer == nil || cmd.plain != nil:
 		r.status("write")
 	default:
 		r.status("loading")
@@ -122,7 +122,7 @@ func (cmd *commandSpec) document(r *output) {
 // group is the topic under which redis-cli's help lists the command.
 func (cmd *commandSpec) group() string {
 	switch {
-	case cmd.answer != nil:
+	case cmd.answer != nil && cmd.plain == nil:
 		return "connection"
 	case strings.Contains(cmd.name, "."):
 		return "quota"

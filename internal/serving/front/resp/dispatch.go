@@ -72,6 +72,9 @@ func (r *request) endWith(err error) {
 
 func (r *request) dispatch(args [][]byte) error {
 	cmd := lookup(args[0])
+	if isAccountListing(cmd, args) {
+		cmd = accountListing
+	}
 	r.mayNameOtherDatabase = r.database == 0 && slices.ContainsFunc(args, isOfAnotherDatabase)
 	switch {
 	case cmd == nil && (syntax.Is(args[0], "POST") || syntax.Is(args[0], "HOST:")):
@@ -156,6 +159,9 @@ func (r *request) forward(cmd *commandSpec, args [][]byte) error {
 		r.countShed(args)
 		return nil
 	}
+	if r.transaction.open && cmd.plain != nil && cmd.plain.StandsAlone {
+		return errNotInMulti
+	}
 	encoded, err := r.encode(cmd, args)
 	if err != nil {
 		return err
@@ -169,6 +175,7 @@ func (r *request) forward(cmd *commandSpec, args [][]byte) error {
 	if !r.coverCommand(encoded) {
 		return errNoMemory
 	}
+	r.auditCommand(encoded)
 	r.propose(encoded)
 	return nil
 }
@@ -191,7 +198,7 @@ func isOfAnotherDatabase(key []byte) bool {
 // leavesFirstDatabase tells keys from the other arguments, which may be any bytes.
 func leavesFirstDatabase(cmd command.Command) bool {
 	for op := range cmd.Ops() {
-		if op.Kind != command.KindForget && isOfAnotherDatabase(op.Key) {
+		if op.Kind != command.KindForget && op.Kind != command.KindAccount && isOfAnotherDatabase(op.Key) {
 			return true
 		}
 	}

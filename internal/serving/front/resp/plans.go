@@ -15,24 +15,34 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// answerPlan is TH.PLAN. A connection's order goes by keys, and a plan is none. So this
-// waits for the commands before it, and those behind it wait for its reply.
+// answerPlan is TH.PLAN.
 func answerPlan(r *request, args [][]byte) error {
-	return r.aside(nil, r.server.planning, func() error {
+	return r.answerInOrder(func() (command.Command, error) {
 		op, err := readPlanOp(args)
+		if err != nil {
+			return nil, err
+		}
+		cmd := op.Append(nil)
+		if err := cmd.Validate(); err != nil {
+			return nil, fmt.Errorf("ERR %w", err)
+		}
+		return cmd, nil
+	})
+}
+
+// answerInOrder runs a command on a plan or a tier. A connection's order goes by keys, and those are
+// none. So this waits for the commands before it, and those behind it wait for its reply.
+func (r *request) answerInOrder(encode func() (command.Command, error)) error {
+	return r.aside(nil, r.server.planning, func() error {
+		cmd, err := encode()
 		if err != nil {
 			return err
 		}
-		cmd, user := op.Append(nil), r.user
-		if err := cmd.Validate(); err != nil {
-			return fmt.Errorf("ERR %w", err)
-		}
+		user := r.user
 		if err := user.Allow(cmd); err != nil {
 			return err
 		}
-		if !cmd.IsRead() {
-			r.auditAction("th.plan", string(bytes.Join(args[:2], []byte(" "))))
-		}
+		r.auditCommand(cmd)
 		var replies []command.Reply
 		if r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, cmd) }); err == nil {
 			r.reply.buf = appendReply(r.reply.buf, replies[0], r.reply.resp3)
@@ -124,7 +134,7 @@ func readQuery(r *request, t *syntax.Reader, q books.Query, top int64) (books.Qu
 func answerBooks(r *request, args [][]byte) error {
 	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
 	if err != nil {
-		return errors.New("ERR invalid cursor")
+		return errCursor
 	}
 	options := slices.DeleteFunc(slices.Clone(args[2:]), isExact)
 	q, err := readQuery(r, &syntax.Reader{Args: options}, books.Query{Prefix: bytes.Clone(args[0]), AtMs: books.EveryPeriod, Count: 100}, 1)
@@ -147,7 +157,10 @@ func answerBooks(r *request, args [][]byte) error {
 
 func isExact(word []byte) bool { return bytes.EqualFold(word, []byte("EXACT")) }
 
-var errExactCursor = errors.New("ERR with EXACT there is one page, so the cursor must be 0")
+var (
+	errCursor      = errors.New("ERR invalid cursor")
+	errExactCursor = errors.New("ERR with EXACT there is one page, so the cursor must be 0")
+)
 
 // showBooksOfKey is TH.BOOKS with EXACT.
 func showBooksOfKey(r *request, q books.Query, cursor uint64) error {

@@ -132,7 +132,7 @@ func (r *request) browse(ask func(context.Context) error) (err error) {
 
 // cannotRead turns the error of a Browser or a Fence, if there is one, into a reply.
 func cannotRead(err error) error {
-	if err == nil || strings.HasPrefix(err.Error(), command.CodeNoPerm.String()) {
+	if err == nil || strings.HasPrefix(err.Error(), command.CodeNoPerm.String()) || command.IsBelowFormat10(err) {
 		return err // if a replica refused the edge's own user, it would again
 	}
 	if books.WasSplit(err) {

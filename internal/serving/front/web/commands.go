@@ -144,7 +144,7 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 
 // runDated has a command's id and holds judged as of the request's arrival.
 func (a api) runDated(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
-	if cmd.Kind() == command.KindOnce {
+	if cmd.Kind() == command.KindOnce || cmd.Kind() == command.KindAccount && cmd.TakesArrival() {
 		at, doubt := httpd.Arrival(r)
 		cmd.AddDoubt(doubt)
 		r = r.WithContext(ask.WithArrival(r.Context(), at))

@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -29,28 +32,27 @@ func (a api) gate(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	op, refusal, err := readGate(r)
+	q, err := readGate(r)
 	// Traefik and Caddy send this header. Their HTTP client repeats a GET by itself if a connection that
 	// it has used before breaks, as when an edge dies, and that would charge twice.
 	if r.Header.Get("X-Forwarded-Method") != "" && r.URL.Query().Get("keep_alive") != "true" {
 		w.Header().Set("Connection", "close")
 	}
-	var verdict ask.Verdict
-	if err == nil {
-		verdict, err = a.judge(r, callers, op)
+	var granted bool
+	if err == nil && q.charge != nil {
+		granted, err = a.chargeAtGate(w.Header(), r, callers, q.charge)
+	} else if err == nil {
+		granted, err = a.judge(w.Header(), r, callers, q.op)
 	}
 	if err != nil {
 		fail(w, err)
 		return
 	}
-	if op.Kind != command.KindDebit {
-		describeLimit(w.Header(), op, verdict)
-	}
-	status := refusal
-	if verdict.Granted {
+	status := q.refusal
+	if granted {
 		status = http.StatusOK
 	}
-	respond(w, status, object{"granted": verdict.Granted})
+	respond(w, status, object{"granted": granted})
 }
 
 // Callers returns the users whose credentials a request shows, and why the others failed. It returns at least one of either.
@@ -85,24 +87,46 @@ func ends(values []string) []string {
 	return []string{values[0], values[len(values)-1]}
 }
 
-func (a api) judge(r *http.Request, callers []*auth.User, op command.Op) (ask.Verdict, error) {
-	cmd := op.Append(nil)
+// runAtGate runs a command as the first caller who may.
+func (a api) runAtGate(r *http.Request, callers []*auth.User, cmd command.Command) (command.Reply, *auth.User, error) {
 	user := callers[0]
 	if len(callers) > 1 {
 		user = callers[max(0, slices.IndexFunc(callers, func(u *auth.User) bool { return ask.Vet(u, cmd) == nil }))]
 	}
 	if fromBrowser(r.Header) && !fromProxy(r.Header) {
-		return ask.Verdict{}, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: "a browser may not ask the gate; a proxy must send X-Forwarded-For"})
+		return nil, user, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: "a browser may not ask the gate; a proxy must send X-Forwarded-For"})
 	}
 	reply, err := a.run(r, user, cmd)
+	return reply, user, err
+}
+
+// chargeAtGate is judge for an account.
+func (a api) chargeAtGate(header http.Header, r *http.Request, callers []*auth.User, c *account.Command) (granted bool, err error) {
+	reply, _, err := a.runAtGate(r, callers, c.Append(nil))
 	if err != nil {
-		return ask.Verdict{}, err
+		return false, err
+	}
+	verdict, err := ask.ReadAccountVerdict(reply)
+	if err == nil {
+		adviseOn(header, verdict)
+	}
+	return verdict.Granted, err
+}
+
+// judge runs an op, and writes the headers of a rate limit.
+func (a api) judge(header http.Header, r *http.Request, callers []*auth.User, op command.Op) (granted bool, err error) {
+	reply, user, err := a.runAtGate(r, callers, op.Append(nil))
+	if err != nil {
+		return false, err
 	}
 	verdict, err := ask.ReadVerdict(reply)
 	if err == nil && op.Kind == command.KindSlide && verdict.Granted && verdict.Left == 0 && op.Limit > 1 {
 		verdict.ResetAfterMs = cmp.Or(a.nextRoomMs(r, user, op), verdict.ResetAfterMs)
 	}
-	return verdict, err
+	if err == nil && op.Kind != command.KindDebit {
+		describeLimit(header, op, verdict)
+	}
+	return verdict.Granted, err
 }
 
 // nextRoomMs is the time until a full sliding window's oldest hit leaves, or zero if that cannot be learnt.
@@ -120,57 +144,102 @@ func (a api) nextRoomMs(r *http.Request, user *auth.User, op command.Op) int64 {
 	return max(look.RetryAfterMs, 1)
 }
 
-// readGate returns the op to run, and the status with which to refuse.
-func readGate(r *http.Request) (op command.Op, refusal int, err error) {
+// question is what a proxy asks.
+type question struct {
+	// op is to be run, unless there is a charge.
+	op     command.Op
+	charge *account.Command
+	// refusal is the status with which to refuse.
+	refusal int
+}
+
+func readGate(r *http.Request) (q question, err error) {
 	query, err := parseQuery(r)
 	if err != nil {
-		return op, 0, err
+		return q, err
 	}
 	take := func(name, otherwise string) string {
 		defer query.Del(name)
 		return cmp.Or(query.Get(name), otherwise)
 	}
-	name, key, header := take("op", "take"), take("key", ""), take("header", "")
-	if name != "debit" && !operations[name].kind.IsLimit() {
-		return op, 0, badRequest(`"op" must be take, window, slide or debit`)
+	name, header := take("op", "take"), take("header", "")
+	isRate := operations[name].kind.IsLimit()
+	if name != "debit" && name != "charge" && !isRate {
+		return q, badRequest(`"op" must be take, window, slide, debit or charge`)
 	}
 	// This spares Traefik a connection for each request. It is off because a request can then be charged twice when an
 	// edge dies; turn it on for limits where that does no harm. The gain was not measured (journal/bugs/3313).
 	if keep := take("keep_alive", "false"); keep != "true" && keep != "false" {
-		return op, 0, badRequest(`"keep_alive" must be true or false`)
+		return q, badRequest(`"keep_alive" must be true or false`)
 	}
+	value, err := soleValue(r, header)
+	if err != nil {
+		return q, err
+	}
+	isNameless := isRate || name == "charge" && strings.HasSuffix(query.Get("path"), "/")
+	hash := take("hash", strconv.FormatBool(isNameless && namesASecret.MatchString(header)))
+	if hash != "true" && hash != "false" {
+		return q, badRequest(`"hash" must be true or false`)
+	}
+	// nginx's auth_request turns anything but 401 and 403 into a 500.
+	q.refusal = map[string]int{"429": http.StatusTooManyRequests, "403": http.StatusForbidden}[take("refuse_with", "429")]
+	if q.refusal == 0 {
+		return q, badRequest(`"refuse_with" must be 429 or 403`)
+	}
+	if name == "charge" {
+		q.charge, err = readGateCharge(take("path", "")+gateLevel(value, hash == "true"), query)
+		return q, err
+	}
+	key, args := take("key", ""), arguments{"key": json.RawMessage(`""`), "n": json.RawMessage("1")}
+	maps.Copy(args, numbersIn(query))
+	q.op, err = operations[name].op(args)
+	q.op.Key = gateKey(key, value, hash == "true")
+	return q, err
+}
+
+// numbersIn takes what is left of a query, which is numbers. JSON spells those the same way.
+func numbersIn(query url.Values) arguments {
+	args := arguments{}
+	for field := range query {
+		args[field] = json.RawMessage(query.Get(field))
+	}
+	return args
+}
+
+// soleValue returns that of a header, or nothing if none is named.
+func soleValue(r *http.Request, header string) (string, error) {
 	if http.CanonicalHeaderKey(header) == "Host" {
 		r.Header.Set(header, r.Host) // the parser has moved it there
 	}
 	if header != "" && r.Header.Get(header) == "" {
-		return op, 0, badRequest("the request needs the header %s", header)
+		return "", badRequest("the request needs the header %s", header)
 	}
 	if len(r.Header.Values(header)) > 1 {
 		// We might charge one, and the service behind the proxy believe another.
-		return op, 0, badRequest("the request must have the header %s only once", header)
+		return "", badRequest("the request must have the header %s only once", header)
 	}
-	hash := take("hash", strconv.FormatBool(name != "debit" && namesASecret.MatchString(header)))
-	if hash != "true" && hash != "false" {
-		return op, 0, badRequest(`"hash" must be true or false`)
-	}
-	// nginx's auth_request turns anything but 401 and 403 into a 500.
-	refusal = map[string]int{"429": http.StatusTooManyRequests, "403": http.StatusForbidden}[take("refuse_with", "429")]
-	if refusal == 0 {
-		return op, 0, badRequest(`"refuse_with" must be 429 or 403`)
-	}
+	return r.Header.Get(header), nil
+}
 
-	// What is left of the query is numbers, which JSON spells the same way.
-	args := arguments{"key": json.RawMessage(`""`), "n": json.RawMessage("1")}
-	for field := range query {
-		args[field] = json.RawMessage(query.Get(field))
+func readGateCharge(path string, query url.Values) (*account.Command, error) {
+	f := fields{args: numbersIn(query)}
+	c := &account.Command{Op: account.OpCharge, Path: []byte(path), Amounts: f.amounts(), Left: true}
+	if err := c.Validate(); err != nil {
+		f.fail(badRequest("%v", err))
 	}
-	op, err = operations[name].op(args)
-	op.Key = gateKey(key, r.Header.Get(header), hash == "true")
-	return op, refusal, err
+	return c, f.end()
+}
+
+// gateLevel is what a header's value adds to a path: its own levels, or as one level the 64 digits of its hash.
+func gateLevel(value string, hash bool) string {
+	if hash && value != "" {
+		return fmt.Sprintf("%x", sha256.Sum256([]byte(value)))
+	}
+	return value
 }
 
 // namesASecret finds the headers whose values must not show in listings, events and backups.
-// A budget's key keeps its value all the same, since somebody has to top it up by that name.
+// A budget's key or a customer keeps its value all the same, since somebody has to top it up by that name.
 var namesASecret = regexp.MustCompile(`(?i)auth|cookie|key|token|secret|session|password|jwt`)
 
 // gateKey completes a key with a header's value, or with its hash. A value that is too
@@ -186,19 +255,27 @@ func gateKey(start, value string, hash bool) []byte {
 // maxFieldInteger is the largest in a structured field of HTTP.
 const maxFieldInteger = 999_999_999_999_999
 
-// describeLimit writes the fields of draft-ietf-httpapi-ratelimit-headers-12. Up to draft 11, a and w were called
-// r and t. Clients ignore the parameters that they do not know, so each finds its own.
 func describeLimit(header http.Header, op command.Op, verdict ask.Verdict) {
-	policy := fmt.Sprintf(`"default";q=%d`, min(op.Limit, maxFieldInteger))
-	if op.PeriodMs%1000 == 0 {
-		policy += fmt.Sprintf(";w=%d", op.PeriodMs/1000)
-	}
 	if op.Kind == command.KindTake {
 		verdict.ResetAfterMs = nextTokenMs(op, verdict)
 	}
-	seconds := int64(verdict.Wait().Seconds())
-	header.Set("RateLimit-Policy", policy)
-	header.Set("RateLimit", fmt.Sprintf(`"default";r=%[1]d;t=%[2]d;a=%[1]d;w=%[2]d`, min(verdict.Left, maxFieldInteger), seconds))
+	writeRateLimit(header, op.Limit, op.PeriodMs, verdict)
+}
+
+// writeRateLimit writes the fields of draft-ietf-httpapi-ratelimit-headers-12. Up to draft 11, a and w were called
+// r and t. Clients ignore the parameters that they do not know, so each finds its own. What is negative is unknown, and left out.
+func writeRateLimit(header http.Header, limit, periodMs int64, verdict ask.Verdict) {
+	if policy := fmt.Sprintf(`"default";q=%d`, min(limit, maxFieldInteger)); limit >= 0 && periodMs > 0 && periodMs%1000 == 0 {
+		header.Set("RateLimit-Policy", fmt.Sprintf("%s;w=%d", policy, periodMs/1000))
+	} else if limit >= 0 {
+		header.Set("RateLimit-Policy", policy)
+	}
+	seconds, left := int64(verdict.Wait().Seconds()), min(verdict.Left, maxFieldInteger)
+	if verdict.ResetAfterMs < 0 {
+		header.Set("RateLimit", fmt.Sprintf(`"default";r=%[1]d;a=%[1]d`, left))
+	} else {
+		header.Set("RateLimit", fmt.Sprintf(`"default";r=%[1]d;t=%[2]d;a=%[1]d;w=%[2]d`, left, seconds))
+	}
 	if verdict.RetryAfterMs > 0 {
 		header.Set("Retry-After", fmt.Sprint(seconds))
 	}

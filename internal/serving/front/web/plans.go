@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/books"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
@@ -25,7 +24,7 @@ func (a api) setPlan(r *http.Request, user *auth.User) (any, error) {
 		return err
 	})
 	if err == nil {
-		_, err = a.changePlan(r, user, "SET", op)
+		_, err = a.changePlan(r, user, op)
 	}
 	return object{}, err
 }
@@ -59,19 +58,16 @@ func readPlan(args arguments) (command.Op, error) {
 	return command.SetPlan(f.text("name"), &p), f.end()
 }
 
-func (a api) changePlan(r *http.Request, user *auth.User, verb string, op command.Op) (command.Reply, error) {
+func (a api) changePlan(r *http.Request, user *auth.User, op command.Op) (command.Reply, error) {
 	// To pass over the header would invite a repeat, which can undo somebody's later change.
 	if len(r.Header.Values("Idempotency-Key")) > 0 {
 		return nil, badRequest("send no Idempotency-Key here: a change of a plan cannot be remembered, so read the plan before you repeat one")
-	}
-	if cmd := op.Append(nil); ask.Vet(user, cmd) == nil {
-		a.Audit.Admin(audit.OverHTTP(r.RemoteAddr, user.Name()), "th.plan", verb+" "+string(op.Key))
 	}
 	return a.run(r, user, op.Append(nil))
 }
 
 func (a api) deletePlan(r *http.Request, user *auth.User) (any, error) {
-	reply, err := a.changePlan(r, user, "DEL", command.DeletePlan([]byte(r.URL.Query().Get("name"))))
+	reply, err := a.changePlan(r, user, command.DeletePlan([]byte(r.URL.Query().Get("name"))))
 	if err != nil {
 		return nil, err
 	}
@@ -101,9 +97,9 @@ func (a api) books(r *http.Request, user *auth.User) (any, error) {
 	if r.URL.Query().Has("key") {
 		return a.booksOfKey(r, user)
 	}
-	cursor, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("cursor"), "0"), 10, 64)
+	cursor, err := readCursor(r.URL.Query())
 	if err != nil {
-		return nil, badRequest(`"cursor" must be 0, or what the last page gave`)
+		return nil, err
 	}
 	q, err := a.readQuery(r, user, books.EveryPeriod, 1)
 	if err != nil {
@@ -111,6 +107,14 @@ func (a api) books(r *http.Request, user *auth.User) (any, error) {
 	}
 	next, rows, err := q.Page(cursor)
 	return object{"cursor": strconv.FormatUint(next, 10), "rows": showRows(rows)}, cmp.Or(err, payForRows(r, rows))
+}
+
+func readCursor(query url.Values) (uint64, error) {
+	cursor, err := strconv.ParseUint(cmp.Or(query.Get("cursor"), "0"), 10, 64)
+	if err != nil || command.IsFresh(cursor) {
+		return 0, badRequest(`"cursor" must be 0, or what the last page gave`)
+	}
+	return cursor, nil
 }
 
 func (a api) booksOfKey(r *http.Request, user *auth.User) (any, error) {
@@ -215,6 +219,9 @@ func cannotRead(what string, err error) error {
 	if reason, denied := strings.CutPrefix(err.Error(), command.CodeNoPerm.String()+" "); denied { // to the edge's own user
 		return &ask.Error{Code: command.CodeNoPerm, Text: reason}
 	}
+	if command.IsBelowFormat10(err) {
+		return ask.Failure(command.NeedsFormat10)
+	}
 	if books.WasSplit(err) {
 		return &ask.Error{Code: command.CodeErr, Text: books.ErrSplit.Error()}
 	}
@@ -227,6 +234,10 @@ func payForRows(r *http.Request, rows []books.Row) error {
 	for _, row := range rows {
 		bytes += len(row.Key) + figuresBytes
 	}
+	return payForReply(r, bytes)
+}
+
+func payForReply(r *http.Request, bytes int) error {
 	if !r.Context().Value(roomKey{}).(*replyRoom).take(replyGrowth * bytes) {
 		return ask.Failure(noRoomForReply)
 	}

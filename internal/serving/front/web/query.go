@@ -28,7 +28,7 @@ func checkRequest(r *http.Request, parameters []string) error {
 			return badRequest("there is no parameter %.40q here, only: %s", name, strings.Join(parameters, ", "))
 		}
 	}
-	if r.ContentLength != 0 {
+	if r.ContentLength != 0 && r.Method != http.MethodPost {
 		if _, end := io.CopyN(io.Discard, r.Body, 1); end != io.EOF {
 			return badRequest("this request takes its arguments in the query, and no body")
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -82,6 +83,7 @@ func New(config Config) http.Handler {
 	mux.Handle("GET /v1/events", a.endpoint(a.events, "cursor", "prefix", "only", "count"))
 	mux.Handle("GET /v1/get", a.endpoint(a.get, "key"))
 	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect, "key", "limit", "period_ms", "burst"))
+	accountsAPI{a}.route(mux)
 	mux.HandleFunc(gatePath, a.gate)
 	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")
@@ -94,13 +96,13 @@ func New(config Config) http.Handler {
 func IsQuick(r *http.Request) bool {
 	name, isOurs := strings.CutPrefix(r.URL.Path, "/v1/")
 	_, isSingle := operations[name]
-	return isOurs && (isSingle || slices.Contains([]string{"gate", "all", "hold", "close", "spend", "get"}, name))
+	return isOurs && (isSingle || accountPosts[name] != 0 || slices.Contains([]string{"gate", "all", "hold", "close", "spend", "get"}, name))
 }
 
-// action does the work of an endpoint, and returns the body of its response.
+// action does the work of an endpoint, and returns the body of its response, or an account.Verdict.
 type action func(*http.Request, *auth.User) (any, error)
 
-// endpoint serves an action whose arguments are those parameters of the query, or else are in the body.
+// endpoint serves an action whose arguments are those parameters of the query, and for a POST are in the body.
 func (a api) endpoint(do action, parameters ...string) http.Handler {
 	// Loopback needs no credentials, so without this any web page that an
 	// operator visits could post to a local cluster.
@@ -124,6 +126,8 @@ func (a api) endpoint(do action, parameters ...string) http.Handler {
 			fail(w, err)
 		} else if body, err := withDeadline(r, user, do); err != nil {
 			fail(w, err)
+		} else if verdict, ok := body.(account.Verdict); ok {
+			respond(w, http.StatusOK, showVerdict(w.Header(), verdict))
 		} else {
 			respond(w, http.StatusOK, body)
 		}
@@ -164,6 +168,9 @@ func (a api) run(r *http.Request, user *auth.User, cmd command.Command) (command
 	backend := a.Backend
 	if kind := cmd.Kind(); kind == command.KindGet || kind == command.KindInspect {
 		backend = paying{backend, r.Context().Value(roomKey{}).(*replyRoom)}
+	}
+	if kind := cmd.Kind(); (kind == command.KindPlan || kind == command.KindAccount) && auth.IsAudited(cmd) && ask.Vet(user, cmd) == nil {
+		auth.AuditCommand(a.Audit, audit.OverHTTP(r.RemoteAddr, user.Name()), cmd)
 	}
 	replies, err := ask.Run(r.Context(), backend, user, cmd)
 	if err == nil {

@@ -1,0 +1,81 @@
+package route
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// A tier is levelled as the plan of its command.TierKey is. But an account's commands name
+// no tier, only command.AllTiers. To level that is to level each tier that any group has.
+
+// tiersAtOnce keeps a thousand tiers from filling a group's queue.
+const tiersAtOnce = 32
+
+// levelTiers is level for command.AllTiers.
+func (r *Router) levelTiers(now time.Duration, l levelling, then func(now time.Duration, lacking []*Group)) {
+	asked := r.inUse
+	r.askEach(now, asked, command.GetPlan(l.name), func(now time.Duration, replies []command.Reply) {
+		var lacking []*Group
+		keys := map[string]bool{}
+		for i, reply := range replies {
+			switch {
+			case reply.Code() == 0, reply.Code() == command.CodeErr: // a group below format 10 has none
+			case l.needsAll:
+				lacking = append(lacking, asked...)
+			default:
+				lacking = append(lacking, asked[i])
+			}
+			for item := range reply.Elements() {
+				if name, _, _ := item.Next(); len(name.Bytes) > 0 {
+					keys[string(command.TierKey(name.Bytes))] = true
+				}
+			}
+		}
+		r.levelEach(now, l, slices.Sorted(maps.Keys(keys)), lacking, then)
+	})
+}
+
+// levelEach adds to the groups that are lacking already.
+func (r *Router) levelEach(now time.Duration, l levelling, names []string, lacking []*Group, then func(time.Duration, []*Group)) {
+	if len(names) == 0 {
+		then(now, lacking)
+		return
+	}
+	some := names[:min(len(names), tiersAtOnce)]
+	due := len(some)
+	for _, name := range some {
+		l.name = []byte(name)
+		r.level(now, l, func(now time.Duration, groups []*Group) {
+			for _, g := range groups {
+				if !slices.Contains(lacking, g) {
+					lacking = append(lacking, g)
+				}
+			}
+			if due--; due == 0 {
+				r.levelEach(now, l, names[len(some):], lacking, then)
+			}
+		})
+	}
+}
+
+func (g *Group) isBelowFormat10() bool { return g.plans.told && g.plans.format < format.Ten }
+
+// A replica of version 0.3 has these replies for an account and a tier. They answer nothing else that has been validated here.
+var (
+	replyUnknownKind = command.AppendError(nil, command.CodeErr, "malformed command")
+	replyUnknownName = command.AppendError(nil, command.CodeErr, "a plan's name must be 1 to 64 bytes long, without '@'")
+)
+
+// explainFormat gives those the words of this release.
+func explainFormat(replies submit.Pack) submit.Pack {
+	isCryptic := func(reply []byte) bool {
+		return bytes.Equal(reply, replyUnknownKind) || bytes.Equal(reply, replyUnknownName)
+	}
+	return reword(replies, isCryptic, command.NeedsFormat10)
+}
