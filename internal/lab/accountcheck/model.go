@@ -19,7 +19,14 @@ func NewModel() *Model { return &Model{map[string]options{}, map[string]*custome
 // A TH.ACCOUNT LIST answers as if one page held every path, sorted.
 func (m *Model) Do(now int64, words ...string) any {
 	o, ok := parse(words)
-	if !ok || m.lacksTier(o, "tier") || m.lacksTier(o, "members") {
+	if !ok {
+		return Err
+	}
+	return m.do(now, o)
+}
+
+func (m *Model) do(now int64, o order) any {
+	if m.lacksTier(o, "tier") || m.lacksTier(o, "members") {
 		return Err
 	}
 	switch o.verb {
@@ -50,6 +57,9 @@ func (m *Model) Do(now int64, words ...string) any {
 	return reply
 }
 
+// fork returns a model that goes its own way. The two share customers, which a command replaces and never changes.
+func (m *Model) fork() *Model { return &Model{maps.Clone(m.tiers), maps.Clone(m.customers)} }
+
 func (m *Model) lacksTier(o order, option string) bool {
 	name := o.options[option]
 	return name != "" && name != removed && m.tiers[name] == nil
@@ -60,6 +70,7 @@ func (m *Model) copyAt(name string, now int64) *customer {
 	c := newCustomer(name, m.tiers)
 	if old := m.customers[name]; old != nil {
 		c = old.clone()
+		c.tiers = m.tiers
 	}
 	c.advance(now)
 	c.refill(name)
