@@ -23,7 +23,7 @@
 // gaps.go fits in the commands that saw none. rail.go lends that order to the
 // search when the counter is joined to others. schedule.go guides the search
 // through a hot bucket. record.go and files.go keep recordings that do not fit in
-// memory.
+// memory. accounts.go hands customers to package accountcheck.
 package check
 
 import (
@@ -31,6 +31,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 )
 
 // Op is one command as its client saw it.
@@ -65,6 +67,8 @@ type Options struct {
 	Patience int
 	// stop is closed once nobody waits for the report, which is then worthless.
 	stop <-chan struct{}
+	// tierChanges, if set, are those of a whole recording, of which only a part is being judged.
+	tierChanges []accountcheck.Op
 }
 
 func (o *Options) stopped() bool {
@@ -87,7 +91,7 @@ func Recording(ops []Op, options Options) Report {
 	options.Tolerance += time.Millisecond
 
 	report := Report{Commands: int64(len(ops))}
-	for name, commands := range partition(ops, &report) {
+	for name, commands := range partition(judgeAccounts(ops, options, &report), &report) {
 		if options.stopped() {
 			break
 		}

@@ -18,6 +18,8 @@ import (
 	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 )
 
 // FileOptions tune Files.
@@ -122,6 +124,9 @@ func keysOf(op rawOp) (first uint64, all []string) {
 		return xxh3.Hash(lines[4]), nil
 	}
 	parsed := op.op()
+	if isOnAccounts(parsed) {
+		return xxh3.HashString(accountcheck.Customer(parsed.Args)), nil
+	}
 	c, err := parseCommand(&parsed, reply{}, nil)
 	if err != nil {
 		return 0, nil // Recording will object to it.
@@ -135,6 +140,9 @@ func (d *dealer) deal(ctx context.Context, paths []string) (failure error) {
 	for file, path := range paths {
 		_, err := readRecord(path, func(op rawOp) {
 			hash, _ := keysOf(op)
+			if hash == noCustomer {
+				d.noteTierChange(op.op(), widen)
+			}
 			if set, ok := d.joined[hash]; ok {
 				hash = uint64(d.sets.find(set))
 			}
@@ -158,6 +166,16 @@ func (d *dealer) deal(ctx context.Context, paths []string) (failure error) {
 		failure = cmp.Or(failure, d.spill(shard))
 	}
 	return failure
+}
+
+// noCustomer is the hash of the commands on tiers.
+var noCustomer = xxh3.HashString("")
+
+// noteTierChange keeps a TH.TIER SET for every shard, since any customer may use that tier.
+func (d *dealer) noteTierChange(op Op, widen int64) {
+	if op.Call, op.Return = op.Call-widen, op.Return+widen; accountcheck.SetsTier(op.Args) {
+		d.options.tierChanges = append(d.options.tierChanges, op.onAccounts())
+	}
 }
 
 func (d *dealer) path(shard int) string { return filepath.Join(d.dir, strconv.Itoa(shard)) }

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Finding is a group of keys that did not pass.
+// Finding is a group of keys, or a customer, that did not pass.
 type Finding struct {
 	Key string `json:"key"`
 	Why string `json:"why"`
@@ -26,6 +26,8 @@ type Report struct {
 	Lost     int64 `json:"lost"`
 	Rejected int64 `json:"rejected"`
 	Keys     int64 `json:"keys"`
+	// Customers are those of accounts.
+	Customers int64 `json:"customers"`
 	// Unread counts the keys with a blind add that no later reply looked at.
 	// Nothing shows whether those adds were kept.
 	Unread int64 `json:"unread_keys"`
@@ -66,6 +68,7 @@ func (r *Report) merge(o Report) {
 	r.Lost += o.Lost
 	r.Rejected += o.Rejected
 	r.Keys += o.Keys
+	r.Customers += o.Customers
 	r.Unread += o.Unread
 	r.Steps = max(r.Steps, o.Steps)
 	r.Wrong += o.Wrong
@@ -83,6 +86,9 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintln(w, "UNDECIDED:", f)
 	}
 	fmt.Fprintf(w, "%d commands on %d keys; %d had no outcome, and %d were rejected\n", r.Commands, r.Keys, r.Lost, r.Rejected)
+	if r.Customers > 0 {
+		fmt.Fprintf(w, "they include those of %d customers' accounts\n", r.Customers)
+	}
 	if r.Unread > 0 {
 		fmt.Fprintf(w, "%d keys were not read after their last add, so nothing shows that it was kept\n", r.Unread)
 	}

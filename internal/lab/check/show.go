@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 )
 
 // PrintProgress is a FileOptions.Progress that prints a line every two seconds.
@@ -23,12 +25,12 @@ func PrintProgress(w io.Writer) func(stage string, done, total int64) {
 	}
 }
 
-// ShowKey prints the recorded commands that name a key, in the order in which they were sent.
+// ShowKey prints the recorded commands that name a key or a customer, in the order in which they were sent.
 func ShowKey(w io.Writer, paths []string, key string) error {
 	var ops []Op
 	for _, path := range paths {
 		err := ReadRecord(path, func(op Op) {
-			if slices.Contains(op.Args, key) {
+			if slices.Contains(op.Args, key) || accountcheck.Customer(op.Args) == key {
 				ops = append(ops, op)
 			}
 		})

@@ -2,6 +2,7 @@ package workload_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -18,7 +20,7 @@ import (
 type misbehaviour func(args []string, do func(...string) string) (reply string)
 
 // runAccounts sends the standard workload, with limits that bite, to a store that misbehaves for the twentieth command of some name.
-func runAccounts(t *testing.T, name string, misbehave misbehaviour) *workload.Report {
+func runAccounts(t *testing.T, name string, misbehave misbehaviour) (*workload.Report, check.Report) {
 	store, seen := accounttest.New(), 0
 	do := func(args ...string) string { return inRESP(store.Do(time.Now().UnixMilli(), args...)) }
 	var mu sync.Mutex
@@ -41,7 +43,7 @@ func runAccounts(t *testing.T, name string, misbehave misbehaviour) *workload.Re
 	}()
 	c := small("accounts", d)
 	c.Spec.Streams[0].HoldMs, c.Spec.Streams[0].Raises, c.Spec.Streams[0].Tiers[2]["tokens/minute"] = 10, 1, 20_000
-	return must(workload.Run(t.Context(), c)).Report()
+	return judged(t, c)
 }
 
 func serveWords(conn net.Conn, answer func([]string) string) {
@@ -85,13 +87,13 @@ func TestAccountsStayExactWhenAReplyIsLost(t *testing.T) {
 		for _, runs := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, runs), func(t *testing.T) {
 				t.Parallel()
-				report := runAccounts(t, name, func(args []string, do func(...string) string) string {
+				report, verdict := runAccounts(t, name, func(args []string, do func(...string) string) string {
 					if runs {
 						do(args...)
 					}
 					return ""
 				})
-				if err := report.Err(); err != nil || report.Audit.Keys != 301 || report.Audit.Leeway != 0 || report.Reconnects == 0 && name != "TH.GRANT" {
+				if err := errors.Join(report.Err(), verdict.Err()); err != nil || report.Audit.Keys != 301 || report.Audit.Leeway != 0 || report.Reconnects == 0 && name != "TH.GRANT" {
 					t.Errorf("%v after %d reconnects; the audit is %+v", err, report.Reconnects, report.Audit)
 				}
 			})
@@ -126,8 +128,12 @@ func TestEachMistakeInAccountsIsCaught(t *testing.T) {
 	} {
 		t.Run(c.mistake, func(t *testing.T) {
 			t.Parallel()
-			if err := runAccounts(t, c.name, c.misbehave).Err(); err == nil || !strings.Contains(err.Error(), c.want) {
+			report, verdict := runAccounts(t, c.name, c.misbehave)
+			if err := report.Err(); err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("got %v", err)
+			}
+			if verdict.Err() == nil {
+				t.Error("check has passed it")
 			}
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,8 +139,6 @@ func newRun(c Config) (*run, error) {
 	switch {
 	case len(c.Addresses) == 0:
 		return nil, errors.New("there is no address to send to")
-	case c.Recorder != nil && slices.ContainsFunc(c.Spec.Streams, func(s Stream) bool { return s.isOfAccounts() }):
-		return nil, errors.New("check does not know accounts, so this workload cannot be recorded; its audit judges it")
 	case c.Rounds && (c.Tick <= 0 || c.Depth > 0):
 		return nil, errors.New("rounds need a tick, and an open loop")
 	case c.Generator < 0 || c.Generator >= c.Generators:

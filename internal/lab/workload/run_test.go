@@ -108,7 +108,7 @@ func judged(t *testing.T, c workload.Config) (*workload.Report, check.Report) {
 
 func TestEveryWorkloadPassesOnARightStore(t *testing.T) {
 	for _, name := range workloads.Names() {
-		if name == "accounts" { // which cannot be recorded, and has tests of its own
+		if name == "accounts" { // which has tests of its own
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -132,6 +132,11 @@ func (t *Traffic) run(port Port, e errand) (answered bool) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for _, op := range ops {
+		if accountcheck.DidNotRun(op.Reply) && !slices.Contains(passing, op.Reply) {
+			t.Check(Linearizable, fmt.Errorf("a correct command gets a lasting error: %v", op))
+		}
+	}
 	e.file(ops)
 	return !slices.ContainsFunc(replies, func(reply any) bool { return !isAnswer(reply) })
 }
