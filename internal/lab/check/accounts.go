@@ -15,7 +15,7 @@ func (o Op) onAccounts() accountcheck.Op {
 }
 
 // stepsForAnAccount is about how many steps on keys take as long as one on an account.
-const stepsForAnAccount = 50
+const stepsForAnAccount = 400
 
 // judgeAccounts returns the ops that are on keys.
 func judgeAccounts(ops []Op, options Options, report *Report) (onKeys []Op) {

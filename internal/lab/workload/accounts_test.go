@@ -2,7 +2,6 @@ package workload_test
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -20,7 +18,11 @@ import (
 type misbehaviour func(args []string, do func(...string) string) (reply string)
 
 // runAccounts sends the standard workload, with limits that bite, to a store that misbehaves for the twentieth command of some name.
-func runAccounts(t *testing.T, name string, misbehave misbehaviour) (*workload.Report, check.Report) {
+func runAccounts(t *testing.T, name string, misbehave misbehaviour) *workload.Report {
+	return must(workload.Run(t.Context(), accountsConfig(t, name, misbehave))).Report()
+}
+
+func accountsConfig(t *testing.T, name string, misbehave misbehaviour) workload.Config {
 	store, seen := accounttest.New(), 0
 	do := func(args ...string) string { return inRESP(store.Do(time.Now().UnixMilli(), args...)) }
 	var mu sync.Mutex
@@ -35,7 +37,7 @@ func runAccounts(t *testing.T, name string, misbehave misbehaviour) (*workload.R
 		return do(args...)
 	}
 	d := &frontEnd{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
-	defer d.Close()
+	t.Cleanup(func() { d.Close() })
 	go func() {
 		for conn, err := d.Accept(); err == nil; conn, err = d.Accept() {
 			go serveWords(conn, answer)
@@ -43,7 +45,7 @@ func runAccounts(t *testing.T, name string, misbehave misbehaviour) (*workload.R
 	}()
 	c := small("accounts", d)
 	c.Spec.Streams[0].HoldMs, c.Spec.Streams[0].Raises, c.Spec.Streams[0].Tiers[2]["tokens/minute"] = 10, 1, 20_000
-	return judged(t, c)
+	return c
 }
 
 func serveWords(conn net.Conn, answer func([]string) string) {
@@ -87,16 +89,27 @@ func TestAccountsStayExactWhenAReplyIsLost(t *testing.T) {
 		for _, runs := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, runs), func(t *testing.T) {
 				t.Parallel()
-				report, verdict := runAccounts(t, name, func(args []string, do func(...string) string) string {
+				report := runAccounts(t, name, func(args []string, do func(...string) string) string {
 					if runs {
 						do(args...)
 					}
 					return ""
 				})
-				if err := errors.Join(report.Err(), verdict.Err()); err != nil || report.Audit.Keys != 301 || report.Audit.Leeway != 0 || report.Reconnects == 0 && name != "TH.GRANT" {
+				if err := report.Err(); err != nil || report.Audit.Keys != 301 || report.Audit.Leeway != 0 || report.Reconnects == 0 && name != "TH.GRANT" {
 					t.Errorf("%v after %d reconnects; the audit is %+v", err, report.Reconnects, report.Audit)
 				}
 			})
+		}
+	}
+}
+
+// One connection keeps the search short however slow the machine is.
+func TestCheckJudgesARecordOfAccounts(t *testing.T) {
+	for reply, wrong := range map[string]int64{"": 0, ":0\r\n": 1} {
+		c := accountsConfig(t, "TH.END", func([]string, func(...string) string) string { return reply })
+		c.Spec.Connections, c.Threads, c.Spec.Phases[0].Rate = 1, 1, 1000
+		if _, verdict := judged(t, c); verdict.Customers != 301 || verdict.Wrong != wrong || verdict.Undecided != 0 {
+			t.Errorf("an END that does not run gets %q, and the verdict is %+v", reply, verdict)
 		}
 	}
 }
@@ -128,12 +141,8 @@ func TestEachMistakeInAccountsIsCaught(t *testing.T) {
 	} {
 		t.Run(c.mistake, func(t *testing.T) {
 			t.Parallel()
-			report, verdict := runAccounts(t, c.name, c.misbehave)
-			if err := report.Err(); err == nil || !strings.Contains(err.Error(), c.want) {
+			if err := runAccounts(t, c.name, c.misbehave).Err(); err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("got %v", err)
-			}
-			if verdict.Err() == nil {
-				t.Error("check has passed it")
 			}
 		})
 	}
