@@ -14,10 +14,10 @@ var (
 
 func (m *Machine) set(dst []byte, c *Command, now int64) (command.Reply, error) {
 	ch := &m.chain
-	if err := m.tiers.require(c.Change); err != nil {
+	if err := ch.tiers.require(c.Change); err != nil {
 		return nil, err
 	}
-	known, err := ch.load(c.Path, now)
+	known, err := ch.load(now)
 	switch {
 	case err != nil:
 		return nil, err
@@ -56,38 +56,42 @@ func (ch *chain) setLowerLevel(change *Change) {
 	ch.saveLevel(len(ch.levels) - 1)
 }
 
-func (m *Machine) delete(dst []byte, c *Command, now int64) (command.Reply, error) {
+func (m *Machine) delete(dst []byte, now int64) (command.Reply, error) {
 	ch := &m.chain
-	known, err := ch.load(c.Path, now)
+	known, err := ch.load(now)
 	switch {
 	case err != nil || !known:
 		return appendBool(dst, false), err
 	case ch.last().holds.calls() > 0:
 		return nil, errHasCalls
-	case len(ch.levels) == 1:
-		return appendBool(dst, true), ch.deleteCustomer()
+	case len(ch.levels) > 1:
+		ch.deleteLowerLevel()
+		return appendBool(dst, ch.last().end > 0), nil
+	case !ch.customer.own.has.has(optionSuspended):
+		return nil, errNotSuspended
 	}
-	l := ch.last()
-	if l.isSet() {
-		ch.customer.setLevels--
-	}
-	m.store.Delete(KindLevel, ch.names.level(len(ch.levels)-1))
-	ch.saveCustomer()
-	return appendBool(dst, l.end > 0), nil
+	return appendBool(dst, true), ch.forgetCustomer()
 }
 
-// deleteCustomer leaves the unset levels, receipts and payment ids to end by themselves.
-func (ch *chain) deleteCustomer() error {
-	switch cu := &ch.customer; {
-	case !cu.own.has.has(optionSuspended):
-		return errNotSuspended
-	case cu.setLevels > 0:
+func (ch *chain) deleteLowerLevel() {
+	if ch.last().isSet() {
+		ch.customer.setLevels--
+	}
+	last := len(ch.levels) - 1
+	ch.store.Delete(Place(last), ch.names.level(last))
+	ch.saveCustomer()
+}
+
+// forgetCustomer leaves the unset levels, receipts and payment ids to end by themselves.
+func (ch *chain) forgetCustomer() error {
+	if ch.customer.setLevels > 0 {
 		return errHasLevels
 	}
 	ch.customer.forget()
 	ch.closed = nil
 	ch.saveCustomer()
-	ch.store.Delete(KindStatements, ch.names.level(0))
-	ch.store.Delete(KindRefusals, ch.names.level(0))
+	for _, kind := range [...]Kind{KindStatements, KindRefusals} {
+		ch.store.Delete(Elsewhere, ch.store.nameOf(kind, ch.names.level(0)))
+	}
 	return nil
 }

@@ -84,8 +84,9 @@ func checkRange(what string, n, least, most int64) error {
 }
 
 // Validate says why a command cannot be applied, whatever the state.
-func (c *Command) Validate() error {
-	depth := depthOf(c.Path)
+func (c *Command) Validate() error { return c.validate(depthOf(c.Path)) }
+
+func (c *Command) validate(depth int) error {
 	switch {
 	case c.Op < OpCharge || c.Op > OpListTiers || (c.Change != nil) != (c.Op == OpSet || c.Op == OpSetTier):
 		return errMalformed
@@ -114,9 +115,9 @@ func (c *Command) Validate() error {
 }
 
 func (c *Command) validateAmounts() error {
-	for m, n := range c.Amounts {
-		if err := checkRange(meterNames[m], n, 0, MaxAmount); err != nil {
-			return err
+	for m, n := range &c.Amounts {
+		if uint64(n) > MaxAmount {
+			return errRange(meterNames[m], 0, MaxAmount)
 		}
 	}
 	if c.Amounts[Requests] != 0 {

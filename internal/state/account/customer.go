@@ -7,19 +7,7 @@ package account
 // and none of its periods can pass for an earlier one, which unset levels below it may still have usage in.
 type customerRecord struct {
 	level
-	start, periodEnd int64
-	// setLevels counts the levels below that have been set, and statements those that were ever made.
-	setLevels, statements int64
-	wallet                wallet
-}
-
-func (cu *customerRecord) code(c *codec) {
-	cu.level.code(c)
-	c.word(&cu.start)
-	c.word(&cu.periodEnd)
-	c.word(&cu.setLevels)
-	c.word(&cu.statements)
-	cu.wallet.code(c)
+	wallet
 }
 
 // forget leaves only the time and the identity of the period.
@@ -47,20 +35,21 @@ func (cu *customerRecord) advance(now int64) (closed *statement) {
 }
 
 func (cu *customerRecord) closePeriod(end int64) *statement {
-	if !cu.wallet.changed {
+	if cu.changes == 0 {
 		return nil
 	}
 	cu.statements++
-	s := &statement{number: cu.statements, start: cu.start, end: end, totals: cu.wallet.totals}
+	s := &statement{number: cu.statements, start: cu.start, end: max(cu.start, end), totals: cu.wallet.totals}
 	s.tier.set(cu.tier.name)
 	return s
 }
 
 // beginPeriod gives it an identity that is at least the time, and that only rises.
 func (cu *customerRecord) beginPeriod(start, now int64) {
-	_, cu.periodEnd = cu.schedule().around(now)
+	start = max(start, cu.start) // only after a rewound restore can a period have begun later
+	_, cu.periodEnd = cu.schedule().around(max(start, now))
 	cu.start, cu.period, cu.inPeriod = start, max(cu.period+1, now), Amounts{}
-	cu.wallet.allowanceUsed, cu.wallet.changed = 0, false
+	cu.allowanceUsed, cu.changes = 0, 0
 }
 
 func (cu *customerRecord) funds() int64 {

@@ -5,7 +5,8 @@
 // granted if it fits the limits of every level and the customer's money. It is either charged at once, or
 // held as a call until that is ended.
 //
-// [Parse] makes a [Command], and a [Machine] applies it to the [Records] that it is given.
+// [Parse] makes a [Command], which encodes itself for the log. A [Machine] runs that, as a [Request], on the
+// [Records] and the [Tiers] that it is given.
 //
 // # Order and time
 //

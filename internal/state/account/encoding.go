@@ -92,17 +92,21 @@ func (c *Command) Decode(cmd command.Command) error {
 	}
 	switch op, _ := cmd.Op(); {
 	case op.Kind == command.KindAccount && op.Verb() != command.VerbPurge:
-		return c.decodeAccount(&op, op.AppendAccountName(nil))
+		var r Request
+		r.Read(&op, nil)
+		*c = r.Command
+		return r.err
 	case op.IsOnTier() && !op.CopiesPlan():
-		return c.decodeTier(&op)
+		return c.DecodeTier(&op)
 	}
 	return errMalformed
 }
 
-// decodeAccount takes a valid op, and its path with a slash.
-func (c *Command) decodeAccount(op *command.Op, name []byte) (err error) {
+// decodeArguments reads all of a valid op of KindAccount but its path.
+func (c *Command) decodeArguments(op *command.Op) (err error) {
 	r := command.NewReader(op.AccountArguments())
-	*c = Command{Op: Op(op.Verb()), Path: name[:len(name)-1]}
+	*c = Command{}
+	c.Op = Op(op.Verb())
 	switch c.Op {
 	case OpCharge, OpBegin, OpEnd:
 		flags := r.Byte()
@@ -117,13 +121,14 @@ func (c *Command) decodeAccount(op *command.Op, name []byte) (err error) {
 	case OpSet:
 		c.Change, err = decodeChange(r.Take(uint64(len(r.Rest()))))
 	}
-	if err != nil || r.Broken() || !r.Done() || name[len(name)-1] != '/' || (len(c.ID) > 0) != (op.N&command.AccountHasID != 0) {
+	if err != nil || r.Broken() || !r.Done() || (len(c.ID) > 0) != (op.N&command.AccountHasID != 0) {
 		return errMalformed
 	}
-	return c.Validate()
+	return nil
 }
 
-func (c *Command) decodeTier(op *command.Op) (err error) {
+// DecodeTier is Decode for a valid op that IsOnTier, and copies none.
+func (c *Command) DecodeTier(op *command.Op) (err error) {
 	*c = Command{Op: OpGetTier}
 	if c.Path, _ = command.TierOf(op.Key); len(c.Path) == 0 {
 		c.Op, c.Path = OpListTiers, nil

@@ -8,25 +8,11 @@ type call struct {
 	held Amounts
 }
 
-func (k *call) code(c *codec) {
-	c.word(&k.end)
-	if c.flag(&k.receipt); !k.receipt {
-		c.words(k.held[:])
-	}
-}
-
 // holds are a level's open calls. These end at multiples of the customer's lease, so two sums are
 // enough for them all, and a lapse needs no timer and no visit to any call's record.
 type holds [2]struct {
 	end int64 // zero if it has no calls
 	sum Amounts
-}
-
-func (h *holds) code(c *codec) {
-	for i := range h {
-		c.word(&h[i].end)
-		c.words(h[i].sum[:])
-	}
 }
 
 func (h *holds) lapse(now int64) {

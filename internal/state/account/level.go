@@ -2,43 +2,30 @@ package account
 
 // level is the record of one level of a path: its own terms, and what it has used and holds.
 type level struct {
+	usage
+	buckets [buckets]bucket
+	own     terms
+
+	// tier is the one in force. It is not stored.
+	tier *tier
+}
+
+// usage is the part of a level that has a fixed size. Its layout is part of the disk format.
+type usage struct {
 	// end is never for a level that has been set. An unset one ends when all its usage has.
 	end int64
 	// at is the time that the usage has been brought up to, and period the customer's period then.
 	at, period      int64
 	inDay, inPeriod Amounts
 	holds           holds
-	// hasBuckets are those that were in force at that time.
-	hasBuckets optionSet
-	buckets    [buckets]bucket
-	own        terms
-
-	// tier is the one in force. It is not stored.
-	tier *tier
-}
-
-func (l *level) code(c *codec) {
-	c.word(&l.end)
-	c.word(&l.at)
-	c.word(&l.period)
-	c.words(l.inDay[:])
-	c.words(l.inPeriod[:])
-	l.holds.code(c)
-	c.set(&l.hasBuckets, bucketLimits)
-	for o := range l.hasBuckets.all() {
-		c.word(&l.buckets[o].lacks)
-		c.half(&l.buckets[o].refilled)
-	}
-	l.own.code(c)
+	// hasBuckets are those that were in force at that time. hasOwn stands for own.has in the record.
+	hasBuckets, hasOwn optionSet
 }
 
 func (l *level) isSet() bool { return l.end == never }
 
 // clear makes it a level without a record.
-func (l *level) clear() {
-	l.end, l.at, l.period, l.hasBuckets, l.own.has = 0, 0, 0, 0, 0
-	l.inDay, l.inPeriod, l.holds = Amounts{}, Amounts{}, holds{}
-}
+func (l *level) clear() { l.usage, l.own.has = usage{}, 0 }
 
 // inForce is the options that the level or its tier has.
 func (l *level) inForce() optionSet { return l.own.has | l.tier.has }
@@ -52,17 +39,6 @@ func (l *level) number(o option) int64 {
 		return l.tier.numbers[o]
 	}
 	return defaults[o]
-}
-
-// members names the tier of the levels directly below that have none. It is empty if there is none.
-func (l *level) members() []byte {
-	switch {
-	case l.own.has.has(optionMembers):
-		return l.own.members.get()
-	case l.tier.has.has(optionMembers):
-		return l.tier.members.get()
-	}
-	return nil
 }
 
 // advance brings the usage up to a later time, which is in the given period of its customer.

@@ -71,5 +71,6 @@ const (
 	maxPromotions  = 8
 	keptStatements = 4
 	keptSpells     = 8
+	graceMs        = int64(command.Grace / command.Millisecond)
 	paymentLife    = 35 * day
 )

@@ -1,37 +1,77 @@
 package account
 
-import "github.com/tallyhouse/tallyhouse/internal/state/command"
+import (
+	"errors"
 
-// Machine applies commands to some Records. All its state is in those. It is for one goroutine.
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// Machine runs requests on some Records, under some Tiers. All its state is in those. It is for one goroutine.
 type Machine struct {
 	store store
-	tiers tiers
 
 	// Scratch space for the command in hand.
 	chain    chain
 	call     call
 	refusals refusals
+	moment   Moment
+	outcome  Outcome
 }
 
-// NewMachine returns a machine that knows no tiers. If the records have any, give each to LoadTier.
-func NewMachine(records Records) *Machine {
-	m := &Machine{store: store{Records: records}, tiers: tiers{}}
-	m.chain.store, m.chain.tiers = &m.store, m.tiers
+// NewMachine keeps both.
+func NewMachine(records Records, tiers *Tiers) *Machine {
+	m := &Machine{store: store{Records: records}}
+	m.chain.store, m.chain.tiers = &m.store, tiers
 	return m
 }
 
-// Apply runs a valid command, and appends its reply. One that gets an error has changed nothing.
-// Now is in Unix milliseconds. It may go back, but never to before the End of a record that has been freed.
-func (m *Machine) Apply(dst []byte, c *Command, now int64) command.Reply {
-	reply, err := m.run(dst, c, now)
-	if err != nil {
-		return command.AppendError(dst, command.CodeErr, err.Error())
-	}
-	return reply
+// Moment says when a request runs, in Unix milliseconds.
+type Moment struct {
+	// Now may go back, but never to before the End of a record that has been freed.
+	Now int64
+	// Its id is judged as of its arrival, which lies between these, and less than command.Grace before Now. Zero means none.
+	Earliest, Latest int64
 }
 
-func (m *Machine) run(dst []byte, c *Command, now int64) (command.Reply, error) {
-	switch c.Op {
+// Outcome says how a request for quota has ended. A repeat that asks for nothing more is none.
+type Outcome uint8
+
+const (
+	NoVerdict Outcome = iota
+	Granted
+	Refused
+)
+
+// MaxReplyBytes bounds the reply of any command but those that only read.
+const MaxReplyBytes = 96
+
+var errHeldUp = errors.New("held up")
+
+// Run appends a request's reply. One that gets an error has changed nothing.
+func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome) {
+	m.moment, m.outcome, m.chain.names = at, NoVerdict, &r.names
+	reply, err := m.run(dst, r, at.Now)
+	switch {
+	case err == nil:
+		return reply, m.outcome
+	case errors.Is(err, errHeldUp):
+		return append(dst, command.HeldUp...), NoVerdict
+	}
+	return AppendError(dst, err), NoVerdict
+}
+
+// AppendError keeps within MaxReplyBytes.
+func AppendError(dst []byte, err error) command.Reply {
+	const headBytes = 3
+	text := err.Error()
+	return command.AppendError(dst, command.CodeErr, text[:min(len(text), MaxReplyBytes-headBytes)])
+}
+
+func (m *Machine) run(dst []byte, r *Request, now int64) (command.Reply, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	switch c := &r.Command; c.Op {
 	case OpCharge, OpBegin:
 		return m.request(dst, c, now)
 	case OpEnd:
@@ -41,22 +81,16 @@ func (m *Machine) run(dst []byte, c *Command, now int64) (command.Reply, error) 
 	case OpSet:
 		return m.set(dst, c, now)
 	case OpDelete:
-		return m.delete(dst, c, now)
+		return m.delete(dst, now)
 	case OpGet:
-		return m.get(dst, c, now)
-	case OpList:
-		return m.list(dst, c, now), nil
-	case OpSetTier:
-		return m.setTier(dst, c)
-	case OpGetTier:
-		return m.tiers.appendOne(dst, c.Path), nil
-	case OpListTiers:
-		return m.tiers.appendNames(dst), nil
+		return m.get(dst, now)
 	}
-	return nil, errMalformed
+	return appendBool(dst, m.purge(r.purges, now)), nil
 }
 
-func appendText(dst []byte, text string) command.Reply { return command.AppendBulk(dst, []byte(text)) }
+func appendText(dst []byte, text string) command.Reply {
+	return command.AppendBytes(append(dst, byte(command.TypeBulk)), text)
+}
 
 func appendBool(dst []byte, b bool) command.Reply {
 	if b {

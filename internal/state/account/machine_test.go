@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +53,7 @@ func TestAnAccountWhoseTierIsMissingIsNotServed(t *testing.T) {
 	s := accounttest.New()
 	do(s, 0, "th.tier set free requests/day 0")
 	do(s, 0, "th.account set acme tier free")
-	s.Records.Delete(account.KindTier, []byte("free"))
+	delete(s.Tiers, "free")
 	s, _ = s.Reloaded()
 	if reply := do(s, 0, "th.charge acme"); reply.Code() != command.CodeErr {
 		t.Errorf("got %v", reply)
@@ -72,9 +71,9 @@ func TestWhatARequestTouchesIsSmall(t *testing.T) {
 	for _, line := range append(gateway, "th.account set acme tier pro", "th.begin acme/lab/key a tokens 5", "th.end acme/lab/key a cost 5") {
 		do(s, 0, line)
 	}
-	most := map[account.Kind]int{account.KindCustomer: 330, account.KindLevel: 210, account.KindCall: 9, account.KindTier: 100}
+	most := map[account.Kind]int{account.KindCustomer: 332, account.KindLevel: 200, account.KindCall: 8}
 	for name, value := range s.Records {
-		if len(value) > most[name.Kind] {
+		if len(value) > most[account.KindOf([]byte(name))] {
 			t.Errorf("%v takes %d bytes", name, len(value))
 		}
 	}
@@ -98,49 +97,11 @@ func FuzzDecode(f *testing.F) {
 		}
 		s := accounttest.New()
 		do(s, 0, "th.account set a overdraft 9 cost/second 3")
-		if reply := account.NewMachine(s.Records).Apply(nil, &c, 7); !reply.Valid() {
+		if reply := s.Apply(encoded, account.Moment{Now: 7}); !reply.Valid() {
 			t.Fatalf("%+v gets %v", c, reply)
 		}
 		if _, err := s.Reloaded(); err != nil {
 			t.Fatalf("after %+v: %v", c, err)
 		}
 	})
-}
-
-// BenchmarkCall is a begin or an end on three levels, from its encoded form. The records are in Go's map, and nothing is prefetched.
-func BenchmarkCall(b *testing.B) {
-	const customers, calls = 1000, 1 << 14
-	s, random := accounttest.New(), rand.New(rand.NewPCG(1, 2))
-	m := account.NewMachine(s.Records)
-	encode := func(line string, args ...any) []byte {
-		var c account.Command
-		if err := account.Parse(&c, words(fmt.Sprintf(line, args...))); err != nil {
-			b.Fatal(err)
-		}
-		return c.Append(nil)
-	}
-	var c account.Command
-	var reply command.Reply
-	apply := func(encoded []byte, now int64) {
-		if c.Decode(encoded) != nil {
-			b.Fatal("a command cannot be decoded")
-		}
-		if reply = m.Apply(reply[:0], &c, now); reply.Code() != 0 {
-			b.Fatal(reply)
-		}
-	}
-	for _, line := range gateway {
-		apply(encode("%s", line), 0)
-	}
-	for i := range customers {
-		apply(encode("th.account set org:%d tier pro overdraft 1000000000000", i), 0)
-	}
-	var log [][]byte
-	for i := range calls {
-		path := fmt.Sprintf("org:%d/%d/%d", random.IntN(customers), random.IntN(2), random.IntN(2))
-		log = append(log, encode("th.begin %s %d tokens 500 cost 1000", path, i), encode("th.end %s %d tokens 550 cost 1100", path, i))
-	}
-	for i := 0; b.Loop(); i++ {
-		apply(log[i%len(log)], int64(i)) // the receipts have ended when their ids come round
-	}
 }

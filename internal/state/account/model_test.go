@@ -122,7 +122,7 @@ func plain(r command.Reply) (value any, rest command.Reply) {
 }
 
 func sameRecords(a, b *accounttest.Store) bool {
-	return maps.EqualFunc(a.Records, b.Records, bytes.Equal)
+	return maps.EqualFunc(a.Records, b.Records, bytes.Equal) && maps.EqualFunc(a.Tiers, b.Tiers, bytes.Equal)
 }
 
 func agreeWithTheModel(h *history, steps int) {

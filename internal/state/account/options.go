@@ -121,6 +121,10 @@ type terms struct {
 
 func (t *terms) code(c *codec) {
 	c.set(&t.has, allOptions)
+	t.codeValues(c)
+}
+
+func (t *terms) codeValues(c *codec) {
 	for o := range (t.has & numbers).all() {
 		c.word(&t.numbers[o])
 	}

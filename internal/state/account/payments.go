@@ -34,11 +34,11 @@ func (p *payment) code(c *codec) {
 
 func (m *Machine) pay(dst []byte, c *Command, now int64) (command.Reply, error) {
 	ch := &m.chain
-	if err := ch.loadKnown(c.Path, now); err != nil {
+	if err := ch.loadKnown(now); err != nil {
 		return nil, err
 	}
 	p := payment{ch.now() + paymentLife, paymentTerms{c.Op == OpRefund, c.Promotion, c.N, c.Expires}}
-	if first := new(payment); m.store.read(KindPayment, ch.names.withID(c.ID), first) && first.end > ch.now() {
+	if first := new(payment); m.store.read(PlaceOfID, ch.names.bytes, first) && first.end > ch.now() {
 		if first.paymentTerms != p.paymentTerms {
 			return nil, errOtherPayment
 		}
@@ -51,7 +51,7 @@ func (m *Machine) pay(dst []byte, c *Command, now int64) (command.Reply, error) 
 	if err := ch.save(); err != nil {
 		return nil, err
 	}
-	m.store.write(KindPayment, ch.names.withID(c.ID), &p)
+	m.store.write(PlaceOfID, KindPayment, ch.names.bytes, &p)
 	return appendBool(dst, true), nil
 }
 

@@ -2,91 +2,135 @@ package account
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 )
 
-// Kind is a sort of record. Each has names of its own. The values are part of the disk format.
-type Kind uint8
+// Place says which of a Request's records a name is. The first are its levels, from the customer down.
+type Place uint8
 
 const (
-	KindTier       Kind = iota + 1 // named after the tier
-	KindCustomer                   // acme/
-	KindLevel                      // acme/lab/
-	KindCall                       // acme/lab//id: an open call, and then its receipt
-	KindPayment                    // acme//id
-	KindStatements                 // acme/
-	KindRefusals                   // acme/
+	// PlaceOfID is its call or its payment.
+	PlaceOfID Place = MaxLevels + iota
+	// Elsewhere is any record that a Request does not name.
+	Elsewhere
 )
 
 // Records keeps a Machine's records. No method may keep a name or a value that it is given.
 type Records interface {
 	// Get returns nil if there is none. The value need only last until the next Put or Delete.
-	Get(kind Kind, name []byte) []byte
-	Put(kind Kind, name, value []byte)
-	Delete(kind Kind, name []byte)
-	// Scan visits a bounded number of records, and returns where to go on. Zero starts and ends.
-	// A whole scan visits once every record that is there throughout. Visit may call Get.
-	Scan(cursor uint64, visit func(kind Kind, name []byte)) (next uint64)
+	Get(at Place, name []byte) []byte
+	Put(at Place, kind Kind, name, value []byte)
+	Delete(at Place, name []byte)
 }
+
+var le = binary.LittleEndian
 
 // End is the time from which a record may be freed, if no later command is given an earlier time.
 // Every value begins with it.
-func End(value []byte) int64 { return int64(binary.LittleEndian.Uint64(value)) }
+func End(value []byte) int64 { return int64(le.Uint64(value)) }
 
-// record is the decoded form of a value.
-type record interface{ code(*codec) }
+// IsSet reports whether the value is that of a customer or a level that has been set.
+func IsSet(level []byte) bool { return End(level) == never }
 
-// Check returns an error unless the value is a record of that kind.
-func Check(kind Kind, value []byte) error {
-	var r record
-	switch kind {
-	case KindTier:
-		r = new(tier)
-	case KindCustomer:
-		r = new(customerRecord)
-	case KindLevel:
-		r = new(level)
-	case KindCall:
-		r = new(call)
-	case KindPayment:
-		r = new(payment)
-	case KindStatements:
-		r = new(statements)
-	case KindRefusals:
-		r = new(refusals)
-	default:
-		return fmt.Errorf("there is no kind %d of record", kind)
+// Summary is a number that nearly any difference in what a customer has used or holds shows in.
+func Summary(customer []byte) (sum uint64) {
+	words := (*[usageBytes + booksBytes]byte)(customer)
+	for at := 0; at < len(words); at += 16 {
+		sum = 3*sum + le.Uint64(words[at:]) + 5*le.Uint64(words[at+8:])
 	}
-	c := reading(value)
-	r.code(&c)
-	return c.end()
+	return sum
 }
 
-// store reads and writes decoded records.
+// The longest value of each kind. A level's is that of one that is not set.
+const (
+	MaxLevelValueBytes    = usageBytes + buckets*bucketBytes
+	MaxSetLevelValueBytes = MaxLevelValueBytes + 8*int(optionAllowance) + 2*(1+MaxLevelBytes)
+	MaxCustomerValueBytes = MaxSetLevelValueBytes + 8*int(optionSuspended-optionAllowance) + booksBytes + 16*maxPromotions
+	MaxStatementsBytes    = 8 + 1 + keptStatements*(8*(3+int(totalCount))+1+MaxLevelBytes)
+	MaxRefusalsBytes      = 8 + 1 + keptSpells*(2+3*8)
+	OpenCallBytes         = 4 * 8
+	ReceiptBytes          = 8
+	PaymentBytes          = 3*8 + 2
+)
+
+// Check returns an error unless a machine could have put the value under that name.
+func Check(name, value []byte) error {
+	ok := false
+	switch kind := KindOf(name); kind {
+	case KindCustomer:
+		var cu customerRecord
+		ok = cu.decode(value) && cu.isSound(customerOptions)
+	case KindLevel:
+		var l level
+		ok = l.decode(value) && l.isSound(lowerOptions)
+	case KindCall:
+		ok = new(call).decode(value)
+	case KindPayment:
+		ok = decode(new(payment), value)
+	case KindStatements:
+		ok = decode(new(statements), value)
+	case KindRefusals:
+		ok = decode(new(refusals), value)
+	default:
+		return errors.New("no record of an account has that name")
+	}
+	if !ok {
+		return errMalformed
+	}
+	return nil
+}
+
+// coded is a record that no granted request touches, and that has one list of fields for reading and writing.
+type coded interface{ code(*codec) }
+
+func decode(r coded, value []byte) (ok bool) {
+	c := reading(value)
+	r.code(&c)
+	return c.end() == nil
+}
+
+func mustDecode(ok bool, name, value []byte) {
+	if !ok {
+		panic(fmt.Sprintf("account: the record %q is malformed: %x", name, value))
+	}
+}
+
+// store reads and writes coded records.
 type store struct {
 	Records
-	codec   codec
-	encoded []byte
+	codec codec
+	// Scratch space.
+	encoded, name []byte
 }
 
 // read leaves r alone if there is no such record. It finds one that has ended too, unless that has been freed.
-func (s *store) read(kind Kind, name []byte, r record) (found bool) {
-	value := s.Get(kind, name)
-	if value == nil {
-		return false
+func (s *store) read(at Place, name []byte, r coded) (found bool) {
+	value := s.Get(at, name)
+	if value != nil {
+		s.codec = reading(value)
+		r.code(&s.codec)
+		mustDecode(s.codec.end() == nil, name, value)
 	}
-	s.codec = reading(value)
-	if r.code(&s.codec); s.codec.end() != nil {
-		panic(fmt.Sprintf("account: the record %q of kind %d is malformed: %x", name, kind, value))
-	}
-	return true
+	return value != nil
 }
 
-func (s *store) write(kind Kind, name []byte, r record) {
+func (s *store) write(at Place, kind Kind, name []byte, r coded) {
 	s.codec = writing(s.encoded[:0])
 	r.code(&s.codec)
-	s.encoded = s.codec.bytes
-	s.Put(kind, name, s.encoded)
+	s.put(at, kind, name, s.codec.bytes)
+}
+
+// put takes a value that has been appended to encoded[:0].
+func (s *store) put(at Place, kind Kind, name, value []byte) {
+	s.encoded = value
+	s.Put(at, kind, name, value)
+}
+
+// nameOf returns that of a customer's statements or refusals. It is valid until the next call.
+func (s *store) nameOf(kind Kind, customer []byte) []byte {
+	s.name = append(append(s.name[:0], customer...), '/', byte(kind))
+	return s.name
 }
 
 // lasting is the End of a record that stays until it is deleted.

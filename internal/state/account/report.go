@@ -3,9 +3,9 @@ package account
 import "github.com/tallyhouse/tallyhouse/internal/state/command"
 
 // get runs a TH.ACCOUNT GET. It writes, since no later command may run at an earlier time than it has shown.
-func (m *Machine) get(dst []byte, c *Command, now int64) (command.Reply, error) {
+func (m *Machine) get(dst []byte, now int64) (command.Reply, error) {
 	ch := &m.chain
-	known, err := ch.load(c.Path, now)
+	known, err := ch.load(now)
 	if err != nil || !known {
 		return command.AppendNil(dst), err
 	}

@@ -18,24 +18,39 @@ const (
 	callUnknown callState = iota // or it has lapsed, or its receipt has ended
 	callOpen
 	callCharged
+	callInDoubt // its receipt has ended, and the try may have arrived before or after that
 )
 
 // findCall reads the record of an id into m.call.
 func (m *Machine) findCall(id []byte) callState {
-	switch ch := &m.chain; {
-	case len(id) == 0 || !m.store.read(KindCall, ch.names.withID(id), &m.call) || m.call.end <= ch.now():
+	ch, k := &m.chain, &m.call
+	if len(id) == 0 {
 		return callUnknown
-	case m.call.receipt:
-		return callCharged
 	}
-	return callOpen
+	value := m.store.Get(PlaceOfID, ch.names.bytes)
+	if value == nil {
+		return callUnknown
+	}
+	switch mustDecode(k.decode(value), ch.names.bytes, value); {
+	case k.end > ch.now() && !k.receipt:
+		return callOpen
+	case !k.receipt:
+	case k.end > ch.now():
+		return callCharged
+	case m.moment.Earliest == 0 || k.end <= m.moment.Earliest:
+	case k.end > m.moment.Latest:
+		return callCharged
+	default:
+		return callInDoubt
+	}
+	return callUnknown
 }
 
 // saveWithCall saves the chain, and m.call if there is an id.
 func (m *Machine) saveWithCall(id []byte) error {
 	err := m.chain.save()
 	if err == nil && len(id) > 0 {
-		m.store.write(KindCall, m.chain.names.withID(id), &m.call)
+		m.store.put(PlaceOfID, KindCall, m.chain.names.bytes, m.call.append(m.store.encoded[:0]))
 	}
 	return err
 }
@@ -51,11 +66,12 @@ func (m *Machine) chargeWithReceipt(amounts *Amounts, id []byte) error {
 // request runs a TH.CHARGE or a TH.BEGIN.
 func (m *Machine) request(dst []byte, c *Command, now int64) (command.Reply, error) {
 	ch := &m.chain
-	known, err := ch.load(c.Path, now)
+	known, err := ch.load(now)
 	switch {
 	case err != nil:
 		return nil, err
 	case !known:
+		m.outcome = Refused
 		return appendUnknown(dst, c.Left), nil
 	}
 	var r refusal
@@ -68,6 +84,7 @@ func (m *Machine) request(dst []byte, c *Command, now int64) (command.Reply, err
 		return nil, err
 	}
 	if r.refuses() {
+		m.outcome = Refused
 		m.recordRefusal(r)
 	}
 	return ch.appendVerdict(dst, r, c.Left), nil
@@ -75,6 +92,8 @@ func (m *Machine) request(dst []byte, c *Command, now int64) (command.Reply, err
 
 func (m *Machine) charge(c *Command) (refusal, error) {
 	switch m.findCall(c.ID) {
+	case callInDoubt:
+		return refusal{}, errHeldUp
 	case callOpen:
 		return refusal{}, errOpen
 	case callCharged:
@@ -82,7 +101,7 @@ func (m *Machine) charge(c *Command) (refusal, error) {
 		return refusal{}, nil
 	}
 	amounts := c.Amounts
-	amounts[Requests] = 1
+	amounts[Requests], m.outcome = 1, Granted
 	if r := m.chain.judge(&amounts, false); r.refuses() {
 		return r, nil
 	}
@@ -94,6 +113,8 @@ func (m *Machine) begin(c *Command) (refusal, error) {
 	ch, k := &m.chain, &m.call
 	state := m.findCall(c.ID)
 	switch state {
+	case callInDoubt:
+		return refusal{}, errHeldUp
 	case callCharged:
 		return refusal{}, errEnded
 	case callUnknown:
@@ -105,6 +126,7 @@ func (m *Machine) begin(c *Command) (refusal, error) {
 		more[meter] = max(0, more[meter]-k.held[meter])
 	}
 	if more != (Amounts{}) {
+		m.outcome = Granted
 		if r := ch.judge(&more, state == callUnknown); r.refuses() {
 			return r, nil
 		}
@@ -128,7 +150,7 @@ const (
 )
 
 func (m *Machine) end(dst []byte, c *Command, now int64) (command.Reply, error) {
-	if err := m.chain.loadKnown(c.Path, now); err != nil {
+	if err := m.chain.loadKnown(now); err != nil {
 		return nil, err
 	}
 	reply := int64(endedUnknownCall)
@@ -139,6 +161,8 @@ func (m *Machine) end(dst []byte, c *Command, now int64) (command.Reply, error) 
 	case state == callCharged || c.IfOpen:
 		m.chain.saveCustomer()
 		return command.AppendInt(dst, endedNothing), nil
+	case state == callInDoubt:
+		return nil, errHeldUp
 	}
 	return command.AppendInt(dst, reply), m.chargeWithReceipt(&c.Amounts, c.ID)
 }
@@ -147,12 +171,12 @@ func (m *Machine) recordRefusal(r refusal) {
 	ch := &m.chain
 	ch.saveCustomer()
 	m.readRefusals().add(r, ch.now())
-	m.store.write(KindRefusals, ch.names.level(0), &m.refusals)
+	m.store.write(Elsewhere, KindRefusals, m.store.nameOf(KindRefusals, ch.names.level(0)), &m.refusals)
 }
 
 func (m *Machine) readRefusals() *refusals {
 	m.refusals = m.refusals[:0]
-	m.store.read(KindRefusals, m.chain.names.level(0), &m.refusals)
+	m.store.read(Elsewhere, m.store.nameOf(KindRefusals, m.chain.names.level(0)), &m.refusals)
 	return &m.refusals
 }
 

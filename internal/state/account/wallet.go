@@ -29,29 +29,26 @@ type promotion struct{ left, expires int64 }
 
 // wallet is a customer's money. The balance is not stored, so it cannot disagree with the totals.
 type wallet struct {
-	totals totals
-	// allowanceUsed and changed are of the present period. Only an expiry is no change.
-	allowanceUsed int64
-	changed       bool
-	// The first so many promotions are live, and the earliest comes first.
-	live       uint8
+	books
+	// The first so many are live, and the earliest comes first.
 	promotions [maxPromotions]promotion
 }
 
-func (w *wallet) code(c *codec) {
-	c.words(w.totals[:])
-	c.word(&w.allowanceUsed)
-	c.flag(&w.changed)
-	c.small(&w.live, maxPromotions)
-	for i := range w.live {
-		c.word(&w.promotions[i].left)
-		c.word(&w.promotions[i].expires)
-	}
+// books is what only a customer has, as far as that has a fixed size. Its layout is part of the disk format.
+type books struct {
+	start, periodEnd int64
+	// setLevels counts the levels below that have been set, and statements those that were ever made.
+	setLevels, statements int64
+	totals                totals
+	// allowanceUsed is of the present period. changes is one if a total has changed in that, but for an expiry.
+	allowanceUsed int64
+	changes, live uint32
 }
 
 func (w *wallet) count(t total, n int64) {
-	w.totals[t] += n
-	w.changed = w.changed || n != 0
+	if n != 0 {
+		w.totals[t], w.changes = w.totals[t]+n, 1
+	}
 }
 
 func (w *wallet) balance() int64 {
@@ -102,7 +99,7 @@ func (w *wallet) promote(p promotion, now int64) (ok bool) {
 		for at > 0 && live[at-1].expires > p.expires {
 			at--
 		}
-		w.live = uint8(len(slices.Insert(live, at, p))) // in place, since the array has room
+		w.live = uint32(len(slices.Insert(live, at, p))) // in place, since the array has room
 	}
 	w.count(totalPromoted, p.left)
 	return true

@@ -41,6 +41,7 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 	m.txn.Usage, m.jobs = m.store.Config.Usage.Sheet(), m.jobs[:0]
 	m.store.Lookahead.Reset()
 	m.checker.ForgetPlans()
+	m.store.Accounts.Tiers.Recheck()
 	fetched := 0
 	for b := range batches {
 		batch := &batches[b]
@@ -79,6 +80,7 @@ func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
 func (m *Machine) runGroup(batches []Batch) {
 	m.store.FetchExpected()
 	m.store.ExpectHolds()
+	m.accounts.Fetch()
 	for i := range m.jobs {
 		j := &m.jobs[i]
 		batch := &batches[j.batch]
@@ -98,6 +100,7 @@ func (m *Machine) runGroup(batches []Batch) {
 	}
 	m.jobs = m.jobs[:0]
 	m.store.Lookahead.Reset()
+	m.accounts.Reset()
 	m.sweeper.KeepPace()
 }
 
@@ -114,7 +117,11 @@ func (m *Machine) prepare(batch *Batch, b, i int) {
 		return
 	}
 	j.closesNames = conditions.ClosesNames
-	m.store.NoteNames(j.Parts)
+	if j.Kind() == command.KindAccount {
+		m.accounts.Expect(&j.Parts[0].Op)
+	} else {
+		m.store.NoteNames(j.Parts)
+	}
 	m.jobs = jobs
 }
 
@@ -159,6 +166,8 @@ func (m *Machine) change(j *job) {
 	switch {
 	case j.Mode == command.ModeAdd:
 		m.evaluator.BlindAdd(&j.Parts[0].Op)
+	case j.Kind() == command.KindAccount:
+		m.runAccount(j)
 	case m.txn.HasHeldUpPart(j.Parts):
 		m.txn.Out = append(m.txn.Out, command.HeldUp...)
 	default:

@@ -14,6 +14,7 @@
 //	changes    what commands have changed, for a checkpoint
 //	replies    client sessions
 //	store      the records in memory: loading, counting and sweeping them
+//	accounts   the commands on accounts, which use nothing below this line
 //	txn        the command in hand
 //	money      checks, holds and spends
 //	eval       all other commands, and the commits of scripts

@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/accounts"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
@@ -28,6 +29,7 @@ type Machine struct {
 	sweeper   *store.Sweeper
 	loader    *store.Loader
 	finder    *room.Finder
+	accounts  *accounts.Keeper
 
 	// spareVitals is what those should be, and damage is why the machine may not be used any more. See Guard.
 	spareVitals vitals
@@ -49,6 +51,7 @@ func NewMachine(config capacity.Config) *Machine {
 	m.sweeper = store.NewSweeper(m.store, m.sessions)
 	m.loader = store.NewLoader(m.store, m.sessions, m.sweeper)
 	m.finder = room.NewFinder(m.store, m.sessions)
+	m.accounts = accounts.NewKeeper(m.store)
 	m.spareVitals = m.vitals()
 	m.Confine(config.Room())
 	return m

@@ -46,11 +46,14 @@ func (m *Machine) Copy(chunk int) *store.Copier { return store.NewCopier(m.store
 func (m *Machine) ChunkOf(e *entry.Entry) int { return m.store.ChunkOf(e) }
 
 // ChangedBytes is at least the size of what TakeChanges would return.
-func (m *Machine) ChangedBytes() int64 { return m.store.Changes.Bytes() + m.sessions.UnlistedBytes }
+func (m *Machine) ChangedBytes() int64 {
+	return m.store.Changes.Bytes() + m.sessions.UnlistedBytes + m.store.Accounts.UnlistedBytes()
+}
 
 // TakeChanges returns what has changed since the last call, for another
-// goroutine to read. It copies only the last few changes to sessions, and the last block.
+// goroutine to read. It copies only the last few changes to sessions, the busiest accounts, and the last block.
 func (m *Machine) TakeChanges() *changes.Changes {
+	m.store.Accounts.ListAll()
 	copied, copiedBytes := m.sessions.Cut(m.store.HashKeys.Outcomes)
 	if m.store.Feed != nil {
 		m.store.Feed.SaveLoose(m.changedEvents)
@@ -66,8 +69,10 @@ func (m *Machine) SavedBytes() store.SavedBytes {
 	const longerAsEntry = entry.EntryFrameBytes + 4 // a value is up to four bytes longer than in the table
 	keys, holds, ids := m.store.Usage(record.SpaceKeys), m.store.Usage(record.SpaceHolds), m.store.Usage(record.SpaceOnce)
 	sessions := m.sessions.SnapshotBytes // with their outcomes, so they count in both halves
+	accounts := m.store.Usage(record.SpaceAccounts)
+	ofAccounts := accounts.NameBytes + accounts.ValueBytes*17/16 + accounts.Records*int64(entry.AccountEntryBytes(1))
 	return store.SavedBytes{
-		Owners:     keys.NameBytes + keys.ValueBytes + ids.NameBytes + ids.ValueBytes + (keys.Records+ids.Records)*longerAsEntry + sessions + m.store.Claims.SnapshotBytes + m.store.SavedFeedBytes(),
+		Owners:     ofAccounts + keys.NameBytes + keys.ValueBytes + ids.NameBytes + ids.ValueBytes + (keys.Records+ids.Records)*longerAsEntry + sessions + m.store.Claims.SnapshotBytes + m.store.SavedFeedBytes(),
 		Dependents: holds.NameBytes + holds.ValueBytes + holds.Records*(entry.HoldEntryBytes-record.HoldBytes) + sessions,
 	}
 }

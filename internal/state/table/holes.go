@@ -14,9 +14,9 @@ const (
 // holes is what a table knows of all of them.
 type holes struct {
 	bytes int64
-	// They may take fixedBytes, and for each record what its space has to spare.
-	fixedBytes int64
-	spareBytes [Spaces]int64
+	// They may take fixedBytes, and for each record what its space has to spare. sparedBytes is the sum of that.
+	fixedBytes, sparedBytes int64
+	spareBytes              [Spaces]int64
 	// slabs includes all that have any. Holes are next closed in the one at next.
 	slabs []*slab
 	next  int
@@ -30,13 +30,7 @@ func newHoles(c Config) holes {
 	return h
 }
 
-func (t *Table) hasTooManyHoles() bool {
-	most := t.holes.fixedBytes
-	for space, spare := range &t.holes.spareBytes {
-		most += spare * t.usage[space].Records
-	}
-	return t.holes.bytes > most
-}
+func (t *Table) hasTooManyHoles() bool { return t.holes.bytes > t.holes.fixedBytes+t.holes.sparedBytes }
 
 // place returns room for a record.
 func (t *Table) place(s *slab, itemBytes int, position Position) offset {

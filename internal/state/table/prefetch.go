@@ -13,7 +13,12 @@ func (t *Table) Expect(k *Key) { t.expected = append(t.expected, k) }
 
 // Name is Hash for a key that is given to Fetch before it is used.
 func (t *Table) Name(k *Key, space Space, name []byte) {
-	k.Name, k.space, k.version = name, space, 0
+	k.Name, k.space, k.longBytes, k.version = name, space, 0, 0
+}
+
+// NameLong is Name for a value of about so many bytes, which take several cache lines.
+func (t *Table) NameLong(k *Key, space Space, name []byte, valueBytes int) {
+	k.Name, k.space, k.longBytes, k.version = name, space, uint16(wideHeaderBytes+len(name)+valueBytes), 0
 }
 
 // Fetch hashes the names of some keys together, and brings in what finding them will read.
@@ -94,6 +99,12 @@ func (t *Table) fetchRecords(keys []*Key) {
 func (t *Table) expectRecord(k *Key) (first, last uintptr) {
 	const typicalNameBytes, typicalValueBytes = 48, 33
 	k.likelyAt, first = t.version, t.address(k.likely.offset())
+	if k.longBytes != 0 {
+		for at := uintptr(recordLines * cacheLineBytes); at < uintptr(k.longBytes)+cacheLineBytes/2; at += cacheLineBytes {
+			t.burst.Add(first + at)
+		}
+		return first, first + (recordLines-1)*cacheLineBytes
+	}
 	nameBytes := len(k.Name)
 	if nameBytes == 0 {
 		nameBytes = typicalNameBytes

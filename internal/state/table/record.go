@@ -19,7 +19,7 @@ const (
 
 	spaceMask = Spaces - 1
 	wideBit   = Spaces
-	flagBits  = 3
+	flagBits  = 4
 	flagsMask = 1<<flagBits - 1
 
 	narrowNameBits  = 10

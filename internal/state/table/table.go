@@ -28,12 +28,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 )
 
-// Space is one of four separate name spaces.
+// Space is one of eight separate name spaces.
 type Space uint8
 
 // Limits of a record.
 const (
-	Spaces       = 4
+	Spaces       = 8
 	MaxNameBytes = 1<<11 - 1
 	// MaxEntryBytes is the name and the value together. Off the heap it is MaxHugeEntryBytes.
 	MaxEntryBytes     = coarseBytes - wideHeaderBytes
@@ -108,7 +108,7 @@ func (t *Table) Clear() {
 	t.memory, t.free, t.segments, t.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
 	clear(t.chunks)
 	t.crowding.crowded = 0
-	t.holes.bytes, t.holes.slabs = 0, t.holes.slabs[:0]
+	t.holes.bytes, t.holes.sparedBytes, t.holes.slabs = 0, 0, t.holes.slabs[:0]
 	clear(t.slabs.small)
 	clear(t.slabs.large[:])
 	t.forgetPlaces()
@@ -149,6 +149,8 @@ type Key struct {
 	Name     []byte
 	position Position
 	space    Space
+	// longBytes is how much of the record Fetch brings in, if that is more than usual.
+	longBytes uint16
 
 	version uint64 // of the table, when the two below were true
 	slot    slot   // zero if the key is absent
@@ -163,7 +165,7 @@ type Key struct {
 
 // Hash readies k for name, which must not point into the table if k is to be changed.
 func (t *Table) Hash(k *Key, space Space, name []byte) {
-	k.Name, k.space, k.version, k.likelyAt = name, space, 0, 0
+	k.Name, k.space, k.longBytes, k.version, k.likelyAt = name, space, 0, 0, 0
 	k.position = t.position(space, name)
 }
 
@@ -209,6 +211,9 @@ func (t *Table) GetAt(k *Key) (Space, []byte) {
 	k.version, k.value = t.version, r.value()
 	return r.space(), k.value
 }
+
+// NameAt returns the name of the record that GetAt has just found.
+func (t *Table) NameAt(k *Key) []byte { return record(t.memory[k.slot.offset():]).name() }
 
 // CheckWhole checks all of the key's value, if it has one.
 func (t *Table) CheckWhole(k *Key) {
@@ -327,6 +332,7 @@ func (t *Table) count(chunk int, r record, sign int64) {
 	t.addWeight(chunk, sign*Weight(value-name, end-value))
 	usage := &t.usage[r.space()]
 	usage.Records += sign
+	t.holes.sparedBytes += sign * t.holes.spareBytes[r.space()]
 	usage.NameBytes += sign * int64(value-name)
 	usage.ValueBytes += sign * int64(end-value)
 }

@@ -2,106 +2,132 @@
 package accounttest
 
 import (
-	"cmp"
 	"hash/fnv"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// Name is that of a record.
-type Name struct {
-	Kind account.Kind
-	Name string
-}
-
 // Records implements account.Records.
-type Records map[Name][]byte
+type Records map[string][]byte
 
 // Get implements account.Records.
-func (r Records) Get(kind account.Kind, name []byte) []byte { return r[Name{kind, string(name)}] }
+func (r Records) Get(_ account.Place, name []byte) []byte { return r[string(name)] }
 
 // Put implements account.Records. Like a real store, it overwrites a value in place if it can.
-func (r Records) Put(kind account.Kind, name, value []byte) {
-	if old := r.Get(kind, name); len(old) == len(value) {
+func (r Records) Put(_ account.Place, _ account.Kind, name, value []byte) {
+	if old := r[string(name)]; len(old) == len(value) {
 		copy(old, value)
 	} else {
 		clear(old)
-		r[Name{kind, string(name)}] = slices.Clone(value)
+		r[string(name)] = slices.Clone(value)
 	}
 }
 
 // Delete implements account.Records.
-func (r Records) Delete(kind account.Kind, name []byte) {
-	clear(r.Get(kind, name))
-	delete(r, Name{kind, string(name)})
+func (r Records) Delete(_ account.Place, name []byte) {
+	clear(r[string(name)])
+	delete(r, string(name))
 }
 
-// Scan implements account.Records. It deals the records out to four pages.
-func (r Records) Scan(cursor uint64, visit func(account.Kind, []byte)) (next uint64) {
-	const pages = 4
-	inOrder := func(a, b Name) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind)) }
-	for _, n := range slices.SortedFunc(maps.Keys(r), inOrder) {
-		hash := fnv.New32()
-		if hash.Write([]byte(n.Name)); uint64(hash.Sum32()%pages) == cursor {
-			visit(n.Kind, []byte(n.Name))
-		}
-	}
-	if cursor >= pages-1 {
-		return 0
-	}
-	return cursor + 1
-}
-
-// Store is a machine with its records.
+// Store is a machine with its records, and its encoded tiers.
 type Store struct {
 	Records Records
+	Tiers   map[string][]byte
+	decoded account.Tiers
 	machine *account.Machine
 }
 
 // New returns an empty store.
 func New() *Store {
-	records := Records{}
-	return &Store{records, account.NewMachine(records)}
+	s := &Store{Records: Records{}, Tiers: map[string][]byte{}}
+	s.machine = account.NewMachine(s.Records, &s.decoded)
+	return s
 }
 
-// Do parses Redis's arguments, encodes and decodes the command as a log would, and applies it at a time in Unix milliseconds.
-func (s *Store) Do(now int64, args ...string) command.Reply {
+// Parse is account.Parse for strings.
+func Parse(args ...string) (c account.Command, err error) {
 	var words [][]byte
 	for _, arg := range args {
 		words = append(words, []byte(arg))
 	}
-	var parsed, logged account.Command
-	if err := account.Parse(&parsed, words); err != nil {
+	err = account.Parse(&c, words)
+	return c, err
+}
+
+// Do parses Redis's arguments, encodes the command as a log would, and applies it at a time in Unix milliseconds.
+func (s *Store) Do(now int64, args ...string) command.Reply {
+	c, err := Parse(args...)
+	switch {
+	case err != nil:
 		return command.AppendError(nil, command.CodeErr, err.Error())
+	case c.Op == account.OpList:
+		return s.list(c.Listing(), now)
 	}
-	if parsed.Op == account.OpList {
-		return s.machine.Apply(nil, &parsed, now)
+	return s.Apply(c.Append(nil), account.Moment{Now: now})
+}
+
+// Apply takes a valid command on an account or on tiers.
+func (s *Store) Apply(cmd command.Command, at account.Moment) command.Reply {
+	if op, _ := cmd.Op(); op.Kind == command.KindAccount {
+		var r account.Request
+		r.Read(&op, nil)
+		reply, _ := s.machine.Run(nil, &r, at)
+		return reply
 	}
-	if err := logged.Decode(parsed.Append(nil)); err != nil {
-		panic(err)
+	var c account.Command
+	if err := c.Decode(cmd); err != nil {
+		return account.AppendError(nil, err)
 	}
-	return s.machine.Apply(nil, &logged, now)
+	reply, encoded := s.decoded.Run(nil, &c)
+	if encoded != nil {
+		s.Tiers[string(c.Path)] = encoded
+		s.decoded.Put(c.Path, encoded)
+	}
+	return reply
+}
+
+// list deals the records out to four pages.
+func (s *Store) list(l command.Listing, now int64) command.Reply {
+	const pages = 4
+	var paths []byte
+	count, next := 0, min(l.Cursor+1, pages)%pages
+	for _, name := range slices.Sorted(maps.Keys(s.Records)) {
+		hash := fnv.New32()
+		if hash.Write([]byte(name)); uint64(hash.Sum32()%pages) != l.Cursor {
+			continue
+		}
+		if path := s.machine.Listed(&l, []byte(name), s.Records[name], now); path != nil {
+			paths, count = command.AppendBulk(paths, path), count+1
+		}
+	}
+	head := command.AppendBulk(command.AppendArray(nil, 2), strconv.AppendUint(nil, next, 10))
+	return append(command.AppendArray(head, count), paths...)
 }
 
 // Sweep frees the records that have ended. No later command may be given an earlier time.
 func (s *Store) Sweep(now int64) {
-	maps.DeleteFunc(s.Records, func(_ Name, value []byte) bool { return account.End(value) <= now })
+	maps.DeleteFunc(s.Records, func(_ string, value []byte) bool { return account.End(value) <= now })
 }
 
-// Reloaded returns a store that has nothing of this one but copies of its records.
+// Reloaded returns a store that has nothing of this one but copies of its records and tiers.
 func (s *Store) Reloaded() (*Store, error) {
 	twin := New()
-	for n, value := range s.Records {
-		err := account.Check(n.Kind, value)
-		if twin.Records[n] = slices.Clone(value); err == nil && n.Kind == account.KindTier {
-			err = twin.machine.LoadTier([]byte(n.Name), value)
-		}
-		if err != nil {
+	for name, value := range s.Records {
+		if err := account.Check([]byte(name), value); err != nil {
 			return nil, err
 		}
+		twin.Records[name] = slices.Clone(value)
+	}
+	for name, encoded := range s.Tiers {
+		if err := account.CheckTier([]byte(name), encoded); err != nil {
+			return nil, err
+		}
+		twin.Tiers[name] = encoded
+		twin.decoded.Put([]byte(name), encoded)
 	}
 	return twin, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
@@ -70,7 +71,7 @@ func (c Config) Table() table.Config {
 	const spare = 24 // of the 62 bytes by which a price rounds an id or a hold up, unless it is long
 	return table.Config{
 		Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes,
-		SpareBytes: [table.Spaces]int64{record.SpaceHolds: spare, record.SpaceOnce: spare},
+		SpareBytes: [table.Spaces]int64{record.SpaceHolds: spare, record.SpaceOnce: spare, record.SpaceAccounts: price.AccountSpareBytes},
 	}
 }
 

@@ -45,6 +45,9 @@ type Entry struct {
 	Fingerprint uint64
 	Reply       command.Reply
 	Data        []byte
+
+	// unpacked is the memory of an account's Data, which the next Decode uses again.
+	unpacked []byte
 }
 
 // The most that an entry takes beyond its names and its reply.
@@ -106,6 +109,8 @@ func (e *Entry) Append(dst []byte) []byte {
 		return AppendOnceEntry(dst, e.Key, record.Remembered{Deadline: e.Deadline, Fingerprint: e.Fingerprint, Reply: e.Reply})
 	case record.KindEvents:
 		return AppendEventsEntry(dst, e.Key, e.Data, e.Era)
+	case record.KindAccount:
+		return AppendAccountEntry(dst, e.Key, e.Data)
 	case record.KindClaims:
 		return e.appendClaims(dst)
 	case record.KindOutcome:
@@ -231,9 +236,11 @@ func AppendOutcomeEntry(dst []byte, id *command.SessionID, o Outcome) []byte {
 
 // Decode reports whether a machine could have written the entry, which must have a value.
 func (e *Entry) Decode(name, value []byte) (ok bool) {
-	*e = Entry{}
+	*e = Entry{unpacked: e.unpacked}
 	space, n, v := table.Space(name[0]), command.NewReader(name[1:]), command.NewReader(value)
 	switch space {
+	case record.SpaceAccounts:
+		return e.decodeAccount(name[1:], value)
 	case record.SpaceKeys:
 		e.Key = n.Rest()
 		ok = e.decodeKey(&v) && command.ValidName(e.Key)

@@ -144,6 +144,8 @@ func (s *Filter) Append(dst, name, value []byte) []byte {
 		return append(append(command.AppendBytes(dst, name), byte(len(value))), value...)
 	case table.Space(name[0]) == record.SpaceKeys && s.losesOnlyItsTime(value):
 		return append(append(command.AppendBytes(dst, name), byte(len(value)-timeBytes), value[0]&^record.TagTime), value[1+timeBytes:]...)
+	case table.Space(name[0]) == record.SpaceAccounts && s.accountLasts(value):
+		return command.AppendBytes(command.AppendBytes(dst, name), value)
 	case !s.entry.Decode(name, value):
 		s.malformed++
 		return command.AppendBytes(command.AppendBytes(dst, name), value)
@@ -220,7 +222,7 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 		fallthrough
 	case record.KindHold, record.KindTombstone:
 		return e.Deadline > at.Clock
-	case record.KindClaims:
+	case record.KindClaims, record.KindAccount:
 		return e.Deadline > at.Clock
 	case record.KindOnce:
 		return record.IdKept(e.Deadline, at.Clock)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -50,6 +51,9 @@ func (s Shift) Apply(e *Entry) (kept bool, err error) {
 		e.ExpiresMs = s.movedExpiry(e.ExpiresMs)
 	case record.KindEvents:
 		e.Data, err = events.MoveTimes(e.Key, e.Data, s.moved)
+	case record.KindAccount:
+		e.Data = account.Shifted(e.Key, e.Data, int64(s.By/command.Millisecond))
+		e.Deadline = AccountEnd(e.Data)
 	case record.KindOnce:
 		err = s.applyToID(e)
 	default:

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -12,6 +13,8 @@ func KeyOfRecord(space table.Space, name []byte) (key []byte, has bool) {
 	switch space {
 	case record.SpaceOnce:
 		return command.BooksOf(name)
+	case record.SpaceAccounts:
+		return account.CustomerOf(name), true
 	case record.SpaceHolds:
 		key, _ = record.SplitHoldName(name)
 		return key, true
@@ -24,6 +27,8 @@ func (e *Entry) HasLeft(o *slot.Ownership) bool {
 	key, has := e.Key, e.Key != nil && e.Kind != record.KindEvents
 	if e.Kind == record.KindOnce {
 		key, has = command.BooksOf(key)
+	} else if e.Kind == record.KindAccount {
+		key = account.CustomerOf(key)
 	}
 	return has && o.IsGroup() && !o.Owns(o.OfKey(key))
 }

@@ -15,6 +15,8 @@ func (e *Evaluator) planOp(op *command.Op) {
 	var p command.Plan
 	found, key := e.store.LoadPlan(&p, op.Key), &e.store.PlanKey.Key
 	switch {
+	case op.IsOnTier():
+		e.tierOp(op, key)
 	case op.CopiesPlan():
 		e.copyPlan(op, key)
 	case op.Flags.Any(command.FlagPlan):
@@ -56,6 +58,7 @@ func (e *Evaluator) storePlan(key *table.Key, version uint64, plan []byte) {
 	e.store.PlanSum.Add(held.PlanHash(key.Name) - record.DecodeRemembered(e.store.Get(key)).PlanHash(key.Name))
 	e.store.PutRemembered(key, held)
 	e.store.ChangedOnce(key, held)
+	e.store.Accounts.NoteTier(key.Name, held)
 }
 
 func (e *Evaluator) deletePlan(key *table.Key, found bool) {

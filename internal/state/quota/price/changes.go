@@ -18,7 +18,11 @@ func MaxChangeBytes(d *command.Decoded) int {
 	if d.Numbered {
 		bytes = 2*ChunkBytes + entry.SessionEntryBytes + entry.OutcomeEntryBytes + MaxReplyBytes(p)
 	}
-	if kind := d.Kind(); kind.IsOp() && kind != command.KindReserve && kind != command.KindSettle {
+	if kind := d.Kind(); kind == command.KindAccount {
+		return bytes + accountChangesBytes(&p[0].Op)
+	} else if p[0].IsOnTier() {
+		return bytes + ChunkBytes + int(planFootprint(&p[0].Op).SnapshotBytes)
+	} else if kind.IsOp() && kind != command.KindReserve && kind != command.KindSettle {
 		return bytes + ChunkBytes + len(d.Body()) + entry.KeyEntryBytes + entry.HoldSetEntryBytes + SlidingChangeBytes(&p[0].Op) + booksChangeBytes(&p[0].Op)
 	}
 	bytes += rewrittenHoldsBytes(p)

@@ -37,6 +37,8 @@ func MayCreate(op *command.Op) bool {
 		return op.N > 0
 	case command.KindDebit:
 		return op.N > 0 && op.Flags != 0 || op.Flags.Any(command.FlagPlan|command.FlagThen)
+	case command.KindAccount:
+		return accountGrowth(op) != Footprint{}
 	case command.KindPlan:
 		return op.Flags.Any(command.FlagPlan)
 	}
@@ -50,7 +52,9 @@ func Named(memoryBytes, entryBytes int64, contentBytes int) Footprint {
 
 // RecordsGrowth bounds what a command adds to the keys, holds and ids.
 func RecordsGrowth(p command.Parts) (growth Footprint) {
-	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve && kind != command.KindSettle && kind != command.KindSlide && kind != command.KindPlan {
+	if kind := p[0].Kind; kind == command.KindAccount {
+		return accountGrowth(&p[0].Op)
+	} else if kind.IsOp() && kind != command.KindReserve && kind != command.KindSettle && kind != command.KindSlide && kind != command.KindPlan {
 		return Named(KeyMemoryBytes, entry.KeyEntryBytes, len(p[0].Bytes))
 	}
 	for i := range p {
@@ -64,6 +68,8 @@ func PartGrowth(p command.Parts, i int) Footprint {
 	switch op := &p[i].Op; {
 	case op.Kind == command.KindOnce:
 		return OnceGrowth(p.At(i))
+	case op.Kind == command.KindAccount:
+		return accountGrowth(op)
 	case MayCreate(op):
 		return OpGrowth(op)
 	}
@@ -79,6 +85,8 @@ func OpGrowth(op *command.Op) Footprint {
 	switch op.Kind {
 	case command.KindSlide:
 		return key.Plus(SlidingFootprint)
+	case command.KindAccount:
+		return accountGrowth(op)
 	case command.KindPlan:
 		return planFootprint(op)
 	case command.KindPut:
@@ -115,6 +123,10 @@ func MaxReplyBytes(p command.Parts) int {
 	switch p[0].Kind {
 	case command.KindReserve, command.KindOnce:
 		return max(maxOutcomeBytes(p), len(command.HeldUp))
+	case command.KindAccount, command.KindPlan:
+		if op := &p[0].Op; op.NeedsFormat10() {
+			return accountReplyBytes(op)
+		}
 	case command.KindCommit:
 		return len(record.CommitHead(p[0].Bytes).Reply)
 	}

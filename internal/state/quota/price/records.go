@@ -87,6 +87,8 @@ func DrawsExcess(body command.Parts) (excess Footprint) {
 // at the same time share a node, but a tenant pays for one with each.
 func RecordFootprint(space table.Space, nameBytes, valueBytes int) Footprint {
 	switch space {
+	case record.SpaceAccounts:
+		return Footprint{} // see AccountRecord
 	case record.SpaceHolds:
 		return Named(HoldMemoryBytes+DeadlineMemoryBytes, entry.HoldEntryBytes, nameBytes)
 	case record.SpaceOnce:
@@ -113,7 +115,7 @@ func PageFootprint(nameBytes, dataBytes int) Footprint {
 }
 
 func planFootprint(set *command.Op) Footprint {
-	return Named(OnceMemoryBytes, entry.OnceEntryBytes, len(set.Key)+command.MarkBytes+record.MarkedHeadBytes+len(set.Facts))
+	return Named(OnceMemoryBytes, entry.OnceEntryBytes, len(set.Key)+command.MarkBytes+record.MarkedHeadBytes+storedPlanBytes(set))
 }
 
 // rewrittenHoldsBytes bounds what release and EndHolds list. A release names one key, but writes a record that may have many.

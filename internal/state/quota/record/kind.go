@@ -36,9 +36,11 @@ const (
 	KindEvents = KindSliding + 1
 	// KindPage is a page of a large collection: Key, Number (its slot), Time (when it was written), Data.
 	KindPage = KindEvents + 1
+	// KindAccount is any record of an account: Key (its name), Data, Deadline (its end).
+	KindAccount = KindPage + 1
 )
 
-var kindNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "set", "paged", "tombstone", "claims", KindSliding: "sliding", KindEvents: "events", KindPage: "page"}
+var kindNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "set", "paged", "tombstone", "claims", KindSliding: "sliding", KindEvents: "events", KindPage: "page", KindAccount: "account"}
 
 // IsOpaque reports whether only a runner understands such a value.
 func (k Kind) IsOpaque() bool { return k >= KindString && k <= KindPaged }

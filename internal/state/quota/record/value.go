@@ -18,6 +18,9 @@ const (
 	SpaceOutcomes // only in the names of entries
 	SpaceClaims   // likewise
 
+	// SpaceAccounts has every kind of record that package account makes.
+	SpaceAccounts table.Space = 7
+
 	SpaceEvents table.Space = 15 // likewise
 )
 

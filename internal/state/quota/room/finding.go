@@ -88,6 +88,10 @@ func (fd *Finder) findPart(dst Finding, p command.Parts, stamp command.Time, mos
 		for inside := range p.Inside {
 			dst = fd.findPart(dst, inside, stamp, most)
 		}
+	case op.Kind == command.KindAccount:
+		if price.MayCreate(op) {
+			dst = append(dst, fd.findAccount(op, most))
+		}
 	case op.Kind == command.KindPlan && price.MayCreate(op):
 		dst = append(dst, fd.findPlan(op))
 	default:
@@ -222,8 +226,9 @@ type Finder struct {
 	sessions *replies.Sessions
 
 	// Scratch space.
-	finding Finding
-	sought  []command.Parts
+	finding  Finding
+	sought   []command.Parts
+	accounts accountFinder
 }
 
 // NewFinder looks at a store and its sessions.

@@ -99,7 +99,7 @@ func (fd *Finder) findPage(op *command.Op, key *table.Key) Found {
 // findPlan is for a Finding. A full store still lets its plans be changed, and a full group takes those that group 0 has admitted.
 func (fd *Finder) findPlan(set *command.Op) Found {
 	need := store.NeedNew
-	if set.CopiesPlan() || fd.store.LoadPlan(new(command.Plan), set.Key) {
+	if found := len(fd.store.EncodedPlan(set.Key)) > 0; found || set.CopiesPlan() {
 		need = store.NeedSmallGrowth
 	}
 	return Found{need: fd.store.Census.OrCrowded(need, &fd.store.PlanKey.Key, set.Key, record.RememberedBytes+record.MarkedHeadBytes+len(set.Facts))}

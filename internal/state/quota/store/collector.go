@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -157,6 +158,8 @@ func (s *collector) IsGarbage(space table.Space, b []byte) bool {
 	switch {
 	case space == record.SpaceHolds:
 		return record.DecodeHold(b).Deadline <= s.store.Clock
+	case space == record.SpaceAccounts:
+		return entry.AccountEnd(b) <= s.store.Clock
 	case space == record.SpaceOnce:
 		return !record.IdKept(record.DecodeRemembered(b).Deadline, s.store.Clock)
 	case record.IsPlainCounter(b):
@@ -170,6 +173,10 @@ func (s *collector) IsGarbage(space table.Space, b []byte) bool {
 // unlistedEnd is when a record that is no open hold becomes garbage, unless expiries will see to it.
 func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time) {
 	switch space {
+	case record.SpaceAccounts:
+		if ends = entry.AccountEnd(b); !isReceipt(b) {
+			return ends
+		}
 	case record.SpaceHolds:
 		ends = record.DecodeHold(b).Deadline
 	case record.SpaceOnce:

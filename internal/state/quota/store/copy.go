@@ -69,6 +69,8 @@ func (c *Copier) walk(dst []byte, owners bool) []byte {
 			if h, owner := record.DecodeHold(b), m.Owner(name); owner.Owns(h, m.Clock) || h.IsClosed(m.Clock) {
 				dst = entry.AppendHoldEntry(dst, name, h)
 			}
+		case space == record.SpaceAccounts:
+			dst = entry.AppendAccountEntry(dst, name, b)
 		case space == record.SpaceOnce:
 			dst = entry.AppendOnceEntry(dst, name, record.DecodeRemembered(b))
 		default:

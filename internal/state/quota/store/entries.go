@@ -40,6 +40,8 @@ func (s *Store) ChunkOf(e *entry.Entry) int {
 		return s.OutcomeChunk(&e.Session, e.Number, e.Fingerprint)
 	case record.KindSession:
 		s.Table.Hash(&key, record.SpaceSessions, e.Session[:])
+	case record.KindAccount:
+		s.Table.Hash(&key, record.SpaceAccounts, e.Key)
 	case record.KindOnce:
 		s.Table.Hash(&key, record.SpaceOnce, e.Key)
 	default:

@@ -114,7 +114,7 @@ func (s *Store) expectEnd(at table.Position, ends command.Time) {
 }
 
 func (s *Store) limitExpiries() {
-	if forgot := s.Expiries.keepWithin(s.Table.Usage(record.SpaceOnce).Records + s.Table.Usage(record.SpaceHolds).Records); forgot {
+	if forgot := s.Expiries.keepWithin(s.Table.Usage(record.SpaceOnce).Records + s.Table.Usage(record.SpaceHolds).Records + s.Table.Usage(record.SpaceAccounts).Records); forgot {
 		s.Expiries.leaveOut(0, s.Clock+command.Time(expiryTicks+1)*ExpiryTick, s.Clock)
 		s.SweepMap.Doubt()
 	}
@@ -148,7 +148,9 @@ func (s *collector) DeleteExpired() (taken int) {
 	}
 	s.store.Table.FetchExpected()
 	for i := range ended {
-		if space, b := s.store.Table.GetAt(&s.keys[i]); b != nil && isListable(space, b) && s.IsGarbage(space, b) {
+		if space, b := s.store.Table.GetAt(&s.keys[i]); space == record.SpaceAccounts && s.IsGarbage(space, b) {
+			s.store.Accounts.discard(&s.keys[i], s.store.Table.NameAt(&s.keys[i]))
+		} else if b != nil && isListable(space, b) && s.IsGarbage(space, b) {
 			s.store.Table.Delete(&s.keys[i])
 		} else if b != nil {
 			s.store.NoteEnd(ended[i], s.store.Clock) // it may be there, behind another

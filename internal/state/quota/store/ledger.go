@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
@@ -58,10 +59,12 @@ func (l *Ledger) TenantOf(key []byte) int {
 	return l.Set.Of(name)
 }
 
-// tenantOfRecord gives a hold to the tenant of its key.
+// tenantOfRecord gives a hold to the tenant of its key, and an account's records to that of its customer.
 func (l *Ledger) tenantOfRecord(space table.Space, name []byte) int {
 	if space == record.SpaceHolds {
 		name, _ = record.SplitHoldName(name)
+	} else if space == record.SpaceAccounts {
+		name = account.CustomerOf(name)
 	}
 	return l.TenantOf(name)
 }
@@ -93,6 +96,9 @@ func (l *Ledger) CountStored(space table.Space, name, b []byte) {
 	}
 	if space == record.SpaceKeys && meter.IsSliding(b) {
 		room = room.Plus(price.SlidingFootprint)
+	}
+	if space == record.SpaceAccounts {
+		room = price.AccountRecord(account.KindOf(name), len(name), b)
 	}
 	if space == record.SpaceOnce {
 		room = room.Plus(price.BudgetDrawFootprint.Times(record.DecodeRemembered(b).CountBudgets()))
@@ -166,7 +172,9 @@ func (cs *census) SetTenants(tenants *tenant.Set) {
 }
 
 func (cs *census) countRecord(space table.Space, at table.Position, name []byte, valueBytes int, sign int64) {
-	cs.countForTenant(space, at, name, price.RecordFootprint(space, len(name), valueBytes).Times(sign))
+	if space != record.SpaceAccounts { // whose prices do not go by their sizes
+		cs.countForTenant(space, at, name, price.RecordFootprint(space, len(name), valueBytes).Times(sign))
+	}
 	cs.countInCrowd(space, at.Chunk(), name, sign*table.Weight(len(name), valueBytes))
 }
 

@@ -124,6 +124,7 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 	var turnovers, datedBuckets, slidings, budgetDraws int64
 	var jointHolds []byte
 	var ids []loadedID
+	var accounts loadedAccounts
 	removed, sets, pages, ledger := 0, 0, 0, EmptyLedger(ld.store.Census.Ledger.Set)
 	err := entry.Read(entries, func(e *entry.Entry) error {
 		switch e.Kind {
@@ -136,9 +137,13 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 		case record.KindSession:
 			sessions = append(sessions, *e)
 			ld.store.Table.Hash(&key, record.SpaceSessions, e.Session[:])
+		case record.KindAccount:
+			ld.store.Table.Hash(&key, record.SpaceAccounts, e.Key)
+			accounts.add(&key, e, batch)
+			ledger.CountStored(record.SpaceAccounts, e.Key, e.Data)
 		case record.KindOnce:
 			if plan := e.Remembered().Contents(command.TypePlan); len(plan) > 0 {
-				if err := command.ValidatePlan(plan); err != nil {
+				if err := ld.checkPlan(e, plan); err != nil {
 					return fmt.Errorf("a stored plan: %w", err)
 				}
 				ld.store.PlanSum.Add(e.Remembered().PlanHash(e.Key))
@@ -188,6 +193,7 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 	defer ld.Unlock()
 	ld.spareBatches, ld.bareSets, ld.store.RemovedKeys = append(ld.spareBatches, batch), ld.bareSets+sets, ld.store.RemovedKeys+int64(removed)
 	ld.missingPages += pages
+	ld.store.Accounts.loaded(&accounts)
 	ld.store.Census.DatedBuckets += datedBuckets
 	for _, id := range ids {
 		ld.store.expectEnd(id.at, id.deadline.Plus(record.IdGrace))

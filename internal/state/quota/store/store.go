@@ -29,6 +29,7 @@ type Store struct {
 	Claims   claimBoard
 	Feed     *events.Feed // nil without Config.FeedBytes
 	Place    place
+	Accounts Accounts
 	isDraft  bool
 
 	// Changes lists what commands have changed, for a checkpoint.
@@ -67,14 +68,18 @@ func New(config capacity.Config) *Store {
 		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, SweepMap: newSweepMap(config, records), PlanSum: new(atomic.Uint64),
 		Advances: newAdvances(), Changes: changes.NewLog(config.OffHeap),
 	}
-	if config.FeedBytes > 0 {
+	if ks.Accounts.store = ks; config.FeedBytes > 0 {
 		ks.Feed = events.NewFeed(config.FeedBytes)
 	}
 	return ks
 }
 
-// Discard deletes the record of a hold or an id.
+// Discard deletes the record of a hold, an id or an account.
 func (s *Store) Discard(space table.Space, key *table.Key) {
+	if space == record.SpaceAccounts {
+		s.Accounts.discard(key, key.Name)
+		return
+	}
 	if space == record.SpaceHolds {
 		s.unlistHold(key)
 	} else {

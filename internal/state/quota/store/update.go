@@ -122,6 +122,8 @@ func (u *update) releaseJointHold(c change) {
 
 func (u *update) takeOut(c change) {
 	switch {
+	case c.space == record.SpaceAccounts && c.Entry == nil:
+		u.store.Accounts.update(c.name, nil)
 	case c.space == record.SpaceOnce:
 		u.takeOutID(c)
 	case c.space == record.SpaceHolds && !record.IsPageName(c.name):
@@ -226,6 +228,8 @@ func (u *update) putIn(c change) {
 	case c.space == record.SpaceClaims && c.Entry == nil:
 		u.store.Claims.drop(int(c.name[0]))
 	case c.Entry == nil, c.Kind == record.KindSession:
+	case c.Kind == record.KindAccount:
+		u.store.Accounts.update(c.name, c.Entry)
 	case c.Kind == record.KindClaims:
 		u.store.Claims.put(c.Claims())
 	case c.Kind == record.KindOutcome:
@@ -255,6 +259,7 @@ func (u *update) putEvents(c change) {
 func (u *update) putID(e *entry.Entry) {
 	held := e.Remembered()
 	u.store.PlanSum.Add(held.PlanHash(e.Key))
+	u.store.Accounts.NoteTier(e.Key, held)
 	if held.CountBudgets() == 0 {
 		u.store.PutRemembered(&u.store.PartKey, held)
 		return

@@ -1,0 +1,115 @@
+package account
+
+import (
+	"slices"
+	"strconv"
+)
+
+// What the tools need of the records in a backup. Each takes one that has passed Check.
+
+// Shifted returns a record as it is to be restored with the cluster's time moved by so many milliseconds.
+//
+// A customer's time, its buckets, its calls and its receipts are moments, and move. Periods, statements and promotions
+// are dates, and stay, so no period opens again. A day's usage counts for the rest of the day in which it then lies,
+// unless the time is put past its own. Nothing else ends sooner than it would have.
+func Shifted(name, value []byte, by int64) []byte {
+	moved := func(t int64) int64 {
+		if t == 0 || t == never {
+			return t
+		}
+		return max(t+by, 1)
+	}
+	value = slices.Clone(value)
+	switch kind := KindOf(name); kind {
+	case KindCall:
+		le.PutUint64(value, uint64(moved(End(value))))
+	case KindCustomer, KindLevel:
+		var u usage
+		*u.bytes() = [usageBytes]byte(value)
+		if by > 0 && moved(u.at)/day != u.at/day {
+			u.inDay = Amounts{}
+		}
+		u.end, u.at, u.holds[0].end, u.holds[1].end = max(u.end, moved(u.end)), moved(u.at), moved(u.holds[0].end), moved(u.holds[1].end)
+		if kind == KindLevel {
+			u.end = max(u.end, (u.at/day+1)*day)
+		}
+		copy(value, u.bytes()[:])
+	default:
+		le.PutUint64(value, uint64(max(End(value), moved(End(value)))))
+	}
+	return value
+}
+
+// Description is what an export says of a record.
+type Description struct {
+	// Kind is customer, level, statement or call.
+	Kind string
+	Path []byte
+	// ID is a call's.
+	ID []byte
+	// Value is a customer's balance, a level's cost in its last period, what a call holds of cost, or a statement's number.
+	Value int64
+	// End is that of the period or the call, or zero.
+	End int64
+	// Fields are names and values in turn: options, and totals or usage.
+	Fields []string
+}
+
+// Describe yields nothing for a receipt, a payment, refusals and a deleted customer. It shows a record as it was last written.
+func Describe(name, value []byte, yield func(Description)) {
+	var n names
+	kind := n.parse(name)
+	path := n.level(n.depth - 1)
+	d := Description{Path: path[:len(path)-1]}
+	var cu customerRecord
+	var k call
+	var all statements
+	switch {
+	case kind == KindCustomer && cu.decode(value) && cu.isSet():
+		d.Kind, d.Value, d.End = "customer", cu.balance(), cu.periodEnd
+		d.addOptions(&cu.own)
+		d.addNumbers(totalNames[:], cu.totals[:])
+		d.addNumbers([]string{"start", "allowance_used"}, []int64{cu.start, cu.allowanceUsed})
+		for _, p := range cu.promotions[:cu.live] {
+			d.addNumbers([]string{"promotion_left", "promotion_expires"}, []int64{p.left, p.expires})
+		}
+		yield(d)
+	case kind == KindLevel && cu.level.decode(value):
+		d.Kind, d.Value = "level", cu.inPeriod[Cost]
+		d.addOptions(&cu.own)
+		d.addNumbers(meterNames[:], cu.inPeriod[:])
+		d.addNumbers([]string{"as_of"}, []int64{cu.at})
+		yield(d)
+	case kind == KindCall && k.decode(value) && !k.receipt:
+		d.Kind, d.ID, d.Value, d.End = "call", name[len(path)+2:], k.held[Cost], k.end
+		d.addNumbers(meterNames[Tokens:], k.held[Tokens:])
+		yield(d)
+	case kind == KindStatements && decode(&all, value):
+		for _, s := range all {
+			d.Kind, d.Value, d.End, d.Fields = "statement", s.number, s.end, []string{"tier", string(s.tier.get())}
+			d.addNumbers(totalNames[:], s.totals[:])
+			d.addNumbers([]string{"start"}, []int64{s.start})
+			yield(d)
+		}
+	}
+}
+
+// DescribeTier returns the options of one that has passed CheckTier, as names and values in turn.
+func DescribeTier(encoded []byte) []string {
+	var d Description
+	t, _ := decodeTier(encoded)
+	d.addOptions(&t)
+	return d.Fields
+}
+
+func (d *Description) addOptions(t *terms) {
+	for o := range t.has.all() {
+		d.Fields = append(d.Fields, o.String(), string(t.text(o)))
+	}
+}
+
+func (d *Description) addNumbers(names []string, numbers []int64) {
+	for i, name := range names {
+		d.Fields = append(d.Fields, name, strconv.FormatInt(numbers[i], 10))
+	}
+}

@@ -1,0 +1,32 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+)
+
+// runAccount runs a command on an account, unless it has an id and has been held up beyond its grace.
+func (m *Machine) runAccount(j *job) {
+	t, op := m.txn, &j.Parts[0].Op
+	now := max(t.Stamp, m.store.Clock)
+	at := account.Moment{Now: int64(now / command.Millisecond)}
+	if op.N&command.AccountHasID != 0 {
+		earliest, latest := t.ArrivalOf(j.Body())
+		if !record.IdKept(earliest, now) {
+			t.Out = append(t.Out, command.HeldUp...)
+			return
+		}
+		if t.Late.DatedHere {
+			latest += t.Late.By // its proposer may have been frozen, and have dated it by the old time
+		}
+		at.Earliest, at.Latest = int64(earliest/command.Millisecond), int64(latest/command.Millisecond)
+	}
+	var outcome account.Outcome
+	if t.Out, outcome = m.accounts.Run(t.Out, op, at); outcome != account.NoVerdict && t.Tallies() {
+		tenant := t.Usage.Of(op.Key)
+		if tenant.CountVerdict(outcome == account.Granted); outcome == account.Refused {
+			tenant.CountRefusedKey(op.Key)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package room
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// accountFinder is the scratch space of findAccount.
+type accountFinder struct {
+	request account.Request
+	names   []byte
+	keys    []table.Key
+}
+
+// findAccount is the one element that a Finding has for all the records of a command on an account. Of the most that the command
+// could add, all is paid but what they lack. So it needs no room if they are there, as those of an open call always are.
+func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
+	a, reach := &fd.accounts, account.ReachOf(op)
+	r, f := &a.request, Found{PaidBytes: int32(price.OpGrowth(op).MemoryBytes)}
+	a.names, a.keys = r.Read(op, a.names[:0]), a.keys[:0]
+	var wanted [account.MaxLevels + 1]price.Footprint
+	want := func(at account.Place, room func(nameBytes int) price.Footprint) {
+		wanted[len(a.keys)], a.keys = room(len(r.NameAt(at))), append(a.keys, table.Key{})
+		fd.store.Table.Name(&a.keys[len(a.keys)-1], record.SpaceAccounts, r.NameAt(at))
+	}
+	for i := range r.Depth() {
+		switch sets := reach.Sets && i == r.Depth()-1; {
+		case sets && i == 0:
+			want(0, price.Customer)
+		case sets || reach.Uses && i > 0:
+			want(account.Place(i), func(nameBytes int) price.Footprint { return price.Level(nameBytes, sets) })
+		}
+	}
+	if r.HasID() && reach.ID != 0 {
+		want(account.PlaceOfID, func(nameBytes int) price.Footprint { return price.AccountID(reach.ID, nameBytes, reach.MayOpen) })
+	}
+	fd.store.Table.Fetch(a.keys)
+	for i := range a.keys {
+		need, lackingBytes := fd.needOfAccountRecord(&a.keys[i], wanted[i])
+		f.need = max(f.need, fd.store.Census.OrCrowded(min(most, need), &a.keys[i], op.Key, int(lackingBytes)))
+		f.PaidBytes -= int32(lackingBytes)
+	}
+	return f
+}
+
+// needOfAccountRecord is for one that may come to count for so much. What it lacks is the same on every replica.
+func (fd *Finder) needOfAccountRecord(key *table.Key, wanted price.Footprint) (need store.Need, lackingBytes int64) {
+	value := fd.store.Get(key)
+	if value == nil {
+		return store.NeedNew, wanted.MemoryBytes
+	}
+	kind := account.KindOf(key.Name)
+	lackingBytes = max(wanted.MemoryBytes-price.AccountRecord(kind, len(key.Name), value).MemoryBytes, 0)
+	if need = store.NeedRenewal; lackingBytes > 0 && kind == account.KindLevel {
+		need = store.NeedNew // it is first set
+	}
+	switch {
+	case entry.AccountEnd(value) <= fd.store.Clock || fd.store.Place.Kept.Lacks(record.SpaceAccounts, key.Name):
+		return need, wanted.MemoryBytes // other replicas may have freed it
+	case lackingBytes > 0:
+		return need, lackingBytes
+	}
+	return store.NeedNothing, 0
+}
