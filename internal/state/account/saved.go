@@ -34,7 +34,7 @@ func Shifted(name, value []byte, by int64) []byte {
 			u.end = max(u.end, (u.at/day+1)*day)
 		}
 		copy(value, u.bytes()[:])
-	default:
+	case KindPayment:
 		le.PutUint64(value, uint64(max(End(value), moved(End(value)))))
 	}
 	return value

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -201,8 +202,13 @@ func (s *Server) Scan(ctx context.Context, cursor uint64, count int) (next uint6
 // List implements submit.Browser.
 func (s *Server) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
 	l.Count = min(l.Count, mostAtOnce)
-	err = s.page(ctx, l.Cursor, func(m *quota.Machine, stamp command.Time) { next, items = m.List(l, stamp) })
-	return next, items, err
+	var tooOld error
+	err = s.page(ctx, l.Cursor, func(m *quota.Machine, stamp command.Time) {
+		if next, items = m.List(l, stamp); l.Of.IsOfAccounts() && m.Store().Format < format.Ten {
+			tooOld = command.ErrFormat10
+		}
+	})
+	return next, items, cmp.Or(err, tooOld)
 }
 
 // Events implements submit.Browser. Commands run between its steps.

@@ -53,7 +53,6 @@ func (s Shift) Apply(e *Entry) (kept bool, err error) {
 		e.Data, err = events.MoveTimes(e.Key, e.Data, s.moved)
 	case record.KindAccount:
 		e.Data = account.Shifted(e.Key, e.Data, int64(s.By/command.Millisecond))
-		e.Deadline = AccountEnd(e.Data)
 	case record.KindOnce:
 		err = s.applyToID(e)
 	default:
