@@ -6,6 +6,7 @@
 //
 //	world_test.go     the keys, names and times of one history
 //	commands_test.go  what clients send
+//	accounts_test.go  histories of accounts and tiers
 //	scripts_test.go   the commits of runners
 //	log_test.go       what sessions, proposers and barriers make of those
 //	replica_test.go   the other machine

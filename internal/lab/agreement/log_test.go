@@ -113,7 +113,9 @@ func (w *world) command() command.Command {
 // request is a valid command, as a replica gets it.
 func (w *world) request() command.Command {
 	c := w.valid()
-	if w.IntN(300) == 0 {
+	if w.accounts != nil && w.IntN(5) > 0 {
+		c = w.onAccounts()
+	} else if w.IntN(300) == 0 {
 		c = w.longTransaction()
 	} else if w.IntN(w.scripted) == 0 {
 		c = w.call()
@@ -135,7 +137,7 @@ func (w *world) request() command.Command {
 func (w *world) proposal(c command.Command) command.Command {
 	if c.HasCall() {
 		c = w.runner.Commit(w.original, c, w.batch.Stamp)
-	} else if w.sent = append(w.sent, c); w.IntN(5) == 0 {
+	} else if w.sent = append(w.sent, c); w.IntN(5) == 0 && !c.Decoded().Parts[0].NeedsFormat10() {
 		c = w.commitOf(c)
 	}
 	if c != nil && w.IntN(8) == 0 && !c.IsRead() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
@@ -50,6 +51,8 @@ type world struct {
 	serial    int
 	// See large_test.go.
 	large *large
+	// See accounts_test.go.
+	accounts *accountcheck.Generator
 
 	depth    int
 	clients  [2]client

@@ -33,6 +33,8 @@
 //
 // With -splits, followers become groups of their own (splits.go), behind edges that route (stores.go).
 //
+// With -accounts, most commands are on accounts, through storms, a full store, changes of voters and splits (accounts.go).
+//
 // With -hostile, a seed has another first act (hostile.go). Most fill a store of
 // real size, and then meet hostile clients (siege.go), a thin link (thin.go) or a
 // change of the bounds.

@@ -32,7 +32,7 @@ func (w *world) judge() {
 		if !r.ran() && (!r.lost() || !applied || r.command.IsRead()) {
 			continue
 		}
-		if r.args[0] == watching {
+		if r.args[0] == watching || isOnAccounts(r.args) {
 			continue
 		}
 		if r.args[0] == spoiled {

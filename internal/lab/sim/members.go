@@ -24,10 +24,15 @@ import (
 const poolMachines = 8
 
 // RunMembers is Run for changes of members. Every start is strict, since disks are put back unseen.
-func RunMembers(seed uint64, trace io.Writer) Result {
+func RunMembers(seed uint64, trace io.Writer) Result { return runMembers(seed, trace, false) }
+
+func runMembers(seed uint64, trace io.Writer, withAccounts bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	s := randomShape(rng)
 	s.replicas, s.logBytes = pick(rng, 1, 3, 3, 3, 5, 5), max(s.logBytes, 64<<10)
+	if withAccounts {
+		s = s.withRoomForAccounts()
+	}
 	c := newChanges(s, rng, trace)
 	return c.run(seed, func() {
 		c.circles = map[uint64][]*machine{0: c.machines}
@@ -35,7 +40,9 @@ func RunMembers(seed uint64, trace io.Writer) Result {
 		if s.replicas > 1 && c.chance(0.25) {
 			c.spareAfter, round = time.Second, c.loseVotersForGood
 		}
-		c.settle()
+		if c.settle(); withAccounts {
+			c.openAccounts(c.dialAVoter)
+		}
 		c.clients = newClients(c.world)
 		for rounds := 1 + rng.IntN(3); rounds > 0 && c.err == nil; rounds-- {
 			round()
@@ -101,8 +108,11 @@ func describeSeats(machines []*machine) (text string) {
 	return text
 }
 
+func (c *changes) dialAVoter() *conn { return c.dial(pick(c.rand, c.voters()...)) }
+
 func (c *changes) conclude() {
 	c.clients.stopped = true
+	c.billing.settle(c.dialAVoter)
 	for _, key := range slices.Concat(plainKeys, richKeys) {
 		c.insist(pick(c.rand, c.voters()...), func() spoken { return get(key) })
 	}

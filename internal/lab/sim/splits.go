@@ -19,12 +19,12 @@ import (
 // owners. In the end every key must be served, and only its owner may keep it. Without an accident, no request may fail.
 
 // RunSplits is Run for splits.
-func RunSplits(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, false) }
+func RunSplits(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, false, false) }
 
 // RunPlans is RunSplits with admins at work, who also change the voters.
-func RunPlans(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, true) }
+func RunPlans(seed uint64, trace io.Writer) Result { return runSplits(seed, trace, true, false) }
 
-func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
+func runSplits(seed uint64, trace io.Writer, withAdmins, withAccounts bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape, calm := randomShape(rng), seed%4 == 0
 	shape.replicas, shape.logBytes = pick(rng, 1, 3, 3, 3, 5), max(shape.logBytes, 64<<10)
@@ -36,6 +36,9 @@ func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
 	if withAdmins { // their edges need sessions too
 		shape.keysBytes, shape.stateBytes = 1<<20, 2<<20
 	}
+	if withAccounts {
+		shape = shape.withRoomForAccounts()
+	}
 	s := &splits{changes: newChanges(shape, rng, trace), calm: calm}
 	split := s.splitAmidBadDisks
 	if withAdmins {
@@ -44,6 +47,9 @@ func runSplits(seed uint64, trace io.Writer, withAdmins bool) Result {
 	return s.run(seed, func() {
 		s.rehearsals.instead, s.children, s.groups = func() {}, map[uint64]*oracle{}, [][]*machine{s.machines}
 		s.settle()
+		if withAccounts {
+			s.openAccounts(s.dialAVoter)
+		}
 		s.startClients()
 		if withAdmins {
 			s.admins = s.startAdmins()
@@ -343,6 +349,7 @@ func (s *splits) conclude() {
 			return r.ran()
 		})
 	}
+	s.billing.settle(func() *conn { return fresh })
 	most := len(plainKeys) + len(richKeys) + 1
 	if s.admins != nil {
 		s.admins.conclude()

@@ -50,6 +50,9 @@ func incrBy(key string, n int64) spoken {
 // randomCommand makes every write unique by its amount, so that a command that
 // runs twice or not at all changes what is seen.
 func (w *world) randomCommand() spoken {
+	if w.billing != nil && w.chance(0.8) {
+		return w.billing.next()
+	}
 	n := int64(len(w.requests) + 1)
 	if w.chance(0.6) {
 		key := pick(w.rand, plainKeys...)
@@ -88,6 +91,8 @@ func (w *world) randomCommand() spoken {
 func keyGroup(args []string) string {
 	if slices.Contains(plainKeys, args[1]) || slices.Contains(hashKeys, args[1]) || args[0] == watching {
 		return args[1]
+	} else if isOnAccounts(args) {
+		return args[0] + args[1] // their judge makes no search
 	}
 	return "rich"
 }

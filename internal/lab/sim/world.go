@@ -76,6 +76,8 @@ type world struct {
 	uptime time.Duration
 	// scripted is set by RunScripts.
 	scripted bool
+	// billing is set while the clients send commands on accounts.
+	billing *billing
 	// tenants are in every replica's users file. Only the runs of tenants.go and claims.go have any.
 	tenants *tenant.Set
 

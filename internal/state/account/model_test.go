@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 var (
@@ -79,7 +78,7 @@ func (h *history) reloaded() *accounttest.Store {
 
 // ask returns a reply as plain values. It follows a TH.ACCOUNT LIST to its end, and sorts the paths.
 func ask(store *accounttest.Store, now int64, words []string) any {
-	reply, _ := plain(store.Do(now, words...))
+	reply := accounttest.Plain(store.Do(now, words...), func(code string) any { return accountcheck.Error(code) })
 	page, isList := reply.([]any)
 	if !isList || words[0] != "TH.ACCOUNT" {
 		return reply
@@ -91,34 +90,6 @@ func ask(store *accounttest.Store, now int64, words []string) any {
 	}
 	slices.SortFunc(paths, func(a, b any) int { return strings.Compare(a.(string), b.(string)) })
 	return []any{"0", paths}
-}
-
-func plain(r command.Reply) (value any, rest command.Reply) {
-	v, rest, ok := r.Next()
-	switch {
-	case !ok:
-		panic(fmt.Sprintf("malformed reply %q", r))
-	case v.Type == command.TypeNil:
-		return nil, rest
-	case v.Type == command.TypeInt:
-		return v.Int, rest
-	case v.Type == command.TypeError:
-		return accountcheck.Error(v.Code.String()), rest
-	case !v.Type.HasElements():
-		return string(v.Bytes), rest
-	}
-	list := make([]any, v.Int)
-	for i := range list {
-		list[i], rest = plain(rest)
-	}
-	if v.Type != command.TypeMap {
-		return list, rest
-	}
-	fields := map[string]any{}
-	for pair := range slices.Chunk(list, 2) {
-		fields[pair[0].(string)] = pair[1]
-	}
-	return fields, rest
 }
 
 func sameRecords(a, b *accounttest.Store) bool {

@@ -2,12 +2,12 @@ package account
 
 import (
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // tier is terms that many accounts share. They refer to it by name, so a change reaches them all at once.
@@ -46,7 +46,7 @@ func CheckTier(name, encoded []byte) error {
 }
 
 func (t *tier) checkNow() uint32 {
-	return table.CheckOfBytes((*[unsafe.Sizeof(t.terms)]byte)(unsafe.Pointer(&t.terms))[:])
+	return crc32.ChecksumIEEE((*[unsafe.Sizeof(t.terms)]byte)(unsafe.Pointer(&t.terms))[:])
 }
 
 // noTier is in force where none is named.
@@ -54,6 +54,8 @@ var noTier = new(tier)
 
 // Tiers are all that a store has, decoded. Whoever keeps them encoded gives each to Put. None is ever deleted. The zero value is empty.
 type Tiers struct {
+	// Damage is what to panic with if one has changed by itself.
+	Damage error
 	byName map[string]*tier
 	round  uint64
 }
@@ -70,7 +72,7 @@ func (all *Tiers) checked(t *tier) *tier {
 
 func (all *Tiers) verify(t *tier) {
 	if t.checkedIn = all.round; t.checkNow() != t.check {
-		panic(table.Damage("a tier"))
+		panic(all.Damage)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -392,4 +393,24 @@ func FuzzPackedAccounts(f *testing.F) {
 			t.Fatalf("%x comes back as %x", b, value)
 		}
 	})
+}
+
+func TestASplitTakesEachAccountWithItsCustomer(t *testing.T) {
+	halves := [2]*Machine{NewMachine(worldConfig), NewMachine(worldConfig)}
+	for half, m := range halves {
+		ownership, _ := slot.NewOwnership(slot.Store{Name: "s"}, slot.Part(half, 2))
+		for i := range 20 {
+			tellAccounts(t, m, strings.ReplaceAll("0 th.account set c$ => OK\n0 th.begin c$/{a}/b x => [1\n0 th.grant c$ {y} 1 => 1", "$", fmt.Sprint(i)))
+		}
+		ownership.Children = []slot.Child{{Born: 1, State: slot.Released, Ranges: slot.Set{slot.Part(1-half, 2)}}}
+		m.SetOwnership(ownership)
+		m.SweepAll()
+		_, kept := listAccounts(m, command.Listing{Of: command.Customers}, epoch)
+		for _, customer := range kept {
+			tellAccounts(t, m, strings.ReplaceAll("0 th.end $/{a}/b x => 1\n0 th.grant $ {y} 1 => 0", "$", customer))
+		}
+		if records := m.store.Usage(record.SpaceAccounts).Records; len(kept) == 0 || len(kept) == 20 || records != 5*int64(len(kept)) {
+			t.Errorf("%d records are kept for %q", records, kept)
+		}
+	}
 }

@@ -30,7 +30,10 @@ func newHoles(c Config) holes {
 	return h
 }
 
-func (t *Table) hasTooManyHoles() bool { return t.holes.bytes > t.holes.fixedBytes+t.holes.sparedBytes }
+func (t *Table) hasTooManyHoles() bool {
+	most := t.holes.fixedBytes + t.holes.sparedBytes
+	return t.holes.bytes > most
+}
 
 // place returns room for a record.
 func (t *Table) place(s *slab, itemBytes int, position Position) offset {

@@ -16,7 +16,7 @@ func (t *Table) Name(k *Key, space Space, name []byte) {
 	k.Name, k.space, k.longBytes, k.version = name, space, 0, 0
 }
 
-// NameLong is Name for a value of about so many bytes, which take several cache lines.
+// NameLong is Name for a value of about so many bytes, which may take several cache lines.
 func (t *Table) NameLong(k *Key, space Space, name []byte, valueBytes int) {
 	k.Name, k.space, k.longBytes, k.version = name, space, uint16(wideHeaderBytes+len(name)+valueBytes), 0
 }
@@ -99,7 +99,7 @@ func (t *Table) fetchRecords(keys []*Key) {
 func (t *Table) expectRecord(k *Key) (first, last uintptr) {
 	const typicalNameBytes, typicalValueBytes = 48, 33
 	k.likelyAt, first = t.version, t.address(k.likely.offset())
-	if k.longBytes != 0 {
+	if k.longBytes > 2*cacheLineBytes {
 		for at := uintptr(recordLines * cacheLineBytes); at < uintptr(k.longBytes)+cacheLineBytes/2; at += cacheLineBytes {
 			t.burst.Add(first + at)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -38,6 +39,8 @@ type Summary struct {
 	Format format.Number `json:"format"`
 	Keys   int64         `json:"keys"`
 	Holds  int64         `json:"holds"`
+	// Customers are those that have accounts.
+	Customers int64 `json:"customers,omitempty"`
 	// LagMs is how far the cluster's time was behind its machines' clocks.
 	LagMs int64 `json:"lag_ms,omitempty"`
 	// Group is there if the cluster was one of several in a store.
@@ -47,6 +50,9 @@ type Summary struct {
 func (s Summary) String() string {
 	text := fmt.Sprintf("checkpoint %d of %s, digest %s: %s keys, %s open holds",
 		s.CheckpointID, s.Taken.Format(time.RFC3339), s.Digest, status.Commas(s.Keys), status.Commas(s.Holds))
+	if s.Customers != 0 {
+		text += fmt.Sprintf(", %s customers", status.Commas(s.Customers))
+	}
 	if s.Format != 0 {
 		text += fmt.Sprint(", in format ", s.Format)
 	}
@@ -164,6 +170,8 @@ func (s *Summary) count(e *entry.Entry) {
 		s.Keys++
 	case kind == record.KindHold:
 		s.Holds++
+	case kind == record.KindAccount && account.KindOf(e.Key) == account.KindCustomer && account.IsSet(e.Data):
+		s.Customers++
 	}
 	for range e.HeldParts {
 		s.Holds++

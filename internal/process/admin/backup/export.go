@@ -29,7 +29,7 @@ type Export struct {
 	continued bool
 }
 
-// row is a key, an open hold, or a period in a key's books. The rest of a backup (sessions, TH.ONCE ids)
+// row is a key, an open hold, a period in a key's books, or a part of an account. The rest of a backup (sessions, TH.ONCE ids)
 // means nothing outside the cluster.
 type row struct {
 	Key  string `json:"key,omitempty"`
@@ -44,7 +44,7 @@ type row struct {
 	// Database is left out if it is the first.
 	Database int `json:"database,omitempty"`
 	// Items are a string, a list's or a set's elements, a hash's fields each before its value,
-	// or a sorted set's members each before its score.
+	// or a sorted set's members each before its score. An account's are its fields, each before its value.
 	Items []string `json:"items,omitempty"`
 
 	// JSON strings cannot carry arbitrary bytes, and would merge two such keys.
@@ -78,6 +78,9 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 	}
 	large := largeCollections{write: held.add, waiting: map[string]*largeCollection{}}
 	cut, summary, err := b.read(progress, func(e *entry.Entry, hasLeft bool) error {
+		if isOfAccounts(e) && !hasLeft {
+			return x.writeAccounts(e, write)
+		}
 		held.noteJointHold(e)
 		if _, name := command.SplitKey(e.Key); hasLeft || !bytes.HasPrefix(name, []byte(x.Prefix)) {
 			return nil

@@ -45,26 +45,22 @@ const customerBytes, levelBytes = 336, 208
 // Expect takes a valid op of KindAccount. It can be run after Fetch.
 func (k *Keeper) Expect(op *command.Op) {
 	k.expected = slices.Grow(k.expected, 1)[:len(k.expected)+1]
-	e, t := &k.expected[len(k.expected)-1], k.records.store.Table
+	e, stored := &k.expected[len(k.expected)-1], &k.records.store.Accounts
 	k.names, e.firstKey, op.Place = e.Read(op, k.names), len(k.keys), uint32(len(k.expected))
 	keys, depth := slices.Grow(k.keys, account.MaxLevels+1)[:e.firstKey+account.MaxLevels+1], e.Depth()
 	own, valueBytes := keys[e.firstKey:], customerBytes
 	for i := range depth {
-		t.NameLong(&own[i], record.SpaceAccounts, e.NameAt(account.Place(i)), valueBytes)
+		stored.Name(&own[i], e.NameAt(account.Place(i)), valueBytes)
 		valueBytes = levelBytes
 	}
 	if k.keys = keys[:e.firstKey+depth]; e.HasID() {
-		t.Name(&own[depth], record.SpaceAccounts, e.NameAt(account.PlaceOfID))
+		stored.Name(&own[depth], e.NameAt(account.PlaceOfID), account.OpenCallBytes)
 		k.keys = keys[:e.firstKey+depth+1]
 	}
 }
 
 // Fetch brings the records of the expected commands into the cache, all at once.
-func (k *Keeper) Fetch() {
-	if len(k.keys) > 0 {
-		k.records.store.Table.Fetch(k.keys)
-	}
-}
+func (k *Keeper) Fetch() { k.records.store.Accounts.Fetch(k.keys) }
 
 // Run appends the reply of an op that was expected.
 func (k *Keeper) Run(dst []byte, op *command.Op, at account.Moment) (command.Reply, account.Outcome) {

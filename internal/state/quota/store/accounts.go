@@ -23,6 +23,18 @@ type Accounts struct {
 	busy      busyRecords
 }
 
+// Name readies a key for Fetch, which brings in about so much of its value if that is long.
+func (a *Accounts) Name(key *table.Key, name []byte, valueBytes int) {
+	a.store.Table.NameLong(key, record.SpaceAccounts, name, valueBytes)
+}
+
+// Fetch hashes the names of some keys, and brings their records into the cache, all at once.
+func (a *Accounts) Fetch(keys []table.Key) {
+	if len(keys) > 0 {
+		a.store.Table.Fetch(keys)
+	}
+}
+
 // Write stores a record for a command. The kind is that of the key's name.
 func (a *Accounts) Write(key *table.Key, kind account.Kind, value []byte) {
 	a.put(key, kind, value)

@@ -148,10 +148,10 @@ func (s *collector) DeleteExpired() (taken int) {
 	}
 	s.store.Table.FetchExpected()
 	for i := range ended {
-		if space, b := s.store.Table.GetAt(&s.keys[i]); space == record.SpaceAccounts && s.IsGarbage(space, b) {
-			s.store.Accounts.discard(&s.keys[i], s.store.Table.NameAt(&s.keys[i]))
-		} else if b != nil && isListable(space, b) && s.IsGarbage(space, b) {
+		if space, b := s.store.Table.GetAt(&s.keys[i]); b != nil && isListable(space, b) && s.IsGarbage(space, b) {
 			s.store.Table.Delete(&s.keys[i])
+		} else if space == record.SpaceAccounts && s.IsGarbage(space, b) {
+			s.store.Accounts.discard(&s.keys[i], s.store.Table.NameAt(&s.keys[i]))
 		} else if b != nil {
 			s.store.NoteEnd(ended[i], s.store.Clock) // it may be there, behind another
 		}

@@ -68,7 +68,8 @@ func New(config capacity.Config) *Store {
 		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, SweepMap: newSweepMap(config, records), PlanSum: new(atomic.Uint64),
 		Advances: newAdvances(), Changes: changes.NewLog(config.OffHeap),
 	}
-	if ks.Accounts.store = ks; config.FeedBytes > 0 {
+	ks.Accounts.store, ks.Accounts.Tiers.Damage = ks, table.Damage("a tier")
+	if config.FeedBytes > 0 {
 		ks.Feed = events.NewFeed(config.FeedBytes)
 	}
 	return ks

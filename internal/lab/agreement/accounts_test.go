@@ -1,0 +1,47 @@
+//go:build !race
+
+package agreement
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
+	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestReplicasAgreeOnAccounts(t *testing.T) {
+	count := uint64(longHistories / 5)
+	if testing.Short() {
+		count = shortHistories / 4
+	}
+	followMany(t, cmp.Or(*histories, count), newWorldOfAccounts)
+}
+
+// newWorldOfAccounts has most of its commands on those. Its time may go in hours, so that unset levels end too.
+func newWorldOfAccounts(seed uint64, t *tools) *world {
+	w := newWorld(seed, t)
+	w.original.Close()
+	w.inForce.format, w.accounts = w.newest, accountcheck.NewGenerator(seed, accountcheck.Wild)
+	w.unitMs = among[int64](w, 1, 300, 1500, 1500, 4000, 5*hourMs)
+	w.config.SessionHorizon = time.Duration(60*w.unitMs) * time.Millisecond
+	w.original = w.newMachine(w.config, w.inForce)
+	return w
+}
+
+// onAccounts is a command on an account or a tier, or the purge of a record that the original lists.
+func (w *world) onAccounts() command.Command {
+	for {
+		c, err := accounttest.Parse(w.accounts.Next()...)
+		if err == nil && c.Op != account.OpList {
+			return c.Append(nil)
+		}
+		l := command.Listing{Of: among(w, command.AccountIDs, command.AccountLevels, command.AccountCustomers), Count: 100}
+		if _, items := w.original.List(l, 0); len(items) > 0 && w.IntN(3) == 0 {
+			return l.Removal(among(w, items...))
+		}
+	}
+}
