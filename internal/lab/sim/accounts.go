@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
@@ -39,8 +40,8 @@ func RunAccounts(seed uint64, trace io.Writer) Result {
 
 // withRoomForAccounts lets a proposer have a few of their commands in flight.
 func (s shape) withRoomForAccounts() shape {
-	s.keysBytes, s.stateBytes, s.changesBytes = max(s.keysBytes, 512<<10), max(s.stateBytes, 832<<10), max(s.changesBytes, 16<<10)
-	s.cleanupPace *= 16
+	s.keysBytes, s.stateBytes, s.changesBytes = max(s.keysBytes, 256<<10), max(s.stateBytes, 416<<10), max(s.changesBytes, 16<<10)
+	s.cleanupPace *= 8
 	return s
 }
 
@@ -108,6 +109,7 @@ func (b *billing) fillStore() {
 		b.calls++
 		b.insistThrough(func() *conn { return b.dial(b.machines[0]) }, b.begin(b.calls))
 	}
+	b.idleMergesTake = 2 * time.Duration(b.stateBytes/b.cleanupPace) * time.Second // as in a crowded cluster
 	ballast := &crowd{world: b.world}
 	for batch := 0; b.err == nil && !b.runRaw(ballast.command(batch)); batch++ {
 	}

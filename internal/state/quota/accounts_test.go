@@ -402,7 +402,7 @@ func TestASplitTakesEachAccountWithItsCustomer(t *testing.T) {
 		for i := range 20 {
 			tellAccounts(t, m, strings.ReplaceAll("0 th.account set c$ => OK\n0 th.begin c$/{a}/b x => [1\n0 th.grant c$ {y} 1 => 1", "$", fmt.Sprint(i)))
 		}
-		ownership.Children = []slot.Child{{Born: 1, State: slot.Released, Ranges: slot.Set{slot.Part(1-half, 2)}}}
+		ownership.Version, ownership.Children = 2, []slot.Child{{Born: 1, State: slot.Released, Ranges: slot.Set{slot.Part(1-half, 2)}}}
 		m.SetOwnership(ownership)
 		m.SweepAll()
 		_, kept := listAccounts(m, command.Listing{Of: command.Customers}, epoch)
