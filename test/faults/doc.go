@@ -24,6 +24,8 @@
 // judge asks whether a polite tenant is still served (tenant.go). Its load also has
 // EXPIRE, DEL and MULTI (errands.go). A round with Scripts sends those as scripts too (scripts.go).
 //
+// Accounts are metered in every round that has one release and true clocks (accounts.go), and package accountcheck judges them.
+//
 // A round with Books has clerks, who send what the checker cannot read: scripts, WATCH and
 // deadlines (clerks.go), and HTTP, gRPC and the Go client's calls (fronts.go). They judge their
 // own replies (books.go). Other scenarios add tenants with shares (scenarios_shares.go), retry

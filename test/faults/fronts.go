@@ -49,31 +49,41 @@ func (r *round) writeRules() (string, error) {
 // fronts are clients that last all round, and connect again by themselves.
 type fronts struct {
 	http   *http.Transport
-	scheme string
 	grpc   *grpc.ClientConn
 	native *client.Client
 }
 
 func (b *books) openFronts() (f *fronts, err error) {
-	f = &fronts{http: &http.Transport{TLSClientConfig: b.tls.Clone()}, scheme: "http"}
+	f = &fronts{http: &http.Transport{TLSClientConfig: b.tls.Clone()}}
 	security := insecure.NewCredentials()
 	if b.TLS {
-		f.scheme, security = "https", credentials.NewTLS(b.tls)
+		security = credentials.NewTLS(b.tls)
 	}
 	promptly := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: clerkPace, MaxDelay: clerkPace}, MinConnectTimeout: witnessTimeout}
 	if f.grpc, err = grpc.NewClient(b.processes[edge].GRPC, grpc.WithTransportCredentials(security), grpc.WithConnectParams(promptly)); err != nil {
 		return nil, err
 	}
-	options := []client.Option{client.WithTLS(b.tls)}
-	if b.Hostile {
-		options = append(options, client.WithPassword(b.clerk.name, b.clerk.secret))
-	}
-	ctx, cancel := context.WithTimeout(b.round.ctx, timeout)
-	defer cancel()
-	if f.native, err = client.Dial(ctx, b.cluster.Addrs(), options...); err != nil {
+	if f.native, err = b.dialInGo(b.clerk); err != nil {
 		f.grpc.Close()
 	}
 	return f, err
+}
+
+func (r *round) dialInGo(u user) (*client.Client, error) {
+	options := []client.Option{client.WithTLS(r.tls)}
+	if r.Hostile {
+		options = append(options, client.WithPassword(u.name, u.secret))
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	return client.Dial(ctx, r.cluster.Addrs(), options...)
+}
+
+func (r *round) scheme() string {
+	if r.TLS {
+		return "https"
+	}
+	return "http"
 }
 
 func (f *fronts) close() {
@@ -118,7 +128,7 @@ var httpErrors = map[int]string{
 func (c *clerk) addOverHTTP(header http.Header) fate {
 	ctx, cancel := context.WithTimeout(c.round.ctx, c.givesUp)
 	defer cancel()
-	url, body := c.fronts.scheme+"://"+c.anywhere().HTTP+"/v1/add", fmt.Sprintf(`{"key": %q, "n": 1}`, c.mark().key)
+	url, body := c.scheme()+"://"+c.anywhere().HTTP+"/v1/add", fmt.Sprintf(`{"key": %q, "n": 1}`, c.mark().key)
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
 	request.Header, request.GetBody = header.Clone(), nil // so that the transport sends nothing twice
 	request.Header.Set("Tallyhouse-Deadline-Ms", fmt.Sprint(c.patience().Milliseconds()))

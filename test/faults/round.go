@@ -79,6 +79,8 @@ type round struct {
 	authority int
 	// books is nil unless the round has Books.
 	books *books
+	// metering is nil unless the round has accounts.
+	metering *metering
 	// ballast counts the batches of keys that are there only to fill the store.
 	ballast int
 
@@ -224,6 +226,13 @@ func (r *round) playWatched(recorder *check.Recorder) error {
 		r.books = r.openBooks()
 		defer r.books.close()
 	}
+	if r.hasAccounts() {
+		var err error
+		if r.metering, err = r.startMetering(); err != nil {
+			return err
+		}
+		defer r.metering.stop()
+	}
 	return r.playUnderLoad()
 }
 
@@ -269,7 +278,13 @@ func (r *round) judge() error {
 	if audited && r.Books {
 		r.books.audit()
 	}
+	if audited && r.metering != nil {
+		r.metering.readBack()
+	}
 	r.cluster.Kill()
+	if r.metering != nil {
+		r.metering.judge()
+	}
 	for _, p := range r.processes {
 		text, _ := os.ReadFile(p.LogPath)
 		if bytes.Contains(text, []byte(secretSuffix)) {

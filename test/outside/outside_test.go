@@ -85,7 +85,7 @@ func TestAShortRound(t *testing.T) {
 	if l.Counted("groups held") <= l.Counted("groups undecided") { // the tallies alone would count for P7
 		t.Errorf("the search decided too few groups:\n%s", report(l))
 	}
-	for _, promise := range []int{1, 2, 3, 7, 35, 47, 48, 65, 67, 86, 130} {
+	for _, promise := range []int{1, 2, 3, 7, 35, 47, 48, 65, 67, 86, 130, 195, 196, 197, 198, 199} {
 		if l.Checks(promise) == 0 {
 			t.Errorf("P%d was not checked:\n%s", promise, report(l))
 		}
@@ -120,7 +120,7 @@ func TestARoundWithGroups(t *testing.T) {
 	if err := r.play(keptOnFailure(t), l); err != nil {
 		t.Fatal(err)
 	}
-	if len(l.Broken()) > 0 || l.Counted("episodes") != 3 || slices.ContainsFunc([]int{7, 25, 125, 140, 141, 151}, func(promise int) bool { return l.Checks(promise) == 0 }) {
+	if len(l.Broken()) > 0 || l.Counted("episodes") != 3 || slices.ContainsFunc([]int{7, 25, 125, 140, 141, 151, 195, 196}, func(promise int) bool { return l.Checks(promise) == 0 }) {
 		t.Error(report(l))
 	}
 }
@@ -159,12 +159,13 @@ func TestALossIsCaught(t *testing.T) {
 }
 
 // A mistake that the store and its checker had in common would go unseen. The Go client is
-// imported only to be checked. The launcher and the proxy judge nothing, and are held to the same rule.
+// imported only to be checked. The launcher and the proxy judge nothing, and are held to the same rule, as is the judge of accounts.
 func TestItSharesNoCodeWithTheStore(t *testing.T) {
 	const module = "github.com/tallyhouse/tallyhouse/"
 	files, _ := filepath.Glob("*/*.go")
 	shared := []string{"internal/lab/launch", "internal/lab/proxy"}
-	dirs := []string{".", "../../" + shared[0], "../../" + shared[1]}
+	const accounts = "internal/lab/accountcheck"
+	dirs := []string{".", "../../" + shared[0], "../../" + shared[1], "../../" + accounts, "../../" + accounts + "/traffic"}
 	for _, file := range files {
 		dirs = append(dirs, filepath.Dir(file))
 	}
@@ -175,7 +176,8 @@ func TestItSharesNoCodeWithTheStore(t *testing.T) {
 		}
 		for _, path := range pkg.Imports {
 			ours, isOurs := strings.CutPrefix(path, module)
-			allowed := strings.HasPrefix(ours, "test/outside/") || ours == "client" && pkg.Name == "load" || slices.Contains(shared, ours) && pkg.Name == "cluster"
+			allowed := strings.HasPrefix(ours, "test/outside/") || strings.HasPrefix(ours, accounts) ||
+				ours == "client" && (pkg.Name == "load" || pkg.Name == "traffic") || slices.Contains(shared, ours) && pkg.Name == "cluster"
 			if isOurs && !allowed {
 				t.Fatalf("package %s imports %s", pkg.Name, ours)
 			}

@@ -3,6 +3,7 @@ package main
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck/traffic"
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 	"github.com/tallyhouse/tallyhouse/test/outside/episodes"
 	"github.com/tallyhouse/tallyhouse/test/outside/growth"
@@ -26,7 +27,7 @@ type round struct {
 // play writes its findings in the ledger. An error means that it could not begin.
 func (r round) play(dir string, l *ledger.Ledger) error {
 	if r.withGroups {
-		growth.Play(r.cluster, dir, l, r.seed)
+		growth.Play(r.cluster, traffic.Config{Prefix: "customer:", Timed: r.load.Timed, Tolerance: r.load.Tolerance}, dir, l, r.seed)
 		return nil
 	}
 	c := cluster.Found(r.cluster, dir, l)

@@ -1,4 +1,4 @@
-// Soak runs "tallyhouse bench" against a local cluster for a long time, breaks a
+// Soak runs "tallyhouse bench" and a few accounts against a local cluster for a long time, breaks a
 // replica now and then, and measures every process from outside. It fails if an
 // answer is wrong, a process raises an alarm, a bound is passed, or something that should be level grows.
 //
@@ -83,6 +83,7 @@ func run(ctx context.Context) error {
 	parts.Go(func() error { return record(ctx, cluster) })
 	parts.Go(func() error { return injectFaults(ctx, cluster) })
 	parts.Go(func() error { return awaitAlarm(ctx, cluster) })
+	parts.Go(func() error { return meterAccounts(ctx, cluster.Edges[0].Addr) })
 	parts.Go(func() error { defer finish(); return bench(ctx, cluster) })
 	return errors.Join(parts.Wait(), allAlive(cluster))
 }

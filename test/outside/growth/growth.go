@@ -1,5 +1,5 @@
 // Package growth is the round with groups. A cluster is split twice and changes its voters, while its edges
-// stall and restart, and replicas are killed. Clients use counters, plans, ids and listings through both edges.
+// stall and restart, and replicas are killed. Clients use counters, plans, ids, listings and accounts through both edges.
 package growth
 
 import (
@@ -10,7 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck/traffic"
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
+	"github.com/tallyhouse/tallyhouse/test/outside/customers"
 	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
 	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
@@ -38,7 +40,7 @@ type round struct {
 }
 
 // Play writes its findings in the ledger.
-func Play(config cluster.Config, dir string, l *ledger.Ledger, seed uint64) {
+func Play(config cluster.Config, onAccounts traffic.Config, dir string, l *ledger.Ledger, seed uint64) {
 	r := &round{cluster.FoundToGrow(config, dir, l), l, rand.New(rand.NewPCG(seed, 0))}
 	defer r.Close()
 	plan := &plan{round: r}
@@ -55,6 +57,10 @@ func Play(config cluster.Config, dir string, l *ledger.Ledger, seed uint64) {
 			}
 		})
 	}
+	accounts := customers.Traffic(onAccounts, l)
+	for _, edge := range slices.Repeat(cluster.Edges, 3) {
+		all.Go(func() { r.meter(working, accounts, edge) })
+	}
 	grown := r.grow()
 	stop()
 	if all.Wait(); !grown {
@@ -66,6 +72,18 @@ func Play(config cluster.Config, dir string, l *ledger.Ledger, seed uint64) {
 	r.StartAsFounded(slices.Concat(cluster.Machines, cluster.Edges)...)
 	for _, c := range clients {
 		c.audit()
+	}
+	port, hangUp := customers.OverRESP(r.Cluster, false, cluster.Edges...)
+	defer hangUp()
+	accounts.ReadBack(port, 2*r.Patience)
+	accounts.Judge(dir)
+}
+
+func (r *round) meter(ctx context.Context, accounts *traffic.Traffic, edge int) {
+	resp, hangUp := customers.OverRESP(r.Cluster, true, edge)
+	defer hangUp()
+	for ports := []traffic.Port{resp, resp, customers.OverHTTP(r.Cluster, edge)}; ctx.Err() == nil; time.Sleep(customers.Pause(10 * time.Millisecond)) {
+		accounts.Step(pick(ports))
 	}
 }
 

@@ -16,11 +16,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
 
-// ReadBack reads every group, tally and long log, once the load has stopped.
+// ReadBack reads every group, tally, long log and customer, once the load has stopped.
 func (ld *Load) ReadBack() {
 	ld.readGroups(cluster.Replicas, func(g *group, requests []*history.Request) { g.record = append(g.record, requests...) })
 	ld.readTallies(cluster.Replicas, func(i int, reply string) { ld.judgeTally(i, reply, ld.tallies.least[i].Load(), 1, 2, 3, 6, 18, 91) })
 	ld.readLogs(cluster.Replicas, ld.readLog)
+	ld.readAccounts()
 	ld.ledger.Of(51).Expect(ld.Insist(cluster.Replicas, "SET", "new", "1") == "OK", "there is no room for a new key, though the filler's have ended")
 }
 
@@ -88,6 +89,7 @@ const maxUnexplained = 20
 // Judge judges the record. It saves each group for which it finds no order in the cluster's folder.
 func (ld *Load) Judge() {
 	ld.Probes.judge(ld.ledger, ld.Config)
+	ld.accounts.Judge(ld.cluster.Dir)
 	InParallel(runtime.GOMAXPROCS(0), len(ld.groups.all), func(i int) {
 		g := ld.groups.all[i]
 		for _, r := range g.record {

@@ -6,6 +6,7 @@
 //   - Pipeliners send deep pipelines to keys of their own, so each reply has only one right value.
 //   - Probes ask each process for the same hot keys, and so also show who is answering.
 //   - Trials are requests that are aimed at one weak spot each.
+//   - Customers get every command on accounts, and go to package accountcheck.
 //   - A filler makes keys until the store is full. With users, others keep two tenants at their limits.
 package load
 
@@ -18,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck/traffic"
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 	"github.com/tallyhouse/tallyhouse/test/outside/history"
 	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
@@ -43,17 +45,18 @@ type Load struct {
 	Config
 	Probes Probes
 
-	cluster *cluster.Cluster
-	ledger  *ledger.Ledger
-	fronts  *fronts
-	groups  groups
-	tallies tallies
-	logs    [len(logKinds)]logSteps
-	backups backups
-	serial  atomic.Int64
-	lull    atomic.Bool
-	hush    atomic.Bool
-	format9 atomic.Bool // it may still be in force
+	cluster  *cluster.Cluster
+	ledger   *ledger.Ledger
+	fronts   *fronts
+	groups   groups
+	tallies  tallies
+	logs     [len(logKinds)]logSteps
+	backups  backups
+	accounts *traffic.Traffic
+	serial   atomic.Int64
+	lull     atomic.Bool
+	hush     atomic.Bool
+	format9  atomic.Bool // it may still be in force
 
 	stop    context.CancelFunc
 	clients sync.WaitGroup
@@ -70,6 +73,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 	if ld.fronts, err = openFronts(c); err != nil {
 		return nil, err
 	}
+	ld.accounts = ld.newAccounts()
 	ctx, stop := context.WithCancel(context.Background())
 	ld.stop = stop
 	for _, id := range cluster.Everybody {
@@ -80,6 +84,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 		ld.clients.Go(func() { ld.repeat(ctx, id, time.Second, ld.readLongReplies) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, 40*time.Millisecond, ld.fill) })
 		ld.clients.Go(func() { ld.sendPipelines(ctx, id, 150*config.Rest, ld.lull.Load) })
+		ld.clients.Go(func() { ld.meterAccounts(ctx, id) })
 		if c.Secure {
 			ld.clients.Go(func() { ld.repeat(ctx, id, 40*time.Millisecond, ld.floodShare) })
 			ld.clients.Go(func() { ld.repeat(ctx, id, 10*time.Millisecond, ld.crowdShare) })

@@ -16,15 +16,15 @@ import (
 
 // Statuses for requests that got none.
 const (
-	statusUnsent = -1
-	statusLost   = -2
+	StatusUnsent = -1
+	StatusLost   = -2
 )
 
 // Fetch makes one HTTP request, on a connection of its own: net/http's client would resend by itself.
 func (e Endpoint) Fetch(method, path string, header http.Header, body string) (status int, answer string) {
 	request, err := http.NewRequest(method, "http://"+e.Address+path, strings.NewReader(body))
 	if err != nil {
-		return statusUnsent, err.Error()
+		return StatusUnsent, err.Error()
 	}
 	maps.Copy(request.Header, header)
 	if e.User != "" {
@@ -34,25 +34,25 @@ func (e Endpoint) Fetch(method, path string, header http.Header, body string) (s
 	c := e.Dial()
 	defer c.Close()
 	if c.broken {
-		return statusUnsent, ""
+		return StatusUnsent, ""
 	}
 	c.socket.SetDeadline(time.Now().Add(e.Patience))
 	if err := request.Write(c.socket); err != nil {
-		return statusLost, err.Error()
+		return StatusLost, err.Error()
 	}
 	response, err := http.ReadResponse(bufio.NewReader(c.socket), request)
 	if err != nil {
-		return statusLost, err.Error()
+		return StatusLost, err.Error()
 	}
 	all, err := io.ReadAll(response.Body)
 	if err != nil || !c.heard() {
-		return statusLost, fmt.Sprint(err)
+		return StatusLost, fmt.Sprint(err)
 	}
 	return response.StatusCode, string(all)
 }
 
 var errorOfStatus = map[int]string{
-	statusUnsent: history.Unsent, statusLost: history.Lost,
+	StatusUnsent: history.Unsent, StatusLost: history.Lost,
 	400: "-ERR", 401: "-NOAUTH", 403: "-NOPERM", 408: history.Lost, 409: "-WRONGTYPE", 503: "-TRYAGAIN", 504: "-UNKNOWN", 507: "-OOM",
 }
 

@@ -58,7 +58,8 @@ type Conn struct {
 	in     *bufio.Reader
 	heard  func() bool
 	broken bool
-	unsent bool // the last commands came after it broke
+	wire   *strings.Builder // gets the bytes that are read, unless it is nil
+	unsent bool             // the last commands came after it broke
 }
 
 // Dial connects and logs in. If it cannot, the connection is broken from the start.
@@ -144,11 +145,31 @@ func (c *Conn) Read() string {
 	return reply
 }
 
+// ReadWire returns the next reply as it came. It is empty if that is lost, and the error Unsent if its command was not sent.
+func (c *Conn) ReadWire() string {
+	c.wire = new(strings.Builder)
+	defer func() { c.wire = nil }()
+	switch c.Read() {
+	case history.Lost:
+		return ""
+	case history.Unsent:
+		return history.Unsent + "\r\n"
+	}
+	return c.wire.String()
+}
+
+func (c *Conn) keep(read string) {
+	if c.wire != nil {
+		c.wire.WriteString(read)
+	}
+}
+
 func (c *Conn) parse() (string, error) {
 	line, err := c.in.ReadString('\n')
 	if err != nil {
 		return "", err
 	}
+	c.keep(line)
 	if len(line) < len("+\r\n") || strings.HasPrefix(line, "-ERR max number of clients") {
 		return "", fmt.Errorf("%q is no reply to a command", line)
 	}
@@ -168,6 +189,8 @@ func (c *Conn) parse() (string, error) {
 		body := make([]byte, size+2)
 		_, err := io.ReadFull(c.in, body)
 		c.Text = string(body[:size])
+		c.keep(c.Text)
+		c.keep("\r\n")
 		return history.Word(c.Text), err
 	default:
 		items := make([]string, size)
