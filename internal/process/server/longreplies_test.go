@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -43,11 +44,7 @@ func pipeIn(t *testing.T, addr, request, want string, times int, alone bool) {
 			return
 		}
 	}
-	var text bytes.Buffer
-	for i := range times {
-		text.WriteString(strings.ReplaceAll(request, "#", fmt.Sprint(i%longKeys)) + "\r\n")
-	}
-	go conn.Write(text.Bytes())
+	go conn.Write(requestsOf(request, times))
 	in, got := bufio.NewReader(conn), make([]byte, len(want))
 	for i := range times {
 		if n, err := io.ReadFull(in, got); string(got[:n]) != want {
@@ -55,6 +52,40 @@ func pipeIn(t *testing.T, addr, request, want string, times int, alone bool) {
 			return
 		}
 	}
+}
+
+// pipeInUndeclared is for loaders that run at once and declare nothing. Those may be refused, but each request
+// must get either its own replies or the refusal, in its turn.
+func pipeInUndeclared(t *testing.T, addr, request, want string, times int) {
+	conn, err := workload.Dial(t.Context(), addr, "", "")
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	defer conn.Close()
+	go conn.Send(requestsOf(request, times), localtest.Timeout)
+	for i := range times {
+		var replies, last string
+		for range 1 + strings.Count(request, "\r\n") {
+			reply, err := conn.Receive()
+			if err != nil {
+				t.Errorf("reply %d is lost: %v", i, err)
+				return
+			}
+			replies, last = replies+string(reply), string(reply)
+		}
+		if replies != want && !strings.HasPrefix(last, "-TRYAGAIN") {
+			t.Errorf("reply %d is %.200q", i, replies)
+			return
+		}
+	}
+}
+
+func requestsOf(request string, times int) (text []byte) {
+	for i := range times {
+		text = append(text, strings.ReplaceAll(request, "#", fmt.Sprint(i%longKeys))+"\r\n"...)
+	}
+	return text
 }
 
 func TestPipelinesOfLongRepliesAreSlowedAndLoseNone(t *testing.T) {
@@ -65,7 +96,7 @@ func TestPipelinesOfLongRepliesAreSlowedAndLoseNone(t *testing.T) {
 	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Binary: localtest.PlainBinary(t)}).Edges[0]
 	loadLongValues(t, replica)
 	mid, longest := loadLongValues(t, edge)
-	for _, pipeline := range []struct {
+	pipelines := []struct {
 		name, request, want string
 		loaders, times      int
 	}{
@@ -77,12 +108,28 @@ func TestPipelinesOfLongRepliesAreSlowedAndLoseNone(t *testing.T) {
 		{"EXPIRE", "EXPIRE mid:# 1000", ":1\r\n", 1, 1000},
 		{"a script", `EVAL "redis.call('TH.ADD', KEYS[1], 1) return redis.call('GET', KEYS[2])" 2 n:# mid:#`, mid, 2, 600},
 		{"a transaction", "MULTI\r\nTH.ADD n:# 1\r\nGET mid:#\r\nEXEC", "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n+OK\r\n" + mid, 2, 600},
-	} {
+	}
+	for _, pipeline := range pipelines {
 		for _, p := range []*local.Process{replica, edge} {
 			t.Run(pipeline.name+" at "+p.Name, func(t *testing.T) {
 				var loaders sync.WaitGroup
 				for range pipeline.loaders {
 					loaders.Go(func() { pipeIn(t, p.Addr, pipeline.request, pipeline.want, pipeline.times, pipeline.loaders == 1) })
+				}
+				loaders.Wait()
+			})
+		}
+	}
+	// These come last, since they could cost a lone loader its patience.
+	for _, pipeline := range pipelines {
+		for _, p := range []*local.Process{replica, edge} {
+			if pipeline.loaders == 1 {
+				continue
+			}
+			t.Run(pipeline.name+", undeclared, at "+p.Name, func(t *testing.T) {
+				var loaders sync.WaitGroup
+				for range pipeline.loaders {
+					loaders.Go(func() { pipeInUndeclared(t, p.Addr, pipeline.request, pipeline.want, pipeline.times) })
 				}
 				loaders.Wait()
 			})
