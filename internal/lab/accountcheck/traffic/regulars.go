@@ -47,8 +47,8 @@ func newRegular(name string, config *Config) *regular {
 	keep := config.keep().Milliseconds()
 	return &regular{Config: config, name: name, audit: accountcheck.NewAudit(true), unset: [][]string{
 		words("TH.ACCOUNT SET %s every 1000 keep %d lease %d allowance 150 overdraft 50 calls 200", name, keep, 2*keep),
-		words("TH.ACCOUNT SET %s/a tokens/period 100 cost/day 1000000", name),
-		words("TH.ACCOUNT SET %s/a/x calls 20 requests/period 8", name),
+		words("TH.ACCOUNT SET %s/a tokens/period 30 cost/day 1000000", name),
+		words("TH.ACCOUNT SET %s/a/x calls 20 requests/period 2", name),
 	}}
 }
 

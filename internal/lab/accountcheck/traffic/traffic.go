@@ -278,7 +278,7 @@ func save(dir, customer string, history []accountcheck.Op) string {
 		}
 		text.WriteByte('\n')
 	}
-	file := filepath.Join(dir, "customer-"+url.PathEscape(customer)+".txt")
+	file := filepath.Join(dir, url.PathEscape(customer)+".txt")
 	if err := os.WriteFile(file, text.Bytes(), 0o600); err != nil {
 		return err.Error()
 	}
