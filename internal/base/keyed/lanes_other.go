@@ -2,6 +2,10 @@
 
 package keyed
 
-const hasLanes = false
+var hasWideLanes, hasNarrowLanes bool
 
-func hashLanes(*Lanes, uint64) { panic("keyed: this processor has no lanes") }
+const noLanes = "keyed: this processor has no lanes"
+
+func hashLanes(*Lanes, uint64) { panic(noLanes) }
+
+func hashFour(*Lanes, int, uint64, uint64) { panic(noLanes) }

@@ -9,8 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The inputs end where the memory does, so a read beyond one would fault.
 func TestLanesGiveEachInputItsOwnHash(t *testing.T) {
+	defer func(wide, narrow bool) { hasWideLanes, hasNarrowLanes = wide, narrow }(hasWideLanes, hasNarrowLanes)
+	t.Run("as this processor does it", testLanes)
+	hasWideLanes = false
+	t.Run("without wide lanes", testLanes)
+	hasNarrowLanes = false
+	t.Run("without any", testLanes)
+}
+
+// The inputs end where the memory does, so a read beyond one would fault.
+func testLanes(t *testing.T) {
 	page := os.Getpagesize()
 	memory, err := unix.Mmap(-1, 0, 2*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
