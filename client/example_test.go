@@ -169,3 +169,25 @@ func ExampleClient_Events() {
 		}
 	}
 }
+
+// A model's answer costs an unknown number of tokens. The store knows the limits and the money of each level of the path.
+func ExampleAccounts_Call() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+	if err := c.Accounts().Set(ctx, "acme", client.Terms{"tokens/day": "5000"}); err != nil {
+		log.Fatal(err)
+	}
+
+	call := c.Accounts().Call("acme/lab/key1")
+	admission, err := call.Hold(ctx, client.Amounts{Tokens: 1000})
+	if err == nil && admission.Granted {
+		call.Used(client.Amounts{Tokens: 700}) // once the work is done
+	}
+	if err := call.End(ctx); err != nil {
+		log.Print("not charged, or perhaps: ", call.ID(), err)
+	}
+
+	acme, _, err := c.Accounts().Get(ctx, "acme")
+	fmt.Println(acme.Used["tokens"], err)
+	// Output: 700 <nil>
+}

@@ -58,13 +58,20 @@ func (c *Client) SetPlan(ctx context.Context, name string, p Plan) error {
 	if err != nil {
 		return &Error{Kind: ErrInvalid, cause: err}
 	}
-	_, err = do(ctx, c.commands, command.SetPlan([]byte(name), &encoded), decodeStatus)
+	_, err = doOnPlan(ctx, c.commands, command.SetPlan([]byte(name), &encoded), decodeStatus)
 	return err
+}
+
+func doOnPlan[T any](ctx context.Context, c commands, op command.Op, decode func(command.Reply) (T, error)) (none T, err error) {
+	if err := command.CheckPlanName(op.Key); err != nil {
+		return none, &Error{Kind: ErrInvalid, cause: err}
+	}
+	return do(ctx, c, op, decode)
 }
 
 // GetPlan returns a plan, with its defaults filled in.
 func (c *Client) GetPlan(ctx context.Context, name string) (p Plan, found bool, err error) {
-	found, err = do(ctx, c.commands, command.GetPlan([]byte(name)), p.decode)
+	found, err = doOnPlan(ctx, c.commands, command.GetPlan([]byte(name)), p.decode)
 	return p, found, err
 }
 
@@ -93,7 +100,7 @@ func (p *Plan) decode(reply command.Reply) (found bool, err error) {
 
 // DeletePlan reports whether there was such a plan. A Spend that names it then gets [ErrInvalid].
 func (c *Client) DeletePlan(ctx context.Context, name string) (found bool, err error) {
-	deleted, err := do(ctx, c.commands, command.DeletePlan([]byte(name)), decodeInt)
+	deleted, err := doOnPlan(ctx, c.commands, command.DeletePlan([]byte(name)), decodeInt)
 	return deleted > 0, err
 }
 

@@ -98,6 +98,7 @@ func (p *process) try(r route, user, cmd string) error {
 		p.backend.Do(command.SetPlan([]byte(plan), &command.Plan{Calendar: command.Calendar{Unit: command.Daily}, Allowance: 100}).Append(nil))
 	}
 	p.backend.Do(new(script.Builder).Eval([]byte("redis.call('RPUSH', KEYS[1], 'e')"), [][]byte{[]byte("t:list")}, nil, false))
+	p.backend.Do(translate("TH.ACCOUNT SET t:c"))
 	return r.send(p, user, cmd)
 }
 

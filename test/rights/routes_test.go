@@ -43,13 +43,13 @@ type route struct {
 }
 
 var routes = []route{
-	{"alone", "resp", byRESP(alone, false), 147, false},
+	{"alone", "resp", byRESP(alone, false), 162, false},
 	{"in a transaction", "resp", byRESP(alone, true), 130, false},
 	{"with an id", "resp", byRESP(withID, false), 47, true},
 	{"in a script", "resp", byRESP(inScript(keysOf), false), 130, true},
 	{"in a script that declares no key", "resp", byRESP(inScript(func(string) []string { return nil }), false), 130, true},
 	{"in a script in a transaction", "resp", byRESP(inScript(keysOf), true), 130, true},
-	{"ready made", "native", natively(translate, frame.Program{}), 133, false},
+	{"ready made", "native", natively(translate, frame.Program{}), 144, false},
 	{"in a ready-made script", "native", natively(makeCall, frame.Program{}), 122, true},
 	{"over HTTP", "http", byHTTP(overHTTP), len(overHTTP), false},
 	{"at the gate", "http", byHTTP(atTheGate), len(atTheGate), false},

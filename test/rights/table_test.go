@@ -28,6 +28,7 @@ var needs = map[level]string{
 	read: `GET t:k; MGET t:k t:j; EXISTS t:k; TYPE t:k; TTL t:k; PTTL t:k; EXPIRETIME t:k; PEXPIRETIME t:k; WATCH t:k
 		TH.INSPECT t:k; TH.DEBIT t:k 0; TH.SPEND t:k 0 PLAN t:gold
 		TH.BOOKS t: 0; TH.BOOKS t:k 0 EXACT; TH.TOP t: 1; TH.PLAN GET t:free
+		TH.ACCOUNT GET t:c/k; TH.ACCOUNT LIST t: 0; TH.ACCOUNT LIST t:c/ 0 BELOW 5
 		STRLEN t:k; GETRANGE t:k 0 1; DIGEST t:k
 		HGET t:k f; HMGET t:k f; HGETALL t:k; HKEYS t:k; HVALS t:k; HLEN t:k; HEXISTS t:k f; HSTRLEN t:k f; HSCAN t:k 0
 		LLEN t:k; LINDEX t:k 0; LRANGE t:k 0 1; SCARD t:k; SISMEMBER t:k m; SMISMEMBER t:k m; SMEMBERS t:k; SSCAN t:k 0
@@ -36,9 +37,11 @@ var needs = map[level]string{
 	spend: `TH.DEBIT t:k 1; TH.ADD t:k -1; DECR t:k; DECRBY t:k 1; INCRBY t:k -1; TH.SPEND t:k 1 PLAN t:free
 		TH.TAKE t:k 1 9 60000; TH.WINDOW t:k 1 9 60000; TH.SLIDE t:k 1 9 60000; CL.THROTTLE t:k 9 9 60
 		TH.RESERVE t:k t:h 1 60000; TH.SETTLE t:k t:h 1; TH.ALL DEBIT t:k 1; TH.HOLD t:h 60000 DEBIT t:k 1; TH.CLOSE t:h DEBIT t:k 1
+		TH.CHARGE t:c/k cost 1; TH.BEGIN t:c/k id tokens 1; TH.END t:c/k ended tokens 1
 		TH.ONCE t:id 60000 TH.DEBIT t:k 1`,
 	admin: `TH.ADD t:k 1; INCR t:k; INCRBY t:k 1; DECRBY t:k -1; TH.SPEND t:k 1 PLAN t:gold; TH.FORGET t:id
 		TH.LIST IDS t: 0; TH.LIST HOLDS t: 0; TH.PURGE IDS t: 0; TH.PURGE HOLDS t: 0; TH.PURGE BOOKS t: 0; TH.PURGE BOOKS t:k 0 EXACT
+		TH.ACCOUNT SET t:c calls 9; TH.ACCOUNT DEL t:c/k; TH.GRANT t:c id 5; TH.REFUND t:c back 0; TH.PURGE ACCOUNTS t:gone 0
 		SET t:k 1; SET t:k text; SETEX t:k 60 1; PSETEX t:k 60000 1; SETNX t:k 1; MSET t:k 1 t:j 1; MSETNX t:k 1; MSETEX 1 t:k 1
 		GETDEL t:k; DEL t:k; UNLINK t:k; DELEX t:k; RENAME t:list t:j; RENAMENX t:list t:j
 		EXPIRE t:k 60; PEXPIRE t:k 60000; EXPIREAT t:k 1; PEXPIREAT t:k 1; PERSIST t:k
@@ -48,6 +51,7 @@ var needs = map[level]string{
 		SADD t:k m; SREM t:k m; SMOVE t:k t:j m; ZADD t:k 1 m; ZINCRBY t:k -1 m; ZREM t:k m; ZPOPMIN t:k; ZPOPMAX t:k
 		ZREMRANGEBYSCORE t:k 0 1; ZREMRANGEBYLEX t:k - +; ZREMRANGEBYRANK t:k 0 1; ZUNIONSTORE t:k 1 t:j`,
 	adminOfAll: `TH.PLAN SET t:new ALLOWANCE 1; TH.PLAN DEL t:gold; FLUSHDB; FLUSHALL; SCRIPT FLUSH; TH.PURGE PLANS t: 0
+		TH.TIER SET t:tier calls 9; TH.CHARGE x:c; TH.ACCOUNT GET x:c; TH.ACCOUNT LIST x: 0
 		MGET t:k x:k; EXISTS t:k x:k; DEL t:k x:k; MSET t:k 1 x:k 1; MSETNX t:k 1 x:k 1; MSETEX 2 t:k 1 x:k 1; WATCH t:k x:k
 		RENAME t:list x:k; SMOVE t:k x:k m; ZUNIONSTORE t:k 1 x:k; TH.FORGET x:id; TH.ONCE x:id 60000 TH.DEBIT t:k 1
 		TH.SPEND t:k 1 THEN x:k; TH.ALL DEBIT t:k 1 DEBIT x:k 1; TH.HOLD x:h 60000 DEBIT t:k 1; TH.CLOSE x:h DEBIT t:k 1`,
@@ -84,6 +88,19 @@ var overHTTP = map[string]string{
 	"TH.SPEND t:k 1 PLAN t:free":    `POST /v1/spend {"key":"t:k","n":1,"plan":"t:free"}`,
 	"TH.SPEND t:k 1 PLAN t:gold":    `POST /v1/spend {"key":"t:k","n":1,"plan":"t:gold"}`,
 	"TH.SPEND t:k 1 THEN x:k":       `POST /v1/spend {"key":"t:k","n":1,"then":[{"key":"x:k"}]}`,
+	"TH.ACCOUNT GET t:c/k":          "GET /v1/account?path=t:c/k",
+	"TH.ACCOUNT GET x:c":            "GET /v1/account?path=x:c",
+	"TH.ACCOUNT DEL t:c/k":          "DELETE /v1/account?path=t:c/k",
+	"TH.ACCOUNT LIST t: 0":          "GET /v1/accounts?prefix=t:",
+	"TH.ACCOUNT LIST x: 0":          "GET /v1/accounts?prefix=x:",
+	"TH.ACCOUNT SET t:c calls 9":    `POST /v1/account?path=t:c {"calls":9}`,
+	"TH.TIER SET t:tier calls 9":    `POST /v1/tier?name=t:tier {"calls":9}`,
+	"TH.CHARGE t:c/k cost 1":        `POST /v1/charge {"path":"t:c/k","cost":1}`,
+	"TH.CHARGE x:c":                 `POST /v1/charge {"path":"x:c"}`,
+	"TH.BEGIN t:c/k id tokens 1":    `POST /v1/begin {"path":"t:c/k","id":"id","tokens":1}`,
+	"TH.END t:c/k ended tokens 1":   `POST /v1/end {"path":"t:c/k","id":"ended","tokens":1}`,
+	"TH.GRANT t:c id 5":             `POST /v1/grant {"customer":"t:c","id":"id","n":5}`,
+	"TH.REFUND t:c back 0":          `POST /v1/refund {"customer":"t:c","id":"back","n":0}`,
 	"TH.ALL DEBIT t:k 1":            `POST /v1/all {` + aDebit + `}`,
 	"TH.HOLD t:h 60000 DEBIT t:k 1": `POST /v1/hold {"name":"t:h","ttl_ms":60000,` + aDebit + `}`,
 	"TH.HOLD x:h 60000 DEBIT t:k 1": `POST /v1/hold {"name":"x:h","ttl_ms":60000,` + aDebit + `}`,
@@ -92,6 +109,8 @@ var overHTTP = map[string]string{
 }
 
 var atTheGate = map[string]string{
+	"TH.CHARGE t:c/k cost 1":  "GET /v1/gate?op=charge&path=t:c/k&cost=1",
+	"TH.CHARGE x:c":           "GET /v1/gate?op=charge&path=x:c",
 	"TH.DEBIT t:k 1":          "GET /v1/gate?op=debit&key=t:k",
 	"TH.TAKE t:k 1 9 60000":   "GET /v1/gate?op=take&key=t:k&limit=9&period_ms=60000",
 	"TH.WINDOW t:k 1 9 60000": "GET /v1/gate?op=window&key=t:k&limit=9&period_ms=60000",

@@ -2,7 +2,8 @@ package syntax
 
 import (
 	"fmt"
-	"math"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Reader reads arguments. It remembers the first mistake and yields zeros from then
@@ -77,27 +78,8 @@ func (r *Reader) Word(word string) bool {
 	return found
 }
 
-// ParseInt accepts what Redis does: an int64 in its one shortest spelling.
-func ParseInt(text []byte) (int64, bool) {
-	negative := len(text) > 1 && text[0] == '-'
-	if negative {
-		text = text[1:]
-	}
-	if len(text) == 0 || len(text) > 19 || text[0] == '0' && (negative || len(text) > 1) {
-		return 0, false
-	}
-	var n uint64
-	for _, c := range text {
-		if c-'0' > 9 {
-			return 0, false
-		}
-		n = n*10 + uint64(c-'0')
-	}
-	if negative {
-		return -int64(n), n <= -math.MinInt64
-	}
-	return int64(n), n <= math.MaxInt64
-}
+// ParseInt is that of package command.
+func ParseInt(text []byte) (int64, bool) { return command.ParseInt(text) }
 
 // Is reports whether arg spells the upper-case word, in either case.
 func Is(arg []byte, word string) bool {

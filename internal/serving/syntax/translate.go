@@ -31,6 +31,9 @@ func (t *Translator) Translate(cmd *Command, args [][]byte, prefix []byte) (comm
 	if t.Err != nil {
 		return nil, t.Err
 	}
+	if cmd.StandsAlone { // package account has checked more than Validate would
+		return t.Out, nil
+	}
 	if err := t.Out.Validate(); err != nil {
 		if cmd.cellErrors {
 			return nil, errCell(err.Error())

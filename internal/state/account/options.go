@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // option is one of the terms of an account or a tier. The first ones are the
@@ -206,7 +208,7 @@ func (t *terms) parse(o option, value []byte) error {
 		t.numbers[o] = everyMonth
 	default:
 		least, most := o.bounds()
-		n, ok := parseInt(value)
+		n, ok := command.ParseInt(value)
 		if t.numbers[o] = n; !ok || n < least || n > most {
 			return errRange(o.String(), least, most)
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // syntaxes has each command as the reference writes it.
@@ -87,7 +89,7 @@ func (p *parser) takes(word string) bool {
 }
 
 func (p *parser) number(what string) int64 {
-	n, ok := parseInt(p.next())
+	n, ok := command.ParseInt(p.next())
 	if !ok {
 		p.fail(fmt.Errorf("%s must be a whole number", what))
 	}
@@ -169,11 +171,4 @@ func (p *parser) listing(c *Command) {
 // isWord ignores case. The lengths must agree, or letters beyond ASCII could fold to those of the word.
 func isWord(arg []byte, word string) bool {
 	return len(arg) == len(word) && strings.EqualFold(string(arg), word)
-}
-
-// parseInt takes only the one way in which Redis writes a number.
-func parseInt(text []byte) (n int64, ok bool) {
-	var written [20]byte
-	n, err := strconv.ParseInt(string(text), 10, 64)
-	return n, err == nil && string(strconv.AppendInt(written[:0], n, 10)) == string(text)
 }

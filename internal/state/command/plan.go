@@ -115,6 +115,14 @@ func ValidatePlan(encoded []byte) error {
 	return p.validate()
 }
 
+// CheckPlanName is for a name that a user has given. Validate would take one that begins with '@' for a tier's.
+func CheckPlanName(name []byte) error {
+	if !validPlanName(name) {
+		return errPlanName
+	}
+	return nil
+}
+
 func validPlanName(name []byte) bool {
 	return len(name) >= 1 && len(name) <= MaxPlanNameBytes && bytes.IndexByte(name, '@') < 0
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // recording is a connection that says its piece and hangs up.
@@ -35,6 +36,7 @@ func FuzzServer(f *testing.F) {
 	seed = frame.Append(seed, frame.Commands, submit.Pack(nil).Append(1, get("k")).Append(2, []byte{0xff}), 500)
 	seed = frame.Append(frame.Append(frame.Append(seed, frame.Ping, nil), frame.Scan, nil, 1, 0, 10), frame.Count, nil, 2)
 	f.Add(seed, uint8(3))
+	f.Add(frame.Append(ourHello(), frame.ListAccounts, []byte("acme/"), 1, 0, 10, uint64(command.Spenders), 80), uint8(0))
 	f.Fuzz(func(t *testing.T, input []byte, buffered uint8) {
 		cut := min(int(buffered), len(input))
 		conn := &recording{says: bytes.NewReader(input[cut:])}

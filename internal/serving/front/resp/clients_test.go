@@ -59,6 +59,14 @@ const tour = `
 	TH.SPEND @use 4 PLAN tour THEN @b → [1 60 4 … 4 0]
 	TH.BOOKS @use 0 COUNT 1000      → [[0-9]… […]]
 	TH.TOP @use 1                   → [[…use … 4 4 0 0]]
+	TH.TIER SET tour allowance 9    → OK
+	TH.ACCOUNT SET @acme tier tour  → OK
+	TH.GRANT @acme paid 5           → 1
+	TH.CHARGE @acme/k cost 10       → [1 … 4]
+	TH.BEGIN @acme/k call cost 5    → [0 money 1 …]
+	TH.END @acme/k call cost 1      → 2
+	TH.REFUND @acme sorry 2         → 1
+	TH.ACCOUNT GET @acme            → …available?5…
 	TH.EVENTS 0 PREFIX @w           → …limited…
 	CL.THROTTLE @c 15 30 60         → [0 16 15 -1 2]
 	GET @t                          → WRONGTYPE …

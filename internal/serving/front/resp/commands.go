@@ -99,7 +99,7 @@ func init() {
 		answered("discard", 1, inMulti|quick, answerDiscard, "", "Drops the transaction."),
 		answered("scan", -2, readOnly|quick, answerScan, "cursor [MATCH pattern] [COUNT n] [STALE]", "Lists keys."),
 		answered("th.list", -4, readOnly|quick, answerList, "IDS|HOLDS|PLANS prefix cursor [COUNT n] [STALE]", "Lists ids, holds or plans."),
-		answered("th.purge", -4, quick, answerPurge, "IDS|HOLDS|PLANS|BOOKS prefix cursor [EXACT]", "Forgets ids, releases holds, or deletes plans or books, under a prefix."),
+		answered("th.purge", -4, quick, answerPurge, "IDS|HOLDS|PLANS|BOOKS|ACCOUNTS prefix cursor [EXACT]", "Forgets ids, releases holds, or deletes plans, books or accounts, under a prefix."),
 		answered("th.plan", -3, quick, answerPlan, "SET|GET|DEL name [option ...]", "Sets, shows or deletes a plan: an allowance that renews, and an overdraft."),
 		answered("th.books", -3, readOnly|quick, answerBooks, "prefix cursor [EXACT] [AT unix_ms] [COUNT n]", "Lists what keys under plans have used in each period."),
 		answered("th.top", -3, readOnly|quick, answerTop, "prefix n [AT unix_ms]", "Lists the keys that have used the most in a period."),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -367,7 +368,7 @@ func TestAPipelinedSlidingLogAdmitsItsLimit(t *testing.T) {
 // FuzzConnection sends any bytes to a real state machine, which panics on an
 // invalid command. Each whole frame must get one well-formed reply.
 func FuzzConnection(f *testing.F) {
-	for _, script := range scripts {
+	for _, script := range slices.AppendSeq(slices.Collect(maps.Values(scripts)), maps.Values(accountScripts)) {
 		var all []byte
 		for line := range strings.Lines(script) {
 			cmd, _, _ := strings.Cut(line, "→")

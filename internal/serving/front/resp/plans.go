@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ func answerPlan(r *request, args [][]byte) error {
 			return nil, err
 		}
 		cmd := op.Append(nil)
-		if err := cmd.Validate(); err != nil {
+		if err := cmp.Or(command.CheckPlanName(op.Key), cmd.Validate()); err != nil {
 			return nil, fmt.Errorf("ERR %w", err)
 		}
 		return cmd, nil

@@ -102,6 +102,9 @@ func withDatabaseLast(hold command.Reply) command.Reply {
 // answerPurge is TH.PURGE. It lists on one replica and removes with ordinary
 // commands, so it conflicts only with what uses those very ids and keys.
 func answerPurge(r *request, args [][]byte) error {
+	if syntax.Is(args[0], "ACCOUNTS") {
+		return purgeAccounts(r, args[1:])
+	}
 	l, fenced, err := readListing(r, args[:3])
 	if err == nil && len(args) > 3 {
 		return purgeBooksOfKey(r, l, args[3:])
@@ -114,7 +117,7 @@ func answerPurge(r *request, args [][]byte) error {
 	}
 	return r.atBrowser(fenced, func() error {
 		r.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
-		return purgePages(r, l)
+		return purgePages(r, l, advanceCursor)
 	})
 }
 
@@ -144,10 +147,17 @@ func purgeBooksOfKey(r *request, l command.Listing, options [][]byte) error {
 	})
 }
 
-func purgePages(r *request, l command.Listing) error {
+func advanceCursor(l *command.Listing, next uint64) (clientsCursor uint64) {
+	l.Cursor = next
+	return next
+}
+
+// purgePages has advance move the listing on after each page.
+func purgePages(r *request, l command.Listing, advance func(l *command.Listing, next uint64) (clientsCursor uint64)) error {
 	l.Count = purgeCount
 	var removed int64
-	for began, more := time.Now(), true; more; more = l.Cursor != 0 && time.Since(began) < timeouts.RESPPurge {
+	var cursor uint64
+	for began, more := time.Now(), true; more; more = cursor != 0 && time.Since(began) < timeouts.RESPPurge {
 		next, items, err := listPage(r, l)
 		if err != nil && removed == 0 {
 			return err
@@ -159,10 +169,10 @@ func purgePages(r *request, l command.Listing) error {
 		if err != nil {
 			return fmt.Errorf("UNKNOWN some may be removed and others not; send it again (%w)", err)
 		}
-		l.Cursor, removed = next, removed+count
+		cursor, removed = advance(&l, next), removed+count
 	}
 	r.reply.array(2)
-	r.reply.text(strconv.FormatUint(l.Cursor, 10))
+	r.reply.text(strconv.FormatUint(cursor, 10))
 	r.reply.integer(removed)
 	return nil
 }

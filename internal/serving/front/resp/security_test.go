@@ -96,7 +96,8 @@ func TestTheRoleListsCoverEveryCommand(t *testing.T) {
 	listed := slices.Concat(reading, spending, managing, []string{"TH.ONCE ", "TH.INSPECT "})
 	for _, cmd := range commands {
 		uses := func(line string) bool { return strings.HasPrefix(line, strings.ToUpper(cmd.name)+" ") }
-		if cmd.plain != nil && !slices.ContainsFunc(listed, uses) {
+		// Those that stand alone fit in none of these wrappers. test/rights has them.
+		if cmd.plain != nil && !cmd.plain.StandsAlone && !slices.ContainsFunc(listed, uses) {
 			t.Errorf("no list has %s", cmd.name)
 		}
 	}

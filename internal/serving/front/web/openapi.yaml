@@ -251,6 +251,214 @@ paths:
               schema: {$ref: "#/components/schemas/Spent"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/charge:
+    post:
+      operationId: charge
+      summary: Charge an account, if every limit and its money allow
+      description: With an id it is safe to repeat, for the customer's keep. No request on accounts takes an Idempotency-Key.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Charge"}
+      responses:
+        "200": {$ref: "#/components/responses/Admission"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/begin:
+    post:
+      operationId: begin
+      summary: Open a call that holds an estimate, or raise it
+      description: It is safe to repeat.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Begin"}
+      responses:
+        "200": {$ref: "#/components/responses/Admission"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/end:
+    post:
+      operationId: end
+      summary: End a call at its real amounts
+      description: They are charged past any limit. It is safe to repeat, for the customer's keep.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/End"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Ending"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/grant:
+    post:
+      operationId: grant
+      summary: Give a customer money
+      description: Needs the admin role. It is safe to repeat for 35 days.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Grant"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/refund:
+    post:
+      operationId: refund
+      summary: Give back what a customer's balance has paid
+      description: Needs the admin role. It is safe to repeat for 35 days.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Refund"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/account:
+    post:
+      operationId: setAccount
+      summary: Make an account, or change the options named
+      description: Needs the admin role.
+      parameters:
+        - {name: path, in: query, required: true, schema: {$ref: "#/components/schemas/Path"}}
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Change"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getAccount
+      summary: Show an account
+      parameters:
+        - {name: path, in: query, required: true, schema: {$ref: "#/components/schemas/Path"}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: The account, unless its customer is unknown.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FoundAccount"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteAccount
+      summary: Remove one level's options and usage
+      description: Needs the admin role.
+      parameters:
+        - {name: path, in: query, required: true, schema: {$ref: "#/components/schemas/Path"}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Deletion"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/accounts:
+    get:
+      operationId: listAccounts
+      summary: List the accounts that the user may see
+      description: Go on with each page's cursor until that is "0". A page may be empty, and no path comes twice.
+      parameters:
+        - {name: prefix, in: query, description: It matches a path and a slash., schema: {type: string}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: customers, in: query, description: Only customers., schema: {type: boolean}}
+        - {name: spent, in: query, description: Only customers who have spent this percentage of their allowance., schema: {type: integer, minimum: 0, maximum: 100}}
+        - {name: below, in: query, description: "Only customers who have less available, ignoring holds.", schema: {$ref: "#/components/schemas/Metered"}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Paths"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tier:
+    post:
+      operationId: setTier
+      summary: Make a tier, or change the options named
+      description: Needs an admin of every key.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Change"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getTier
+      summary: Show a tier
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: The tier, if there is one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FoundTier"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tiers:
+    get:
+      operationId: listTiers
+      summary: List the tiers
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: Their names, in order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TierNames"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/plan:
     post:
       operationId: setPlan
@@ -437,7 +645,7 @@ paths:
       operationId: gate
       summary: Forward-auth for a proxy
       description: >-
-        Charges one limit, and answers with a status. Any method works. It
+        Charges one limit or an account, and answers with a status. Any method works. It
         ignores Idempotency-Key, which here would be the end user's to choose.
       security:
         - proxy: []
@@ -445,8 +653,12 @@ paths:
         - bearer: []
         - {}
       parameters:
-        - {name: op, in: query, schema: {type: string, enum: [take, window, slide, debit], default: take}}
+        - {name: op, in: query, schema: {type: string, enum: [take, window, slide, debit, charge], default: take}}
         - {name: key, in: query, description: "The key, or its start if header is given.", schema: {type: string}}
+        - {name: path, in: query, description: "For charge: the account's path, or its start if header is given.", schema: {type: string}}
+        - {name: cost, in: query, description: For charge., schema: {$ref: "#/components/schemas/Metered"}}
+        - {name: tokens, in: query, description: For charge., schema: {$ref: "#/components/schemas/Metered"}}
+        - {name: units, in: query, description: For charge., schema: {$ref: "#/components/schemas/Metered"}}
         - {name: header, in: query, description: The request header whose value completes the key., schema: {type: string}}
         - {name: hash, in: query, description: "Puts #h and the value's SHA-256 in the key, in place of the value. It is the default for a rate limit whose header's name suggests a secret.", schema: {type: boolean}}
         - {name: "n", in: query, description: The cost. The default is 1., schema: {$ref: "#/components/schemas/Amount"}}
@@ -509,10 +721,10 @@ components:
   responses:
     Gate:
       description: The verdict. A debit has none of these headers.
-      headers:
+      headers: &rateLimitHeaders
         RateLimit:
-          description: What remains (a and r), and the seconds until more does (w and t). A sliding window that still has room gives the seconds until all does.
-          schema: {type: string, pattern: '^"default";r=\d+;t=\d+;a=\d+;w=\d+$'}
+          description: What remains (a and r), and the seconds until more does (w and t). A sliding window that still has room gives the seconds until all does. An account gives none if waiting does not help.
+          schema: {type: string, pattern: '^"default";r=\d+(;t=\d+)?;a=\d+(;w=\d+)?$'}
         RateLimit-Policy:
           description: The limit, and its period if that is whole seconds.
           schema: {type: string, pattern: '^"default";q=\d+(;w=\d+)?$'}
@@ -522,6 +734,12 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Verdict"}
+    Admission:
+      description: The verdict. After a grant the headers describe the limit on requests that has the least left, and after a refusal its wait.
+      headers: *rateLimitHeaders
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Admission"}
     Error:
       description: |
         | status | error | did it run? |
@@ -800,6 +1018,175 @@ components:
         hold: {$ref: "#/components/schemas/Name"}
         "n": {$ref: "#/components/schemas/Amount"}
         ttl_ms: {$ref: "#/components/schemas/Milliseconds"}
+
+    Path: {type: string, minLength: 1, example: acme/lab/key1, description: "One to four levels of 1 to 64 bytes. The first is the customer, which pays."}
+    ID: {type: string, minLength: 1, maxLength: 128}
+    Metered: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000}
+    Change:
+      type: object
+      description: Options by name, each a number or a string. null removes one, and suspended also takes true and false.
+      example: {tier: pro, tokens/minute: 500000, suspended: false}
+      additionalProperties: {nullable: true}
+    Options: {type: object, additionalProperties: {type: string}}
+    Figures: {type: object, description: "They are exact, and can have more digits than a JavaScript number keeps.", additionalProperties: {type: integer, format: int64}}
+    Charge:
+      type: object
+      additionalProperties: false
+      required: [path]
+      properties:
+        path: {$ref: "#/components/schemas/Path"}
+        id: {$ref: "#/components/schemas/ID"}
+        cost: {$ref: "#/components/schemas/Metered"}
+        tokens: {$ref: "#/components/schemas/Metered"}
+        units: {$ref: "#/components/schemas/Metered"}
+    Begin:
+      type: object
+      additionalProperties: false
+      required: [path, id]
+      properties:
+        path: {$ref: "#/components/schemas/Path"}
+        id: {$ref: "#/components/schemas/ID"}
+        cost: {$ref: "#/components/schemas/Metered"}
+        tokens: {$ref: "#/components/schemas/Metered"}
+        units: {$ref: "#/components/schemas/Metered"}
+    End:
+      type: object
+      additionalProperties: false
+      required: [path, id]
+      properties:
+        path: {$ref: "#/components/schemas/Path"}
+        id: {$ref: "#/components/schemas/ID"}
+        cost: {$ref: "#/components/schemas/Metered"}
+        tokens: {$ref: "#/components/schemas/Metered"}
+        units: {$ref: "#/components/schemas/Metered"}
+        if_open: {type: boolean, description: Do nothing unless the call is open.}
+    Grant:
+      type: object
+      additionalProperties: false
+      required: [customer, id, "n"]
+      properties:
+        customer: {$ref: "#/components/schemas/Path"}
+        id: {$ref: "#/components/schemas/ID"}
+        "n": {type: integer, format: int64}
+        expires_ms: {type: integer, format: int64, description: "A Unix time, which makes it a promotion."}
+    Refund:
+      type: object
+      additionalProperties: false
+      required: [customer, id, "n"]
+      properties:
+        customer: {$ref: "#/components/schemas/Path"}
+        id: {$ref: "#/components/schemas/ID"}
+        "n": {$ref: "#/components/schemas/Metered"}
+    Admission:
+      type: object
+      additionalProperties: false
+      required: [granted, limit, level, retry_after_ms, available]
+      properties:
+        granted: {type: boolean}
+        limit: {type: string, description: "What refused: a limit, money, suspended or unknown."}
+        level: {type: integer, description: "Where, from 1 for the customer."}
+        retry_after_ms: {type: integer, format: int64, minimum: -1, description: -1 if waiting does not help.}
+        available: {$ref: "#/components/schemas/Amount"}
+        requests: {$ref: "#/components/schemas/Headroom"}
+    Headroom:
+      type: object
+      description: The limit on requests that has the least left, if there is any.
+      additionalProperties: false
+      required: [size, remaining, reset_after_ms]
+      properties:
+        size: {$ref: "#/components/schemas/Amount"}
+        remaining: {$ref: "#/components/schemas/Amount"}
+        reset_after_ms: {$ref: "#/components/schemas/Amount"}
+    Ending:
+      type: object
+      additionalProperties: false
+      required: [charged, found]
+      properties:
+        charged: {type: boolean, description: "False for a repeat, and under if_open for a call that is not open."}
+        found: {type: boolean, description: Whether the call was open.}
+    Payment:
+      type: object
+      additionalProperties: false
+      required: [applied]
+      properties:
+        applied: {type: boolean, description: False for a repeat.}
+    FoundTier:
+      type: object
+      additionalProperties: false
+      required: [found]
+      properties:
+        found: {type: boolean}
+        options: {$ref: "#/components/schemas/Options"}
+    TierNames:
+      type: object
+      additionalProperties: false
+      required: [names]
+      properties:
+        names: {type: array, items: {type: string}}
+        names_base64: {type: array, description: Those that are not UTF-8., items: {type: string}}
+    Paths:
+      type: object
+      additionalProperties: false
+      required: [cursor, paths]
+      properties:
+        cursor: {type: string}
+        paths: {type: array, items: {type: string}}
+        paths_base64: {type: array, description: Those that are not UTF-8., items: {type: string}}
+    FoundAccount:
+      type: object
+      additionalProperties: false
+      required: [found]
+      properties:
+        found: {type: boolean}
+        account: {$ref: "#/components/schemas/Account"}
+    Account:
+      type: object
+      description: Only a customer has the fields from start on. Times are Unix milliseconds.
+      additionalProperties: false
+      required: [options, tier, calls, used, left]
+      properties:
+        options: {$ref: "#/components/schemas/Options"}
+        tier: {type: string}
+        calls: {type: integer, format: int64}
+        used: {$ref: "#/components/schemas/Figures"}
+        left: {$ref: "#/components/schemas/Figures"}
+        start: {type: integer, format: int64}
+        end: {type: integer, format: int64}
+        available: {type: integer, format: int64}
+        held: {type: integer, format: int64}
+        balance: {type: integer, format: int64}
+        allowance_left: {type: integer, format: int64}
+        promotions: {type: array, items: {$ref: "#/components/schemas/Promotion"}}
+        totals: {$ref: "#/components/schemas/Figures"}
+        statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
+        refusals: {type: array, items: {$ref: "#/components/schemas/Refusal"}}
+    Promotion:
+      type: object
+      additionalProperties: false
+      required: [left, expires_ms]
+      properties:
+        left: {type: integer, format: int64}
+        expires_ms: {type: integer, format: int64}
+    Statement:
+      type: object
+      additionalProperties: false
+      required: [number, start, end, tier, totals]
+      properties:
+        number: {type: integer, format: int64}
+        start: {type: integer, format: int64}
+        end: {type: integer, format: int64}
+        tier: {type: string}
+        totals: {$ref: "#/components/schemas/Figures"}
+    Refusal:
+      type: object
+      additionalProperties: false
+      required: [limit, level, first_ms, last_ms, count]
+      properties:
+        limit: {type: string}
+        level: {type: integer, format: int64}
+        first_ms: {type: integer, format: int64}
+        last_ms: {type: integer, format: int64}
+        count: {type: integer, format: int64}
 
     Done:
       type: object

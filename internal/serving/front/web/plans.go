@@ -63,6 +63,13 @@ func (a api) changePlan(r *http.Request, user *auth.User, op command.Op) (comman
 	if len(r.Header.Values("Idempotency-Key")) > 0 {
 		return nil, badRequest("send no Idempotency-Key here: a change of a plan cannot be remembered, so read the plan before you repeat one")
 	}
+	return a.runOnPlan(r, user, op)
+}
+
+func (a api) runOnPlan(r *http.Request, user *auth.User, op command.Op) (command.Reply, error) {
+	if err := command.CheckPlanName(op.Key); err != nil {
+		return nil, badRequest("%v", err)
+	}
 	return a.run(r, user, op.Append(nil))
 }
 
@@ -75,7 +82,7 @@ func (a api) deletePlan(r *http.Request, user *auth.User) (any, error) {
 }
 
 func (a api) getPlan(r *http.Request, user *auth.User) (any, error) {
-	reply, err := a.run(r, user, command.GetPlan([]byte(r.URL.Query().Get("name"))).Append(nil))
+	reply, err := a.runOnPlan(r, user, command.GetPlan([]byte(r.URL.Query().Get("name"))))
 	plan := object{}
 	for name, value := range reply.Fields() {
 		switch v, _, _ := value.Next(); v.Type {

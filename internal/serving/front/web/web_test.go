@@ -52,6 +52,7 @@ func TestEveryEndpoint(t *testing.T) {
 	f.expect(`POST /v1/delete {"key":"w"}`, 200, `{"found":true}`)
 	f.expect(`POST /v1/delete {"key":"w"}`, 200, `{"found":false}`)
 	f.spendUnderAPlan()
+	f.meterAnAccount()
 	f.expect(`GET /v1/events?prefix=b&only=budgets&count=1`, 200, `"key":"b","kind":"refused","left":70,`)
 	f.expect(`GET /v1/events?cursor=now`, 200, `"dropped":false,"events":[],"more":false}`)
 	f.expect(`GET /v1/events?cursor=5`, 400, `the cursor must be`)
