@@ -13,7 +13,7 @@ With lost replies the audit checks a range, from none to all of them having run.
 
 ## Where the two readings differed
 
-No difference was a bug. Each was a point that the rules left open, and the model now follows the package, so on these it is no independent witness. [The rules](../docs/internals/accounts.md) now say them. Only the first showed in a run; the rest were seen by reading.
+No difference was a bug. Each was a point that the rules left open, and the model now follows the package, so on these it is no independent witness. [The rules](../docs/reference/accounts.md) now say them. Only the first showed in a run; the rest were seen by reading.
 
 | point | the model's guess | the package |
 |---|---|---|

@@ -1,5 +1,5 @@
 // Package account meters customers. The store knows their terms, so a gateway says only who and how much.
-// It does no I/O, reads no clock, and knows nothing of keys or plans. docs/internals/accounts.md has the rules.
+// It does no I/O, reads no clock, and knows nothing of keys or plans. docs/reference/accounts.md has the rules.
 //
 // A path such as acme/lab/key1 has up to four levels. The first is the customer, which pays. A request is
 // granted if it fits the limits of every level and the customer's money. It is either charged at once, or

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -217,5 +218,12 @@ func TestANameStaysTextInASpreadsheet(t *testing.T) {
 		if asText(name) != "'"+name {
 			t.Errorf("%q becomes %q", name, asText(name))
 		}
+	}
+}
+
+func TestAStatementWhosePredecessorIsGoneHasOnlyTotals(t *testing.T) {
+	rows, onlyTotals := Export{}.rows("acme", []client.Statement{{Number: 7, End: time.UnixMilli(1), Totals: client.Totals{FromBalance: 5}}})
+	if cost := rows[0][slices.Index(header(), "cost")]; onlyTotals != 1 || cost != "" {
+		t.Errorf("it would be invoiced for %q", cost)
 	}
 }

@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 )
@@ -113,4 +115,13 @@ func TestRightsGoByThePathAndASlash(t *testing.T) {
 	manager := g.login("manager")
 	manager.Write([]byte(frame("TH.ACCOUNT", "SET", "\xff\x00db\x01a:x")))
 	manager.expect("-NOPERM…")
+}
+
+func TestATierWaitsForTheCommandsBeforeIt(t *testing.T) {
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: stoppedClock, MaxDelay: time.Millisecond})})
+	script := "TH.TIER SET pro → OK\nTH.ACCOUNT SET acme tier pro → OK\n"
+	for n := range 20 {
+		script += fmt.Sprintf("TH.TIER SET pro allowance %d → OK\nTH.CHARGE acme → [1 \"\" 0 0 %[1]d]\n", n)
+	}
+	dial(t, addr).play(script)
 }

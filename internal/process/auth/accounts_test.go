@@ -1,0 +1,29 @@
+package auth
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
+)
+
+func TestAUserOfOneLevelHasNoOther(t *testing.T) {
+	lab := &User{name: "lab"}
+	lab.rights.Store(&rights{role: Spend, prefixes: []string{"acme/lab/"}, owns: []string{"acme/lab/keys/"}})
+	for line, allowed := range map[string]bool{
+		"TH.CHARGE acme/lab": true, "TH.END acme/lab/k id": true, "TH.ACCOUNT SET acme/lab/keys/k calls 1": true, "TH.TIER GET pro": true,
+		"TH.CHARGE acme/lab2": false, "TH.ACCOUNT GET acme": false, "TH.ACCOUNT SET acme/lab": false, "TH.GRANT acme id 1": false, "TH.TIER SET pro": false,
+	} {
+		var c account.Command
+		if err := account.Parse(&c, bytes.Fields([]byte(line))); err != nil {
+			t.Fatal(err)
+		}
+		if err := lab.Allow(c.Append(nil)); (err == nil) != allowed {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+	charge := (&account.Command{Op: account.OpCharge, Path: []byte("acme/lab/k")}).Append(nil)
+	if n := testing.AllocsPerRun(10, func() { lab.Allow(charge) }); n > 0 {
+		t.Errorf("a check allocates %v times", n)
+	}
+}
