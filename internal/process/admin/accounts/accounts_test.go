@@ -78,6 +78,7 @@ func TestAFileOfTiersIsCheckedWholeAndThenApplied(t *testing.T) {
 
 	d.run("tiers.yaml:3: members names the tier \"tem\"", "apply", fileOf(t, "tiers:\n  pro: {allowance: 1}\n  free: {members: tem}\n"))
 	d.run("tiers.yaml:3:", "apply", fileOf(t, "tiers:\n  pro: {allowance: 1}\n  free: {calls: x}\n"))
+	d.run("only in case", "apply", fileOf(t, "tiers:\n  Pro: {allowance: 1}\n"))
 	d.expect(saved, "tiers")
 
 	d.expect("changed tier pro\n  ~ allowance 100 -> 200\n  - calls 5\n  + tokens/day 9\n1 of the file's 1 tiers changed\n",

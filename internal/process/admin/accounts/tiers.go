@@ -21,8 +21,8 @@ import (
 type Tier struct {
 	Name  string
 	Terms client.Terms
-	// membersField is where the file names the tier of its members, if it does.
-	membersField form.Field
+	// field is where the file has it, and membersField where that names the tier of its members, if it does.
+	field, membersField form.Field
 }
 
 const members = "members"
@@ -52,7 +52,7 @@ func ReadTiers(path string) (tiers []Tier, err error) {
 }
 
 func readTier(field form.Field) (Tier, error) {
-	tier, c := Tier{Name: field.Name, Terms: client.Terms{}}, account.Command{Op: account.OpSetTier, Path: []byte(field.Name), Change: new(account.Change)}
+	tier, c := Tier{Name: field.Name, Terms: client.Terms{}, field: field}, account.Command{Op: account.OpSetTier, Path: []byte(field.Name), Change: new(account.Change)}
 	if err := checkName(field.Name); err != nil {
 		return tier, field.Blame(err)
 	}
@@ -123,6 +123,13 @@ func Compare(ctx context.Context, store client.Accounts, tiers []Tier) (edits []
 	for _, tier := range tiers {
 		if name, has := tier.Terms[members]; has && after[name] == nil {
 			return nil, tier.membersField.Errorf("names the tier %+q, which is neither in the file nor in the store", name)
+		}
+	}
+	for _, e := range edits {
+		for name := range after {
+			if e.Before == nil && name != e.Name && strings.EqualFold(name, e.Name) {
+				return nil, e.field.Errorf("differs from the tier %q only in case, and a tier cannot be deleted: spell them alike", name)
+			}
 		}
 	}
 	if len(after) > account.MaxTiers {
