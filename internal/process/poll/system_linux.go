@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,7 +35,10 @@ type epoll struct {
 	mu sync.Mutex
 	// alive counts the connections, and extras the other threads that run.
 	alive, extras sync.WaitGroup
-	vigil         vigil
+	extrasRunning atomic.Int32
+	// processors is how many goroutines Go runs at once.
+	processors int32
+	vigil      vigil
 }
 
 func newSystem(l *Loop) system {
@@ -42,6 +46,7 @@ func newSystem(l *Loop) system {
 	e.home.running, e.home.meter.began, e.home.pacer.pace = true, now(), clientPace
 	// One thread is the loop's, and one is for the disk and everything else.
 	threads := runtime.GOMAXPROCS(0)
+	e.processors = int32(threads)
 	own, err := 1, e.addSet(&e.home)
 	if threads >= threadsForLinks {
 		own++
@@ -81,6 +86,10 @@ func (e *epoll) adopt(conn net.Conn, isLink bool) *Conn {
 func (e *epoll) emptiest() *set {
 	return slices.MinFunc(e.forClients, func(a, b *set) int { return cmp.Compare(a.count.Load(), b.count.Load()) })
 }
+
+// hasEveryProcessor reports that no other goroutine can run while the threads sleep. Go leaves a sleeper its
+// processor until its monitor notices, which can take 10 ms. So they must not sleep while another has work.
+func (e *epoll) hasEveryProcessor() bool { return 1+e.extrasRunning.Load() >= e.processors }
 
 func (e *epoll) await(limit time.Duration) { e.home.await(limit) }
 func (e *epoll) quicken()                  { e.home.pacer.pace = quickPace }

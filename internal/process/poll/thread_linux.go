@@ -160,14 +160,21 @@ func (t *thread) isBehind() bool {
 // sleep goes to the kernel, because Go's timers can be a millisecond late.
 func (t *thread) sleep(d time.Duration) {
 	defer t.meter.idledSince(t.breath.take(breathEvery))
-	await(t.waits, d)
+	if t.system.hasEveryProcessor() && letOthersRun() {
+		peek(t.waits)
+	} else {
+		await(t.waits, d)
+	}
 }
 
 // doze is a sleep that nothing ends.
 func (t *thread) doze(d time.Duration) {
 	if d > 0 {
 		defer t.meter.idledSince(t.breath.take(breathEvery))
-		await(nil, d)
+		until := now() + d
+		for t.system.hasEveryProcessor() && letOthersRun() && now() < until {
+		}
+		await(nil, max(until-now(), 0))
 	}
 }
 
@@ -182,6 +189,8 @@ func (t *thread) connections() (count int) {
 func (t *thread) run() {
 	pin := scheduling.NewPin()
 	defer pin.Remove()
+	t.system.extrasRunning.Add(1)
+	defer t.system.extrasRunning.Add(-1)
 	t.meter, t.pacer, t.wasFull = meter{began: now()}, pacer{pace: clientPace}, false
 	for !t.system.loop.stopping.Load() {
 		pin.Follow()

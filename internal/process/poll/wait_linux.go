@@ -2,6 +2,7 @@ package poll
 
 import (
 	"runtime"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -57,4 +58,19 @@ func (b *breath) take(every time.Duration) time.Duration {
 	runtime.Gosched()
 	*b = breath(now())
 	return time.Duration(*b)
+}
+
+// yielding keeps two threads from taking each other for work, and so never sleeping.
+var yielding sync.Mutex
+
+// letOthersRun reports whether any seems to have.
+func letOthersRun() bool {
+	const emptyYield = 5 * time.Microsecond
+	if !yielding.TryLock() {
+		return false
+	}
+	defer yielding.Unlock()
+	began := now()
+	runtime.Gosched()
+	return now()-began > emptyYield
 }
