@@ -3,6 +3,7 @@ package limit
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	oldestShare = 4
 	// sweepEvery is a tenth of a usual caller's patience. A sweep of a full lobby takes about half a millisecond.
 	sweepEvery = 10 * time.Millisecond
+	// closedInARow connections take about as long as the loop's connections do before they give way.
+	closedInARow = 32
 )
 
 // Lobby lets the newest connection in first while there is a crowd, of which it holds up to size. The port must be from poll.Watch.
@@ -54,8 +57,9 @@ type lobby struct {
 	guests []guest
 	// parties has the addresses that have guests.
 	parties map[netip.Addr]*party
-	// turns counts those that have been let in.
-	turns   uint
+	// turns counts those that have been let in, and closed those that have left.
+	turns, closed uint
+	// sweptAt is when the last sweep ended. In a storm one takes longer than sweepEvery, and nobody would get in between two.
 	sweptAt time.Time
 	bares   []poll.Bare // room for a sweep
 	census  poll.Census
@@ -102,9 +106,17 @@ func (l *lobby) next() (guest, bool) {
 			l.turns++
 			return g, true
 		}
-		g.Close()
+		l.dismiss(g)
 	}
 	return guest{}, false
+}
+
+// dismiss lets the loop run now and then. With one thread, those who are inside would otherwise wait until they gave up too.
+func (l *lobby) dismiss(g guest) {
+	g.Close()
+	if l.closed++; l.closed%closedInARow == 0 {
+		runtime.Gosched()
+	}
 }
 
 // fill empties the kernel's queue, as far as there is room.
@@ -129,20 +141,20 @@ func (l *lobby) fill() {
 
 // sweep closes the guests that have left.
 func (l *lobby) sweep() {
-	l.sweptAt, l.bares = time.Now(), l.bares[:0]
+	l.bares = l.bares[:0]
 	for _, g := range l.guests {
 		l.bares = append(l.bares, g.Bare)
 	}
 	staying := l.guests[:0]
 	for i, hasLeft := range l.census.HaveLeft(l.bares...) {
 		if hasLeft {
-			l.guests[i].Close()
+			l.dismiss(l.guests[i])
 			l.uncount(l.guests[i])
 		} else {
 			staying = append(staying, l.guests[i])
 		}
 	}
-	l.guests = staying
+	l.guests, l.sweptAt = staying, time.Now()
 }
 
 func (l *lobby) take(oldest bool) guest {
