@@ -84,12 +84,17 @@ type inbox struct {
 
 // post has the loop do something in its next turn.
 func (in *inbox) post(do func(now time.Duration)) {
+	in.leave(do)
+	in.loop.Wake()
+}
+
+// leave is post for what is not worth a turn of its own. Each HTTP request closes a source, and would wake the loop for that.
+func (in *inbox) leave(do func(now time.Duration)) {
 	in.mu.Lock()
+	defer in.mu.Unlock()
 	if !in.ended {
 		in.mail.add(nil).do = do
 	}
-	in.mu.Unlock()
-	in.loop.Wake()
 }
 
 func (in *inbox) postReplies(l *link, replies submit.Pack) {

@@ -48,7 +48,7 @@ func (s *source) Overloaded(within time.Duration) bool {
 
 func (s *source) Close() {
 	if !s.closed.Swap(true) {
-		s.edge.inbox.post(func(time.Duration) { s.edge.router.Close(&s.queue) })
+		s.edge.inbox.leave(func(time.Duration) { s.edge.router.Close(&s.queue) })
 	}
 }
 
