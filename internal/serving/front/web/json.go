@@ -59,13 +59,10 @@ func skipSeparators(valid []byte) []byte {
 
 // cutValue takes the rest of a valid object or list, from the start of a name or a value.
 func cutValue(valid []byte) (value, rest []byte) {
-	for at, depth, inString := 0, 0, false; ; at++ {
+	for at, depth := 0, 0; ; at++ {
 		switch c := valid[at]; {
-		case c == '\\':
-			at++
 		case c == '"':
-			inString = !inString
-		case inString:
+			at = endOfString(valid, at)
 		case depth == 0 && (c == '}' || c == ']' || isSeparator(c)):
 			return valid[:at:at], skipSeparators(valid[at:])
 		case c == '{' || c == '[':
@@ -76,9 +73,23 @@ func cutValue(valid []byte) (value, rest []byte) {
 	}
 }
 
+// endOfString returns the place of the quote that closes the one at start.
+func endOfString(valid []byte, start int) (end int) {
+	for end = start; ; {
+		end += 1 + bytes.IndexByte(valid[end+1:], '"')
+		escapes := 0
+		for valid[end-1-escapes] == '\\' {
+			escapes++
+		}
+		if escapes%2 == 0 {
+			return end
+		}
+	}
+}
+
 // unquote reports false for a value that is no string. It may leave bytes that are not UTF-8.
 func unquote(value []byte) (text []byte, ok bool) {
-	if len(value) >= 2 && value[0] == '"' && bytes.IndexFunc(value[1:], needsEscape) == len(value)-2 && value[len(value)-1] == '"' {
+	if len(value) >= 2 && value[0] == '"' && value[len(value)-1] == '"' && isPlainText(value[1:len(value)-1]) {
 		return slices.Clip(value[1 : len(value)-1]), true
 	}
 	var s string
@@ -86,7 +97,14 @@ func unquote(value []byte) (text []byte, ok bool) {
 	return []byte(s), err == nil
 }
 
-func needsEscape(c rune) bool { return c < ' ' || c == '"' || c == '\\' }
+func isPlainText(text []byte) bool {
+	for _, c := range text {
+		if c < ' ' || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return true
+}
 
 // appendJSON gives what json.Marshal does.
 func appendJSON(out []byte, value any) []byte {
