@@ -119,6 +119,12 @@ func (h *handler) Handle(call *rpc.Call, message []byte) {
 // A reset does not stop the charge. Envoy has then admitted the request, and usage
 // that it reports has happened already. Either way the hits are real.
 func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byte) {
+	if s, ok := call.Skimmed.(*skimmer); ok && call.Shed && s.isPlainlyRefused() {
+		call.Skimmed = nil
+		s.release()
+		h.crowdOut(call)
+		return
+	}
 	now := h.server.config.Now()
 	domain, checks, err := h.read(call, message, now)
 	switch {

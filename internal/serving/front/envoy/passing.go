@@ -16,8 +16,8 @@ const entryHeadsBytes = 9
 type passing struct {
 	walk rules.Walk
 	way  way
-	// hasLimit means one of its own.
-	hasLimit bool
+	// hasLimit means one of its own. namesHits says that an entry gives the cost.
+	hasLimit, namesHits bool
 	// entries are those that have ended, encoded. They mean nothing once room is below zero.
 	entries []byte
 	room    int
@@ -31,7 +31,7 @@ type passing struct {
 
 func (p *passing) begin(domain *rules.Domain, room int) {
 	p.walk.Begin(domain)
-	p.way, p.hasLimit, p.entries, p.room = way{}, false, p.entries[:0], room
+	p.way, p.hasLimit, p.namesHits, p.entries, p.room = way{}, false, false, p.entries[:0], room
 }
 
 func (p *passing) fits() bool { return p.room >= 0 }
@@ -68,6 +68,7 @@ func (p *passing) takeValue(piece []byte) {
 
 func (p *passing) closeEntry() {
 	p.walk.Step()
+	p.namesHits = p.namesHits || string(p.key) == rules.HitsKey
 	if part := p.way.part(string(p.key)); part != nil {
 		if *part = (digest{}); p.name != nil {
 			*part = digest(p.name.Sum(nil))

@@ -147,7 +147,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) newSkimmer() rpc.Skimmer { return &skimmer{rules: s.config.Rules.Rules()} }
+func (s *Server) newSkimmer() rpc.Skimmer { return newSkimmer(s.config.Rules.Rules()) }
 
 func (s *Server) ready() bool { return s.config.Ready == nil || s.config.Ready() }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 
 	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
@@ -21,6 +22,8 @@ const (
 	maxHeadBytes = 20
 
 	descriptorsField = 2
+	// oneHit is the field hits_addend, as Envoy fills it by default.
+	oneHit = "\x18\x01"
 )
 
 // descriptorHead leaves room for a length.
@@ -59,6 +62,38 @@ type skimmer struct {
 	disordered bool
 	// lost means that the request is malformed, or has more limits than any call may.
 	lost bool
+	// isOdd means that something in the request may bear on the verdict other than by refusing, or be a report. binds says that a rule can refuse.
+	isOdd, binds bool
+}
+
+// spareSkimmers keep their buffers, which are small.
+var spareSkimmers = sync.Pool{New: func() any { return new(skimmer) }}
+
+func newSkimmer(set *rules.Set) *skimmer {
+	s := spareSkimmers.Get().(*skimmer)
+	s.rules = set
+	return s
+}
+
+// release needs a skimmer that has seen a whole request.
+func (s *skimmer) release() {
+	*s = skimmer{gist: s.gist[:0], head: s.head[:0], within: s.within[:0], open: s.open}
+	spareSkimmers.Put(s)
+}
+
+// isPlainlyRefused reports that a call without room is refused, and has no usage to keep. That is so of nearly all in a
+// storm, and to make their checks would cost half as much as to serve them. It may report false of such a call too.
+func (s *skimmer) isPlainlyRefused() bool {
+	return s.whole() && s.binds && !s.isOdd && !s.disordered
+}
+
+// notePlainness is for the descriptor that has just ended.
+func (s *skimmer) notePlainness() {
+	c := check{Match: rules.Match{Rule: s.open.walk.Rule()}, hits: 1}
+	if s.isOdd = s.isOdd || s.open.namesHits || !s.open.fits(); c.Rule != nil {
+		s.isOdd = s.isOdd || int(c.Rule.Algorithm) >= len(kinds) || len(c.Rule.Replaces) > 0 || c.inQuotaMode() || c.isReport()
+		s.binds = s.binds || c.binding()
+	}
 }
 
 // content is what the bytes of a field are to a skimmer.
@@ -155,6 +190,7 @@ func (s *skimmer) readHead() {
 		if protowire.ConsumeFieldValue(number, kind, s.head[tagBytes:]) >= 0 {
 			if len(s.within) < 2 {
 				s.keep(s.head)
+				s.isOdd = s.isOdd || len(s.within) > 0 || string(s.head) != oneHit
 			}
 			s.head = s.head[:0]
 		}
@@ -184,7 +220,7 @@ func (s *skimmer) begin(number protowire.Number, end int64) {
 		s.disordered = s.disordered || s.descriptors > 0 || s.abridged
 	case depth == 1 && (number == limit || number == hits):
 		s.keep(s.head)
-		s.content, s.open.hasLimit = copied, s.open.hasLimit || number == limit
+		s.content, s.open.hasLimit, s.isOdd = copied, s.open.hasLimit || number == limit, true
 	case depth == 2 && (number == key || number == value):
 		s.content = entryKey + content(number-key)
 		s.disordered = s.disordered || s.open.latest >= s.content
@@ -209,6 +245,7 @@ func (s *skimmer) closeNested() {
 
 // closeDescriptor gives it its new length, in two bytes even if one would do.
 func (s *skimmer) closeDescriptor() {
+	s.notePlainness()
 	isIdle := s.judgeIdle()
 	if isIdle && s.abridged {
 		s.gist = s.gist[:s.beginAt-len(descriptorHead)]

@@ -114,6 +114,35 @@ func TestSkimmingFindsWhatReadingDoes(t *testing.T) {
 	}
 }
 
+func TestACallThatIsPlainlyRefusedWouldBeAfterReadingToo(t *testing.T) {
+	const more = "  - {key: usage, rate_limit: {unit: day, requests_per_unit: 5, charge: always}}\n"
+	r, set := rand.New(rand.NewPCG(3, 0)), start(t, intricate+more, Config{}).server.config.Rules.Rules()
+	entries := []string{"a=ann", "a=ann", "a=bot", "a=dog", "a=xcatcatdog", "a=ann,hits_addend=7", "q=1", "q=cat", "z=1", "usage=ann"}
+	plain := 0
+	for range 5000 {
+		var descriptors []string
+		for range 1 + r.IntN(3) {
+			descriptors = append(descriptors, entries[r.IntN(len(entries))]+[]string{" hits=3", " refund", " limit=9/DAY", "", "", "", "", ""}[r.IntN(8)])
+		}
+		request := makeRequest("shop", descriptors...)
+		request.HitsAddend = r.Uint32N(3)
+		message, _ := proto.Marshal(request)
+		s := newSkimmer(set)
+		if s.Skim(message); !s.isPlainlyRefused() {
+			continue
+		}
+		plain++
+		s.release()
+		checks, _ := readWhole(set, message)
+		if forgo(checks, errNoRoom); !refused(checks) || countReports(checks) > 0 {
+			t.Fatalf("%q with %d hits passes for plain", descriptors, request.HitsAddend)
+		}
+	}
+	if plain < 100 {
+		t.Errorf("only %d were plain", plain)
+	}
+}
+
 func TestSkimmingFindsTheLimitsAmongAnyNumberOfDescriptors(t *testing.T) {
 	r, set := rand.New(rand.NewPCG(2, 0)), start(t, intricate, Config{}).server.config.Rules.Rules()
 	idle, others := []string{"z=1", "a=bot hits=3", "a=xcatcatdog"}, []string{"a=ann", "a=dog hits=2", "q=cat", "q=1", "z=1 limit=9/DAY"}
