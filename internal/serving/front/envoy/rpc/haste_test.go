@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
 )
 
 // counter lets its calls be shed, and leaves the others open.
@@ -42,7 +43,7 @@ type slowSocket struct {
 }
 
 func (s slowSocket) Read(p []byte) (int, error) {
-	time.Sleep(2 * staleWait)
+	time.Sleep(2 * limit.StaleWait)
 	return s.Reader.Read(p[:min(len(p), s.most)])
 }
 

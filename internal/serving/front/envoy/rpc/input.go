@@ -76,7 +76,7 @@ func (in *input) Read(p []byte) (int, error) {
 	}
 	// A flood never waits, and would keep its thread for 10 ms while the loop queues for one.
 	// A hurried client's wait for the thread also shows how long its input had waited to be read.
-	if in.unbroken += n; in.unbroken >= maxFrameBytes || in.haste.hurried(in.arrived) {
+	if in.unbroken += n; in.unbroken >= maxFrameBytes || in.haste.IsOn(in.arrived) {
 		in.unbroken = 0
 		runtime.Gosched()
 	}
@@ -166,7 +166,7 @@ func (in *input) handle(frame http2.Frame) error {
 	case *http2.DataFrame:
 		return in.readData(f)
 	case *http2.RSTStreamFrame:
-		in.haste.reset()
+		in.haste.GiveUp(in.resumed)
 	}
 	return in.conn.control(frame)
 }

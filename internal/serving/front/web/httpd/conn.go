@@ -33,6 +33,9 @@ type conn struct {
 	isIdle atomic.Bool
 	// user is nil unless the latest request has been trusted.
 	user atomic.Pointer[auth.User]
+	// latest is nil unless the request before this one was trusted. haste is that user's.
+	latest *auth.User
+	haste  *limit.Haste
 }
 
 func newConn(s *Server, socket *poll.Conn, place, bytes *share.Claim) *conn {
@@ -76,7 +79,7 @@ func (c *conn) serve() {
 		if err == poll.ErrParked {
 			return
 		}
-		if err != nil || !c.isIdle.Swap(false) || !c.exchange() {
+		if err != nil || !c.isIdle.Swap(false) || !c.answer() {
 			c.end()
 			return
 		}
@@ -89,11 +92,12 @@ func (c *conn) serve() {
 	}
 }
 
-// exchange answers one request, and reports whether another may follow.
-func (c *conn) exchange() (more bool) {
+// answer takes one request, and reports whether another may follow.
+func (c *conn) answer() (more bool) {
 	began := time.Now()
 	c.socket.SetReadDeadline(began.Add(timeouts.HTTPRequest))
-	request, err := c.input.readHead()
+	e := exchanges.Get().(*exchange)
+	request, err := c.input.readHead(e)
 	if status, ok := errors.AsType[badHead](err); ok {
 		io.WriteString(c.socket, status.response())
 		c.linger()
@@ -102,10 +106,13 @@ func (c *conn) exchange() (more bool) {
 		return false
 	}
 	request.RemoteAddr = c.remote
-	w := newResponse(c, request, began.Add(timeouts.HTTPResponse))
-	handle := c.handleApart
+	w, handle := &e.response, c.handleApart
+	w.begin(c, request, began.Add(timeouts.HTTPResponse))
 	if c.server.config.IsQuick(request) {
-		handle = c.handleOnLoop
+		defer e.release()
+		if handle = c.handleOnLoop; c.mustShed(began) {
+			handle = c.shed
+		}
 	}
 	if !handle(w, request) || w.finish() != nil {
 		return false
@@ -116,10 +123,21 @@ func (c *conn) exchange() (more bool) {
 	return !w.isLast
 }
 
+func (c *conn) mustShed(now time.Time) bool {
+	if c.latest == nil {
+		return false
+	}
+	c.haste.Begin()
+	return c.haste.Refuses(now, c.socket.Age)
+}
+
 // takeTurns follows each request. Those without a good credential get only the strangers' share of the processors.
 func (c *conn) takeTurns() {
 	user := c.user.Swap(nil)
-	if user == nil {
+	if user != nil && user != c.latest {
+		c.haste = c.server.hasteOf(user)
+	}
+	if c.latest = user; user == nil {
 		c.socket.Aside(c.place.GiveWay)
 		return
 	}

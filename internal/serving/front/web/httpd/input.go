@@ -115,7 +115,11 @@ func (in *input) hasEnded() bool {
 }
 
 // readHead fails with a badHead if the client should be told.
-func (in *input) readHead() (*http.Request, error) {
+func (in *input) readHead(e *exchange) (*http.Request, error) {
+	if r := e.readPlain(in.buffer); r != nil {
+		in.allowance, in.owesDate = math.MaxInt, true
+		return r, checkHead(r)
+	}
 	in.allowance, in.failure = maxHeadBytes, nil
 	begun, _ := in.buffer.Peek(in.buffer.Buffered())
 	in.framing = framing{inHead: true}
@@ -123,7 +127,7 @@ func (in *input) readHead() (*http.Request, error) {
 	r, err := http.ReadRequest(in.buffer)
 	in.allowance, in.owesDate = math.MaxInt, true
 	switch {
-	case err == nil && in.framing.isAmbiguous(r):
+	case err == nil && (in.framing.isAmbiguous(r) || hasBadName(r.Header)):
 		return nil, badHead(http.StatusBadRequest)
 	case err == nil:
 		return r, checkHead(r)
@@ -133,13 +137,18 @@ func (in *input) readHead() (*http.Request, error) {
 	return nil, badHead(http.StatusBadRequest)
 }
 
-// checkHead refuses what net/http's parser leaves to a server.
-func checkHead(r *http.Request) error {
-	for name := range r.Header {
-		if !httpguts.ValidHeaderFieldName(name) { // a proxy might read "Content-Length : 1" otherwise
-			return badHead(http.StatusBadRequest)
+// hasBadName finds what a proxy might read otherwise, such as "Content-Length : 1".
+func hasBadName(header http.Header) bool {
+	for name := range header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return true
 		}
 	}
+	return false
+}
+
+// checkHead refuses what a parser leaves to a server.
+func checkHead(r *http.Request) error {
 	switch expected := r.Header.Get("Expect"); {
 	case r.ProtoMajor != 1:
 		return badHead(http.StatusHTTPVersionNotSupported)

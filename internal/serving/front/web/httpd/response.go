@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,14 +39,17 @@ type response struct {
 	short  [128]byte // room for held
 }
 
-func newResponse(c *conn, r *http.Request, deadline time.Time) *response {
-	w := &response{conn: c, request: r, body: newBody(r, c.socket), deadline: deadline, header: http.Header{}, owed: -1}
+// begin needs a response that has only an empty header.
+func (w *response) begin(c *conn, r *http.Request, deadline time.Time) {
+	w.conn, w.request, w.body, w.deadline, w.owed = c, r, newBody(r, c.socket), deadline, -1
 	w.held, r.Body = w.short[:0], &w.body
-	return w
 }
 
 func (w *response) Header() http.Header    { return w.header }
 func (w *response) WriteHeader(status int) { w.status = cmp.Or(w.status, status) }
+
+// SetReadDeadline leaves the server's own. Without the method, an http.ResponseController would format an error each time.
+func (w *response) SetReadDeadline(time.Time) error { return http.ErrNotSupported }
 
 func (w *response) SetWriteDeadline(deadline time.Time) error {
 	w.deadline = deadline
@@ -95,6 +99,23 @@ func (w *response) send(more []byte, isEnd bool) error {
 	return err
 }
 
+// spelledDate is that of the latest response.
+var spelledDate atomic.Pointer[date]
+
+type date struct {
+	second int64
+	text   string
+}
+
+func spellDate(now time.Time) string {
+	d := spelledDate.Load()
+	if d == nil || d.second != now.Unix() {
+		d = &date{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		spelledDate.Store(d)
+	}
+	return d.text
+}
+
 func (w *response) allowsContent() bool {
 	return w.status != http.StatusNoContent && w.status != http.StatusNotModified
 }
@@ -105,7 +126,7 @@ func (w *response) writeHead(out *bytes.Buffer, more []byte, isEnd bool) {
 	w.hasBegun = true
 	head := append(strconv.AppendInt(append(out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10), ' ')
 	head = append(append(head, http.StatusText(w.status)...), "\r\nDate: "...)
-	head = time.Now().UTC().AppendFormat(head, http.TimeFormat)
+	head = append(head, spellDate(time.Now())...)
 
 	isOld := !w.request.ProtoAtLeast(1, 1)
 	switch length := w.header["Content-Length"]; {

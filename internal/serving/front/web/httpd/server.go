@@ -1,7 +1,7 @@
 // Package httpd serves HTTP/1 on a poll.Loop, as package resp does Redis's protocol.
 //
 // net/http's server gives each request two goroutines and wakes several threads for it, which costs more
-// than the handlers do. So this package takes its place. net/http still parses the requests, and
+// than the handlers do. So this package takes its place. net/http still parses all but plain requests (plain.go), and
 // handlers are its ordinary ones. The quick ones run on the loop, and any other gets a goroutine (handler.go).
 //
 // A connection takes a place in one room, and every byte of its request is held in another until it has been
@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
@@ -28,7 +29,10 @@ import (
 type Config struct {
 	Handler http.Handler
 	// IsQuick reports that a request's handler blocks only in its body, its response, ask.Run and Aside.
-	IsQuick       func(*http.Request) bool
+	// It must keep nothing of the request or the response but strings.
+	IsQuick func(*http.Request) bool
+	// Refuse answers a quick request that has not run, and may be tried again.
+	Refuse        func(http.ResponseWriter, error)
 	Loop          *poll.Loop
 	Places, Bytes *share.Room
 	TLS           *tls.Config
@@ -39,7 +43,10 @@ type Config struct {
 type Server struct {
 	config   Config
 	entrance *limit.Entrance
-	refused  atomic.Uint64
+	// refused counts connections, and shed requests.
+	refused, shed atomic.Uint64
+	// hastes has a *limit.Haste by the name of each user that has been trusted.
+	hastes sync.Map
 
 	// No connection is added once the entrance is closed.
 	mu    sync.Mutex
@@ -79,6 +86,17 @@ func (s *Server) forget(c *conn) {
 	delete(s.conns, c)
 	s.open.Done()
 }
+
+func (s *Server) hasteOf(user *auth.User) *limit.Haste {
+	haste, known := s.hastes.Load(user.Name())
+	if !known {
+		haste, _ = s.hastes.LoadOrStore(user.Name(), new(limit.Haste))
+	}
+	return haste.(*limit.Haste)
+}
+
+// Shed returns how many requests have been refused in a storm, without their handlers.
+func (s *Server) Shed() uint64 { return s.shed.Load() }
 
 // Stats returns how many connections are open, and how many have been refused.
 func (s *Server) Stats() (open int64, refused uint64) {
