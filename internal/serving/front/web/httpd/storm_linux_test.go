@@ -54,7 +54,9 @@ func TestInAStormARequestThatHasWaitedIsRefusedAndKeepsItsConnection(t *testing.
 		Trust(r, auth.AlreadyVetted(r.URL.Path))
 		ran.Add(1)
 	})
-	post := func(user string) string { return "POST " + user + " HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n{}" }
+	post := func(user string) string {
+		return "POST " + user + " HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n{}"
+	}
 	clients := map[string]net.Conn{"/storming": s.dial(), "/other": s.dial()}
 	for user, client := range clients {
 		io.WriteString(client, post(user))
