@@ -88,9 +88,10 @@ func (s *Server) forget(c *conn) {
 }
 
 func (s *Server) hasteOf(user *auth.User) *limit.Haste {
-	haste, known := s.hastes.Load(user.Name())
+	name := user.Name()
+	haste, known := s.hastes.Load(name)
 	if !known {
-		haste, _ = s.hastes.LoadOrStore(user.Name(), new(limit.Haste))
+		haste, _ = s.hastes.LoadOrStore(name, new(limit.Haste))
 	}
 	return haste.(*limit.Haste)
 }
