@@ -59,3 +59,5 @@ An invoice is the difference of two statements, and four are kept. The oldest so
 - Reading the last export for a baseline needs every earlier file, since an idle customer is in none of the later ones, and each may have been through a spreadsheet.
 - **Blank differences** cannot be invoiced by mistake. `--after` and `--until` choose rows by their end, so adjoining exports have each once. If such an export has a blank
   row, it fails. So does an `--until` that has not come.
+
+50,000 customers took 4.9 s to export, and their 100,000 levels 0.4 s to list, with two groups, an edge and the tool on two cores.

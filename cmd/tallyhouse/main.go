@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,7 @@ func main() {
 
 	err := root.ExecuteContext(ctx)
 	if err != nil {
-		fmt.Fprintln(root.ErrOrStderr(), "tallyhouse:", err)
+		fmt.Fprintln(root.ErrOrStderr(), "tallyhouse:", strings.TrimPrefix(err.Error(), "tallyhouse: ")) // which the Go client's errors have
 	}
 	if log, ok := root.ErrOrStderr().(*spool.Writer); ok {
 		log.Flush()

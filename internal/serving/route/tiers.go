@@ -66,7 +66,7 @@ func (r *Router) levelEach(now time.Duration, l levelling, names []string, lacki
 
 func (g *Group) isBelowFormat10() bool { return g.plans.told && g.plans.format < format.Ten }
 
-// A replica of version 0.3 has these replies for an account and a tier. They answer nothing else that has been validated here.
+// A replica of version 0.3 has these replies for an account and a tier. What has been validated here can get them only for being too new.
 var (
 	replyUnknownKind = command.AppendError(nil, command.CodeErr, "malformed command")
 	replyUnknownName = command.AppendError(nil, command.CodeErr, "a plan's name must be 1 to 64 bytes long, without '@'")

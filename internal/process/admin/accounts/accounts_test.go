@@ -3,6 +3,8 @@ package accounts
 import (
 	"encoding/csv"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -139,6 +141,55 @@ func TestSupportSetsShowsAndListsAccounts(t *testing.T) {
 	d.expect("acme\nacme2\n", "list", "--customers")
 	d.expect("acme\n", "list", "--spent", "90")
 	d.expect("acme2\n", "list", "--below", "1")
+}
+
+func TestTheCommandLogsInAndIsAuditedAndCounted(t *testing.T) {
+	t.Parallel()
+	secret := fileOf(t, "a-secret-for-everybody\n")
+	users := fileOf(t, fmt.Sprintf(`tenants: [{name: acme, prefixes: ["acme/"]}]
+users:
+- {name: ops, role: admin, secret_file: %q}
+- {name: support, role: read, prefixes: ["acme/"], secret_file: %[1]q}
+`, secret))
+	cluster := localtest.New(t, local.Config{Replicas: 1, ServeFlags: []string{"--max-disk=256MiB", "--max-memory=512MiB", "--users", users}})
+	replica := cluster.Replicas[0]
+	replica.Client.Authorization = "Bearer ops:a-secret-for-everybody"
+	must(t, cluster.Start(localtest.Context(t)))
+	d := desk{t: t, addr: replica.Addr}
+	as := func(user string, args ...string) []string {
+		return append(args, "--user", user, "--secret-file", secret)
+	}
+	d.expect("", as("ops", "set", "acme", "requests/period", "1")...)
+	d.expect("", as("ops", "set", "acme2")...)
+	d.run("denied", "list")
+	d.run("NOPERM", as("support", "set", "acme", "suspended", "yes")...)
+	d.run("NOPERM", as("support", "show", "acme2")...)
+	d.run("an admin of every key", as("support", "apply", fileOf(t, "tiers: {pro: {}}"))...)
+	d.expect("acme\n", as("support", "list")...)
+	if out := d.run("", as("support", "show", "acme", "--json")...); !strings.Contains(out, `"requests/period": 1`) {
+		t.Error(out)
+	}
+
+	gateway, err := client.Dial(localtest.Context(t), []string{replica.Addr}, client.WithPassword("ops", "a-secret-for-everybody"))
+	must(t, err)
+	defer gateway.Close()
+	for range 3 {
+		_, err := gateway.Accounts().Charge(t.Context(), "acme/k", client.Amounts{})
+		must(t, err)
+	}
+	ctx := localtest.Context(t)
+	for _, part := range []string{`outcome="granted",tenant="acme"} 1`, `outcome="refused",tenant="acme"} 2`, `action=th.account user=ops via=native`, `"SET acme requests/period 1"`} {
+		for ; ; time.Sleep(10 * time.Millisecond) {
+			page, err := replica.Client.Do(ctx, http.MethodGet, replica.HTTP, "/metrics")
+			if err != nil {
+				t.Fatalf("neither the metrics nor the log has %s: %v", part, err)
+			}
+			metrics, _ := io.ReadAll(page)
+			if page.Close(); strings.Contains(string(metrics)+replica.LogTail(200), part) {
+				break
+			}
+		}
+	}
 }
 
 // endPeriod charges something, and has a new period begin. It returns a time between that and the next.

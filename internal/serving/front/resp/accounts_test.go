@@ -125,3 +125,21 @@ func TestATierWaitsForTheCommandsBeforeIt(t *testing.T) {
 	}
 	dial(t, addr).play(script)
 }
+
+func TestAShedRequestCountsForItsCustomersTenant(t *testing.T) {
+	byHand, meter := &manual{}, meterOf("acme/")
+	onFakeClock(t, Config{Backend: byHand, Usage: meter, Limits: Limits{MaxPipeline: 1}}, func(t *testing.T, _ *Server, dial func() *wire) {
+		w := dial()
+		w.play("TH.DEADLINE 200 → OK")
+		w.send("GET a", "TH.CHARGE acme", "TH.BEGIN acme/k id", "TH.CHARGE acme2", "GET acme")
+		first := byHand.take(t, "get a")[0]
+		time.Sleep(200 * time.Millisecond)
+		first.answer(1)
+		w.expect("1", "-TRYAGAIN: …", "-TRYAGAIN: …", "-TRYAGAIN: …", "-TRYAGAIN: …")
+		for _, counts := range meter.Own {
+			if counts.Failed != 2 {
+				t.Errorf("it has %d failures", counts.Failed)
+			}
+		}
+	})
+}

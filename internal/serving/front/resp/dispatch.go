@@ -156,7 +156,7 @@ func (r *request) forward(cmd *commandSpec, args [][]byte) error {
 	if !r.transaction.open && r.admission.sheds() {
 		r.admission.refused++
 		r.pipe.addAnswered(replyOverloaded)
-		r.countShed(args)
+		r.countShed(cmd, args)
 		return nil
 	}
 	if r.transaction.open && cmd.plain != nil && cmd.plain.StandsAlone {
