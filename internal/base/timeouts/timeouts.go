@@ -260,6 +260,9 @@ const (
 	// LeftUsageReceipt is how long the store remembers that such a report was charged, by the edge or by the operator.
 	// It is the longest that --max-id-life allows by default.
 	LeftUsageReceipt = 7 * 24 * time.Hour
+	// RepeatOfEnd is how long after a try of an account's end that may have run a repeat surely finds its receipt.
+	// That lasts at least 30 s, and the replicas take no try that has been held up for over five.
+	RepeatOfEnd = 20 * time.Second
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.
 	CopyOfUsageRetry = 10 * time.Second
 	// RuleRecord is how often an edge reads the store's record of a rate limit that is in use, which an edge with other rules

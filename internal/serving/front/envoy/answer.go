@@ -34,6 +34,14 @@ func answer(domain *rules.Domain, checks []*check) (*rls.RateLimitResponse, erro
 		return nil, partialFailure(checks, err)
 	}
 	response.Statuses = make([]*descriptorStatus, len(checks))
+	response.DynamicMetadata = dynamicMetadata(checks)
+	if at := slices.IndexFunc(checks, (*check).failedQuietly); at >= 0 {
+		response.DynamicMetadata = withUncounted(response.DynamicMetadata, checks[at].err)
+	}
+	if domain != nil && domain.HasAccounts {
+		describeSteps(response, domain, checks)
+		return response, nil
+	}
 	for i, c := range checks {
 		response.Statuses[i] = c.status(isRefused)
 	}
@@ -43,10 +51,6 @@ func answer(domain *rules.Domain, checks []*check) (*rls.RateLimitResponse, erro
 	}
 	if tightest != nil && domain.Headers {
 		response.ResponseHeadersToAdd = tightest.headers(isRefused)
-	}
-	response.DynamicMetadata = dynamicMetadata(checks)
-	if at := slices.IndexFunc(checks, (*check).failedQuietly); at >= 0 {
-		response.DynamicMetadata = withUncounted(response.DynamicMetadata, checks[at].err)
 	}
 	return response, nil
 }

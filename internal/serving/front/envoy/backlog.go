@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"container/list"
 	"maps"
 	"math"
 	"slices"
@@ -28,6 +29,9 @@ type backlog struct {
 	stuck map[string]bool
 	// ofBudget has the sums of budgets, by their targets.
 	ofBudget map[string][]*sum
+	ends     endOrder
+	// onFirstTry counts the ends that are among the reports, but have not had to wait.
+	onFirstTry int
 
 	lastSerial uint64
 	copy       backlogCopy
@@ -35,6 +39,7 @@ type backlog struct {
 
 func newBacklog() *backlog {
 	b := &backlog{queues: map[string][]*sum{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{}, domainBytes: map[string]int{}, stuck: map[string]bool{}, ofBudget: map[string][]*sum{}}
+	b.ends = endOrder{ofCall: map[string][]*sum{}, ofCustomer: map[string]*list.List{}}
 	b.copy = newBacklogCopy(b.bySerial)
 	return b
 }
@@ -47,15 +52,12 @@ func (b *backlog) add(s *sum) bool {
 	switch {
 	case holder != nil && holder.Op.N <= math.MaxInt64-s.Op.N:
 		holder.add(s)
-	case b.domainBytes[s.Domain]+s.bytes() > maxBacklogBytes-b.bytes:
+	case !b.hasRoom(s):
 		return false
 	default:
-		b.lastSerial++
-		holder, s.serial, b.bySerial[b.lastSerial] = s, b.lastSerial, s
-		b.enqueue(s)
-		b.hold(s, +1)
-		if s.isBudget() {
-			b.ofBudget[s.ID.Target] = append(b.ofBudget[s.ID.Target], s)
+		holder = s
+		if mayGo := b.insert(s); mayGo {
+			b.enqueue(s)
 		}
 	}
 	b.noteStuck(s)
@@ -64,8 +66,30 @@ func (b *backlog) add(s *sum) bool {
 	return true
 }
 
+// hasRoom leaves most of it to the sums that charge, since in an outage each request that fails may bring an end that does not.
+func (b *backlog) hasRoom(s *sum) bool {
+	free := maxBacklogBytes - b.bytes
+	if s.End != nil && !s.End.charges() {
+		free /= 8
+	}
+	return b.domainBytes[s.Domain]+s.bytes() <= free
+}
+
+// insert reports false for an end that must wait for another.
+func (b *backlog) insert(s *sum) (mayGo bool) {
+	b.lastSerial++
+	s.serial, b.bySerial[b.lastSerial] = b.lastSerial, s
+	b.hold(s, +1)
+	if s.isBudget() {
+		b.ofBudget[s.ID.Target] = append(b.ofBudget[s.ID.Target], s)
+	}
+	return s.End == nil || b.ends.add(s)
+}
+
 func (b *backlog) enqueue(s *sum) {
-	b.queues[s.Domain], b.byID[s.ID] = append(b.queues[s.Domain], s), s
+	if b.queues[s.Domain] = append(b.queues[s.Domain], s); s.End == nil {
+		b.byID[s.ID] = s
+	}
 }
 
 // take returns up to so many of the domain's sums that have waited longest, less what has lapsed.
@@ -79,7 +103,7 @@ func (b *backlog) take(domain string, most int, now time.Time) (taken []*sum) {
 		if b.byID[s.ID] == s {
 			delete(b.byID, s.ID)
 		}
-		if s.lapse(now); s.Op.N > 0 {
+		if s.lapse(now); !s.hasLapsed() {
 			taken = append(taken, s)
 		} else {
 			b.forget(s)
@@ -93,20 +117,22 @@ func (b *backlog) take(domain string, most int, now time.Time) (taken []*sum) {
 func (b *backlog) markSent(s *sum, now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if s.lapse(now); s.Op.N == 0 {
+	if s.lapse(now); s.hasLapsed() {
 		b.forget(s)
 		return false
 	}
 	s.Sent = true
+	s.End.noteTry(now)
 	b.copy.update(s, 0)
 	return true
 }
 
-// putBack is for a sum that was taken, and surely did not run. It goes behind the others.
+// putBack is for a sum that was taken, and surely did not run, or is an end. It goes behind the others.
 func (b *backlog) putBack(s *sum) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.Sent = false
+	b.endFirstTry(s)
 	b.noteStuck(s)
 	later := b.byID[s.ID]
 	if later == nil || later.Op.N > math.MaxInt64-s.Op.N {
@@ -132,6 +158,18 @@ func (b *backlog) forget(s *sum) {
 	b.remove(s)
 	b.copy.update(nil, s.serial)
 	b.count(-s.Reports)
+	if b.endFirstTry(s); s.End != nil {
+		if next := b.ends.remove(s); next != nil {
+			b.enqueue(next)
+		}
+	}
+}
+
+func (b *backlog) endFirstTry(s *sum) {
+	if s.isOnFirstTry {
+		s.isOnFirstTry = false
+		b.onFirstTry--
+	}
 }
 
 func (b *backlog) remove(s *sum) {
@@ -190,7 +228,13 @@ func (b *backlog) hasQueued(domain string) bool {
 func (b *backlog) waiting() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.reports
+	return b.reports - b.onFirstTry
+}
+
+func (b *backlog) isEmpty() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.reports == 0
 }
 
 // touchCopy reports false if there is none.
@@ -212,7 +256,9 @@ func (b *backlog) close(now time.Time) (left []sum, file string) {
 		if s.Logged = true; b.copy.files != nil {
 			s.giveName()
 		}
-		left = append(left, *s)
+		if left = append(left, *s); s.End != nil { // its call may still change it
+			left[len(left)-1].End = new(*s.End)
+		}
 	}
 	return left, b.copy.close(now)
 }

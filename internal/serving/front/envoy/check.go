@@ -32,6 +32,7 @@ type check struct {
 	barred      bool        // it can never run, so the cluster is not asked
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
+	step        *step       // for an account only
 
 	// The outcome, once the check has been charged.
 	verdict ask.Verdict
@@ -65,13 +66,16 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 		}
 		var found finding
 		if c.keyIsLost = len(stripped) > 0 && stripped[0].descriptor == i; c.keyIsLost {
-			if found, stripped = stripped[0], stripped[1:]; descriptor.Limit == nil {
+			if found, stripped = stripped[0], stripped[1:]; descriptor.Limit == nil || domain != nil && domain.HasAccounts {
 				c.Match = found.match(request.Domain)
 			} else if c.Rule != nil {
 				c.Rule.Quota = found.rule != nil && found.rule.Quota
 				found.rule = c.Rule
 				c.Match = found.match(request.Domain)
 			}
+		}
+		if c.isStep() {
+			c.makeStep(descriptor.Limit != nil)
 		}
 		if c.refundsToUnknownSource() {
 			c.bar(errRefundHasNoSource)
@@ -88,6 +92,7 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 		checks[i] = c
 	}
 	dropReplaced(checks)
+	joinSteps(checks)
 	if countOps(checks) > command.MaxChecks && countOps(plan(checks).together) > command.MaxChecks {
 		return nil, errTooLarge
 	}
@@ -107,7 +112,7 @@ func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rul
 	}
 	match, found := domain.Match(entries)
 	override := descriptor.Limit
-	if override == nil {
+	if override == nil || domain.HasAccounts {
 		return match, nil
 	}
 	rule := &rules.Rule{Limit: override.RequestsPerUnit, Period: rules.Units[override.Unit.String()], Quota: found && match.Rule.Quota}
@@ -167,6 +172,9 @@ func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refu
 // isReport reports whether the check may be of usage that has happened already. Nothing in a call says so. A plain
 // request under a window that only counts every hit by default is taken for none, or each flood would fill the backlog.
 func (c *check) isReport() bool {
+	if c.isStep() {
+		return c.Rule.Step.Ends()
+	}
 	return c.limited() && c.Rule.Charge == rules.Always && c.hits > 0 && !c.refund && (c.namesHits || c.Rule.StatesCharge)
 }
 

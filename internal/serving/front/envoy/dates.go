@@ -130,7 +130,7 @@ func (r *reports) dateOf(t time.Time) time.Time { return r.now().Add(-time.Since
 // mayHaveLapsed reports whether a check is a report that may have lain in its socket until it no longer counts in full.
 // Nobody can tell, since the kernel dates only the last of the packets that wait.
 func (r *reports) mayHaveLapsed(call *rpc.Call, c *check) bool {
-	return call.Unread >= timeouts.LateUsage && c.isReport() && r.sureHits(call, c) < c.op().N
+	return call.Unread >= timeouts.LateUsage && c.isReport() && !c.isStep() && r.sureHits(call, c) < c.op().N
 }
 
 // sureHits are those of a report that still count, even if it came as early as it can have.

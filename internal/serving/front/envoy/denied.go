@@ -29,6 +29,9 @@ func barDenied(user *auth.User, checks []*check) (reason string) {
 
 // vetChoices judges a check's plans, and its keys if the user has only some of the domain's.
 func (c *check) vetChoices(user *auth.User) error {
+	if c.isStep() {
+		return ask.Vet(user, c.step.command())
+	}
 	for _, source := range c.Sources {
 		if denied, ok := errors.AsType[*auth.Denied](user.AllowPlan(source)); ok && !c.refund {
 			return &ask.Error{Code: denied.Code, Text: denied.Reason}

@@ -101,7 +101,7 @@ func (s *domainSource) keepInSlots(store *slot.Store, commands submit.Pack) subm
 	var refusals submit.Pack
 	commands = commands.Rewritten(func(tag uint64, cmd []byte) []byte {
 		for op := range command.Command(cmd).Ops() {
-			if len(op.Key) > 0 && !store.Knows(string(domainPrefix(op.Key))) {
+			if len(op.Key) > 0 && op.Kind != command.KindAccount && !store.Knows(string(domainPrefix(op.Key))) {
 				refusals = refusals.Append(tag, replyHiddenDomain)
 				return nil
 			}
@@ -122,6 +122,9 @@ func (s *domainSource) Close() {
 }
 
 func inOneSlot(store *slot.Store, cmd command.Command) command.Command {
+	if cmd.Kind() == command.KindAccount { // its customer decides its slot
+		return cmd
+	}
 	return rewriteOps(cmd, func(op command.Op) command.Op {
 		switch {
 		case store.KeepsTogether(domainPrefix(op.Key)):

@@ -67,9 +67,10 @@ func (h *handler) Close() {
 	}()
 }
 
-func (h *handler) countReporting(reports int64) {
-	h.reporting.Add(reports)
-	h.server.reports.countInCalls(reports)
+func (h *handler) countReporting(domain *rules.Domain, reports int64) {
+	if h.reporting.Add(reports); !domain.HasAccounts { // the backlog counts those
+		h.server.reports.countInCalls(reports)
+	}
 }
 
 // Screen checks every call's credential, so a revoked one stops working at once.
@@ -159,7 +160,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	reports := countReports(checks)
 	hasReports := reports > 0
 	if hasReports {
-		h.countReporting(reports)
+		h.countReporting(domain, reports)
 	}
 	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout, Persistent: hasReports}
 	c := &charging{server: h.server, line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
@@ -175,7 +176,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 				sender = auth.AlreadyVetted(user.Name())
 			}
 			h.server.reports.keep(domain, sender, call, checks)
-			h.countReporting(-reports)
+			h.countReporting(domain, -reports)
 		}
 		if reason, denied := ask.Denial(err); denied {
 			h.server.config.Audit.Denied(h.caller(user.Name()), reason)
@@ -188,7 +189,11 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		response, err := answer(domain, checks)
 		h.finish(call, response, err)
 	}
-	c.prepare(now, c.start)
+	if domain != nil && domain.HasAccounts {
+		c.takeSteps(domain)
+	} else {
+		c.prepare(now, c.start)
+	}
 }
 
 // shed answers a call of which no check will be run, by what its rules make of that.

@@ -21,7 +21,7 @@ var (
 
 // backlogCopy keeps the backlog where the edge's next process finds it. The backlog's lock guards it.
 //
-// A sum is marked there before it is sent. So the next process charges those that surely have not run, and counts the rest as lost.
+// A sum is marked there before it is sent. So the next process charges those that surely have not run, and counts the rest as lost, but for ends.
 type backlogCopy struct {
 	sums map[uint64]*sum
 	// unfinished counts the reports in the backlog and in calls. It needs no lock.
@@ -111,7 +111,8 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 	work.Take(func(s *sum) {
 		unwritten -= int64(s.Reports)
 		switch {
-		case s.Sent:
+		case s.End != nil && !s.End.charges() && tooOld:
+		case s.Sent && (s.End == nil || tooOld):
 			r.loseLeft(s, lostUnknown, errEdgeEnded)
 		case tooOld:
 			lapsed += s.Reports
@@ -136,6 +137,9 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 func (r *reports) adopt(s *sum) {
 	domain := s.Domain
 	s.ID.inherited, s.Logged = true, false
+	if s.End != nil && s.Sent {
+		s.Sent, s.End.InDoubt = false, true
+	}
 	if r.backlog.add(s) {
 		r.senders.wake(domain)
 	} else {
@@ -158,12 +162,13 @@ func (r *reports) bequeath() {
 	left, file := r.backlog.close(now)
 	for _, s := range left {
 		switch {
-		case s.Sent:
+		case s.End != nil && !s.End.charges():
+		case s.Sent && (s.End == nil || file == ""):
 			r.countAndLog(&s, lostUnknown, context.Canceled)
 		case file == "":
 			r.countAndLog(&s, lostStopped, context.Canceled)
-		case s.isBudget():
-			r.log.With(s.shown(r.config.Backend)...).Error("reported usage is left to the edge's next process; if none takes it over in time, run this command",
+		case s.isMoney():
+			r.log.With(s.shown(r.config.Backend, s.Sent)...).Error("reported usage is left to the edge's next process; if none takes it over in time, run this command",
 				"file", file, "until", now.Add(timeouts.LeftUsage))
 		}
 	}

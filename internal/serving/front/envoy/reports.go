@@ -87,18 +87,15 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		if !c.isReport() {
 			continue
 		}
-		if r.seen.Store(true); c.err == nil {
+		if r.seen.Store(true); c.err == nil || c.isStep() && c.step.end != nil {
 			continue
 		}
 		came, isUndated := call.Arrived, r.mayHaveLapsed(call, c)
 		if isUndated {
 			came = came.Add(-call.Unread)
 		}
-		s := newSum(domain.Name, user.Name(), c.op(), c.Sources, r.dateOf(came))
+		s := c.sum(domain.Name, user.Name(), r.dateOf(came))
 		s.ID.Store, _ = r.store()
-		if c.History != nil {
-			s.ID.Origin, s.Trail = originFile, c.Trail
-		}
 		s.noteRefusal(c.err)
 		if reason, err := r.vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
@@ -112,6 +109,18 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		}
 	}
 	return kept
+}
+
+// sum takes a check that is a report.
+func (c *check) sum(domain, user string, came time.Time) *sum {
+	if c.isStep() {
+		return newEnd(domain, user, c.step, came)
+	}
+	s := newSum(domain, user, c.op(), c.Sources, came)
+	if c.History != nil {
+		s.ID.Origin, s.Trail = originFile, c.Trail
+	}
+	return s
 }
 
 var errUsageIsStuck = &ask.Error{Code: command.CodeTryAgain, Text: "the budget's earlier usage cannot be charged yet, for want of room or of a right"}
@@ -134,6 +143,9 @@ func (r *reports) noteOwed(checks []*check) {
 func (r *reports) vetReport(user *auth.User, c *check, s *sum) (reason string, cause error) {
 	if c.keyIsLost {
 		return lostUnread, c.err
+	}
+	if c.isStep() && c.barred {
+		return lostRefused, c.err
 	}
 	if err := ask.Vet(user, s.command()); err != nil {
 		return lostRefused, err
@@ -166,6 +178,9 @@ func (r *reports) unread(cause error) {
 }
 
 func (r *reports) lose(s *sum, reason string, cause error) {
+	if s.End != nil && !s.End.owes(cause) {
+		return
+	}
 	r.countForNext(s.Reports)
 	r.countAndLog(s, reason, cause)
 }
@@ -178,7 +193,7 @@ func (r *reports) countForNext(lost int) {
 }
 
 func (r *reports) countAndLog(s *sum, reason string, cause error) {
-	if s.isBudget() && r.stopping.Load() || r.mayLog() {
+	if s.isMoney() && r.stopping.Load() || r.mayLog() {
 		r.loseLoudly(s, reason, cause)
 	} else {
 		r.lost.WithLabelValues(reason).Add(float64(s.Reports))
@@ -188,7 +203,7 @@ func (r *reports) countAndLog(s *sum, reason string, cause error) {
 // loseLoudly is for losses that no visitor can bring about.
 func (r *reports) loseLoudly(s *sum, reason string, cause error) {
 	r.lost.WithLabelValues(reason).Add(float64(s.Reports))
-	r.log.With("reason", reason).With(s.shown(r.config.Backend)...).Error("reported usage is lost", "error", cause)
+	r.log.With("reason", reason).With(s.shown(r.config.Backend, reason == lostUnknown)...).Error("reported usage is lost", "error", cause)
 }
 
 func (r *reports) mayLog() bool {
@@ -220,20 +235,31 @@ func (r *reports) countInCalls(reports int64) {
 }
 
 // unfinished looks at the calls first, since a report moves from them to the backlog.
-func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || r.backlog.waiting() > 0 }
+func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || !r.backlog.isEmpty() }
 
-func (r *reports) settle(s *sum, err error) {
-	if err == nil {
-		r.backlog.drop(s)
-	} else if s.shortenReceipt(err) {
-		r.backlog.putBack(s)
-	} else if reason := r.whyLost(s, err); reason == "" {
-		s.noteRefusal(err)
+// settle takes the outcome of a sum that was taken, and reports whether it will be sent again.
+func (r *reports) settle(s *sum, err error) (isKept bool) {
+	switch {
+	case err == nil:
+	case s.shortenReceipt(err):
+		isKept = true
+	case s.End != nil && grpcCode(err) == codes.Unknown:
+		r.backlog.doubt(s)
+		isKept = true
+	default:
+		if reason := r.whyLost(s, err); reason != "" {
+			r.lose(s, reason, err)
+		} else {
+			s.noteRefusal(err)
+			isKept = true
+		}
+	}
+	if isKept {
 		r.backlog.putBack(s)
 	} else {
-		r.lose(s, reason, err)
 		r.backlog.drop(s)
 	}
+	return isKept
 }
 
 // signal does not block. The channel must have room for one.

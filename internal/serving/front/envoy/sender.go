@@ -155,10 +155,12 @@ func (s *sender) charge(caller ask.Caller, one *sum, done func()) {
 		switch {
 		case err != nil:
 			settle(err)
-		case r.backlog.markSent(one, r.now()):
-			s.ask(caller.FromNow(), one.commandUnder(present), settle)
-		default:
+		case !r.backlog.markSent(one, r.now()):
 			done()
+		case one.End != nil:
+			s.sendEnd(caller.FromNow(), one, settle)
+		default:
+			s.ask(caller.FromNow(), one.commandUnder(present), settle)
 		}
 	})
 }

@@ -16,6 +16,8 @@
 // cannot be charged at once is kept, and charged later (reports.go, backlog.go, sender.go),
 // if need be by the edge's next process (inherit.go), and under the rule as it is by then (retrace.go).
 //
+// In a domain of accounts the checks are steps of calls instead (steps.go), and their ends are the reports (ends.go).
+//
 // Package rpc carries the calls, and handler.go takes them from it.
 //
 // A call carries no id, so one that Envoy repeats is charged again. Retries

@@ -26,6 +26,8 @@ import (
 //	add n=N            tops up the key that follows
 //	spend n=N daily=L  charges the bucket that follows, as an earlier rule of L a day did
 //	plan daily=N       sets the plan that follows
+//	account            runs the commands on accounts that follow
+//	used               shows what the accounts that follow have used and hold
 //	wait for=D         moves the clock
 //	break with=CODE    fails every command on the key that follows
 //	shed               refuses every command on the keys that follow, as in a flood
@@ -60,6 +62,15 @@ func TestStoriesOfCalls(t *testing.T) {
 				p := command.Plan{Calendar: command.Calendar{Unit: command.Daily}}
 				d.ScanArgs(t, "daily", &p.Allowance)
 				f.backend.Do(command.SetPlan([]byte(d.Input), &p).Append(nil))
+			case "account":
+				for line := range strings.Lines(d.Input) {
+					f.onAccount(t, line)
+				}
+			case "used":
+				for path := range strings.FieldsSeq(d.Input) {
+					word += f.onAccount(t, "TH.ACCOUNT GET "+path).String() + "\n"
+				}
+				return word
 			case "wait":
 				var length time.Duration
 				d.ScanArgs(t, "for", &length)

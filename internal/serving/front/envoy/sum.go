@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"bytes"
+	"container/list"
 	"math"
 	"strings"
 	"time"
@@ -34,8 +35,13 @@ type sum struct {
 	// CameMs is when the latest report came, and Trail that of its rules.Match.
 	CameMs int64
 	Trail  *rules.Trail
+	// End, if set, takes the place of Op. See ends.go.
+	End *ending
 
 	serial uint64
+	// These are for an end: its place in endOrder, and whether its own call is still sending it.
+	ofCustomer   *list.Element
+	isOnFirstTry bool
 	// isStuck means that it is a budget's, and that a cluster which answers lacks the room or the right for it.
 	isStuck bool
 }
@@ -106,6 +112,9 @@ func (s *sum) lapse(now time.Time) {
 func (s *sum) bytes() int { return sumBytes*(1+len(s.Sources)) + 2*len(s.ID.Target) + s.Trail.Bytes() }
 
 func (s *sum) command() command.Command {
+	if s.End != nil {
+		return s.End.command(false).Append(nil)
+	}
 	if s.ID.Name != "" {
 		return s.closing()
 	}
@@ -122,6 +131,9 @@ func (s *sum) commandAsSent(backend submit.Backend) command.Command {
 
 // look is a read that goes wherever the command does.
 func (s *sum) look() command.Command {
+	if s.End != nil {
+		return lookAtAccount(s.End.Path)
+	}
 	op := command.Op{Kind: command.KindExists, Key: s.Op.Key}
 	if s.Sources != nil {
 		op.Key = s.Sources[0].Key
@@ -131,10 +143,18 @@ func (s *sum) look() command.Command {
 
 func (s *sum) isBudget() bool { return s.Op.Kind == command.KindDebit }
 
+// isMoney reports whether an operator would want to charge the sum by hand.
+func (s *sum) isMoney() bool { return s.isBudget() || s.End.charges() }
+
+func (s *sum) hasLapsed() bool { return s.End == nil && s.Op.N == 0 }
+
 func (s *sum) noteRefusal(err error) { s.isStuck = s.isBudget() && lasts(err) && !isHurried(err) }
 
 // shown has the fields of a line in the log that let an operator charge a budget by hand.
-func (s *sum) shown(backend submit.Backend) []any {
+func (s *sum) shown(backend submit.Backend, mayHaveRun bool) []any {
+	if s.End != nil {
+		return []any{"domain", s.Domain, "command", s.End.shown(mayHaveRun)}
+	}
 	if s.ID.Name != "" {
 		return []any{"domain", s.Domain, "command", s.shownCommand(backend)}
 	}

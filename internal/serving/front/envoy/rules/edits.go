@@ -155,7 +155,7 @@ func (s Shape) isValid() bool {
 
 // addHistories is part of loading. wider has the paths that would be taken to the node if one of the values on the way had no node.
 func (n *node) addHistories(domain string, path []Entry, wider [][]Entry) {
-	if r := n.rule; r != nil && !r.Unlimited && r.Algorithm != Budget {
+	if r := n.rule; r != nil && !r.Unlimited && r.Algorithm != Budget && r.Algorithm != Account {
 		n.history = &History{rule: r, Names: []string{recordName(domain, path)}}
 		for _, other := range slices.Backward(wider) {
 			n.history.Names = append(n.history.Names, recordName(domain, other))

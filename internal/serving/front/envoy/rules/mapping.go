@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"unicode"
@@ -174,8 +175,10 @@ func (m mapping) text(name string) string { return field[string](m, name, "text"
 
 func (m mapping) flag(name string) bool { return field[bool](m, name, "true or false") }
 
-func (m mapping) count(name string) uint32 {
-	const want = "a whole number from 0 to 4294967295"
+func (m mapping) count(name string) uint32 { return uint32(m.number(name, math.MaxUint32)) }
+
+func (m mapping) number(name string, most uint64) uint64 {
+	want := fmt.Sprint("a whole number from 0 to ", most)
 	n, present := m.fields[name]
 	if !present {
 		return 0
@@ -187,7 +190,10 @@ func (m mapping) count(name string) uint32 {
 	case n.ShortTag() != "!!int": // the decoder would cut 0.5 down to 0, which blocks everything
 		m.refuse(name, "must be %s, in plain digits without quotes, not %q", want, text)
 	}
-	count := field[uint32](m, name, want)
+	count := field[uint64](m, name, want)
+	if count > most {
+		m.refuse(name, "must be %s", want)
+	}
 	if count > 0 && text[0] == '0' {
 		m.warn(name, "begins with 0, so YAML reads %s as %d", text, count)
 	}

@@ -12,8 +12,8 @@ const maxDetailBytes = 200
 // Match is a rule applied to one descriptor.
 type Match struct {
 	Rule *Rule
-	// Key holds the state of the limit.
-	Key []byte
+	// Key holds the state of the limit, or is the path of an account. Call is the id of that one's call.
+	Key, Call []byte
 	// Sources take its place if the rule has any.
 	Sources []command.Source
 	// History is nil unless the rule is a rate limit of a file.
@@ -31,6 +31,9 @@ type Match struct {
 
 // Match finds the rule for a descriptor.
 func (d *Domain) Match(entries []Entry) (Match, bool) {
+	if d.HasAccounts {
+		return d.matchStep(entries)
+	}
 	var room [8]*node
 	path := room[:0]
 	at := &d.root

@@ -40,6 +40,9 @@ func Parse(files ...File) (*Set, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(set.domains)) {
 		domain := set.domains[name]
+		if err := domain.noteAccounts(); err != nil {
+			return nil, err
+		}
 		set.Warnings = append(set.Warnings, domain.idleReplaces()...)
 		set.noteRules(&domain.root)
 		domain.root.addHistories(name, nil, nil)
@@ -48,14 +51,22 @@ func Parse(files ...File) (*Set, error) {
 	return set, nil
 }
 
+// ruled returns the nodes that have a rule, in the same order at each load.
+func (d *Domain) ruled() (ruled []*node) {
+	for next := []*node{&d.root}; len(next) > 0; next = slices.AppendSeq(next[1:], maps.Values(next[0].children)) {
+		if next[0].rule != nil {
+			ruled = append(ruled, next[0])
+		}
+	}
+	slices.SortFunc(ruled, func(a, b *node) int { return strings.Compare(a.place, b.place) })
+	return ruled
+}
+
 // idleReplaces warns of each name in a replaces that no rule has.
 func (d *Domain) idleReplaces() (warnings []string) {
-	var ruled []*node
-	names := map[string]bool{}
-	for next := []*node{&d.root}; len(next) > 0; next = slices.AppendSeq(next[1:], maps.Values(next[0].children)) {
-		if n := next[0]; n.rule != nil {
-			ruled, names[n.rule.Name] = append(ruled, n), true
-		}
+	ruled, names := d.ruled(), map[string]bool{}
+	for _, n := range ruled {
+		names[n.rule.Name] = true
 	}
 	for _, n := range ruled {
 		for _, name := range n.rule.Replaces {
@@ -149,6 +160,7 @@ func (n *node) adopt(child *node) {
 		n.children = map[Entry]*node{}
 	}
 	n.children[child.Entry] = child
+	n.picksLevel, n.picksCall = n.picksLevel || child.Key == LevelKey, n.picksCall || child.Key == CallKey
 	if strings.Contains(child.Value, "*") {
 		n.patterns = append(n.patterns, child)
 	}
@@ -208,7 +220,10 @@ func metadata(m mapping) *structpb.Struct {
 
 func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 	m := p.mapping(n, "unit", "unit_multiplier", "requests_per_unit", "unlimited", "name", "replaces",
-		"algorithm", "period", "burst", "charge", "plan", "plan_from", "sources", "up_to")
+		"algorithm", "period", "burst", "charge", "plan", "plan_from", "sources", "up_to", "step", "meter", "price")
+	if m.text("algorithm") != "account" {
+		m.forbid("this rule; add algorithm: account", "step", "meter", "price")
+	}
 	if m.text("algorithm") != "budget" {
 		m.forbid("this rule; add algorithm: budget", "plan", "plan_from", "sources", "up_to")
 	}
@@ -234,8 +249,10 @@ func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 		bucket(rule, m)
 	case "budget":
 		budget(rule, m)
+	case "account":
+		accountStep(rule, m)
 	default:
-		m.refuse("algorithm", "must be window, sliding, bucket or budget, not %q", algorithm)
+		m.refuse("algorithm", "must be window, sliding, bucket, budget or account, not %q", algorithm)
 	}
 }
 

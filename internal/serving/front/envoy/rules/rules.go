@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -30,6 +31,7 @@ const (
 	Bucket                   // a token bucket
 	Budget                   // a counter that an operator tops up
 	Sliding                  // a sliding window
+	Account                  // nothing: the rule is a step of an account's call
 )
 
 // Charge says whether a refused request still costs something.
@@ -62,6 +64,10 @@ type Rule struct {
 	Sources []Source
 	UpTo    bool
 
+	// Step is for an account, and PerHit what each hit adds to its meters.
+	Step   Step
+	PerHit account.Amounts
+
 	Shadow   bool             // counts, but never refuses
 	Quota    bool             // refuses only if every such rule on the request is exhausted
 	Metadata *structpb.Struct // handed to Envoy while the rule has room; may be nil
@@ -89,7 +95,7 @@ type Set struct {
 	takesReports      bool
 }
 
-// TakesReports reports whether a rule says `charge: always`, as one for reports of usage does.
+// TakesReports reports whether a rule says `charge: always`, as one for reports of usage does, or ends calls.
 func (s *Set) TakesReports() bool { return s.takesReports }
 
 // IsTrial reports that it has limits, and that all are in shadow mode. A request
@@ -114,7 +120,9 @@ type Domain struct {
 	Name string
 	// Headers asks Envoy to add RateLimit-* headers to its response.
 	Headers bool
-	root    node
+	// HasAccounts means that all its rules are steps of accounts.
+	HasAccounts bool
+	root        node
 	// longest is the length of the longest key or value in the tree.
 	longest int
 }
@@ -144,6 +152,9 @@ type node struct {
 	labelled bool   // metrics show the value at this level
 
 	history *History // nil unless the rule is a rate limit
+
+	// These say whether a child has LevelKey, and CallKey.
+	picksLevel, picksCall bool
 
 	children map[Entry]*node
 	patterns []*node // the children whose value holds a star, in file order

@@ -8,7 +8,9 @@ const strideBytes = 1 << 10
 type Walk struct {
 	at      *node // nil at a dead end
 	longest int
-	key     []byte
+	// inAccounts is the domain's HasAccounts. hasLevel says that the descriptor names one.
+	inAccounts, hasLevel bool
+	key                  []byte
 	// window is the value so far, without its first offset bytes.
 	window []byte
 	offset int
@@ -18,8 +20,8 @@ type Walk struct {
 
 // Begin starts a descriptor. The domain is nil if it has no rules.
 func (w *Walk) Begin(d *Domain) {
-	if w.at = nil; d != nil {
-		w.at, w.longest = &d.root, d.longest
+	if w.at, w.inAccounts, w.hasLevel = nil, false, false; d != nil {
+		w.at, w.longest, w.inAccounts = &d.root, d.longest, d.HasAccounts
 	}
 }
 
@@ -64,7 +66,8 @@ func (w *Walk) slide() {
 
 // Step ends an entry.
 func (w *Walk) Step() {
-	if w.at != nil && string(w.key) != HitsKey {
+	w.hasLevel = w.hasLevel || w.inAccounts && string(w.key) == LevelKey
+	if w.at != nil && string(w.key) != HitsKey && !(w.inAccounts && w.at.passesOver(string(w.key))) {
 		w.at = w.child()
 	}
 	w.key, w.window, w.offset, w.fittings = w.key[:0], w.window[:0], 0, w.fittings[:0]
@@ -85,8 +88,11 @@ func (w *Walk) child() *node {
 
 // Rule returns that of a descriptor that ends here, or nil.
 func (w *Walk) Rule() *Rule {
-	if w.at == nil {
-		return nil
+	switch {
+	case w.at != nil && w.at.rule != nil:
+		return w.at.rule
+	case w.hasLevel:
+		return noStep
 	}
-	return w.at.rule
+	return nil
 }

@@ -1,0 +1,13 @@
+# For accounts.yaml. The limits are not here, but in each account or its tier.
+domain: llm
+response_headers: true
+descriptors:
+  - key: step
+    value: begin
+    rate_limit: {algorithm: account, step: begin, meter: tokens, price: 2}
+  - key: step
+    value: end
+    rate_limit: {algorithm: account, step: end, meter: tokens, price: 2}
+  - key: step
+    value: release
+    rate_limit: {algorithm: account, step: end_if_open}

@@ -1,0 +1,93 @@
+package envoy
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	core "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
+)
+
+// describeSteps completes a response that has its overall code. Only one step shows a limit, or its headers could contradict a refusal.
+func describeSteps(response *rls.RateLimitResponse, domain *rules.Domain, checks []*check) {
+	shown := slices.IndexFunc(checks, func(c *check) bool { return c.over })
+	if response.OverallCode == rls.RateLimitResponse_OK {
+		shown = slices.IndexFunc(checks, func(c *check) bool { return c.step != nil && c.step.verdict.HasLeft })
+	}
+	for i, c := range checks {
+		s := &descriptorStatus{Code: rls.RateLimitResponse_OK}
+		if response.Statuses[i] = s; c.err != nil {
+			s.Code = rls.RateLimitResponse_UNKNOWN
+		} else if c.over {
+			s.Code = rls.RateLimitResponse_OVER_LIMIT
+		}
+	}
+	if shown < 0 {
+		return
+	}
+	verdict := checks[shown].step.verdict
+	a := adviceOf(verdict)
+	a.fill(response.Statuses[shown], checks[shown].Rule.Name)
+	if domain.Headers {
+		response.ResponseHeadersToAdd = a.headers(!verdict.Granted)
+	}
+	if !verdict.Granted {
+		response.DynamicMetadata = merge(response.DynamicMetadata, &structpb.Struct{Fields: map[string]*structpb.Value{
+			"refused_by": structpb.NewStringValue(string(verdict.Limit)), "level": structpb.NewNumberValue(float64(verdict.Level)),
+		}})
+	}
+}
+
+// advice is what a caller is told of an account's limits. size and wait are -1 if there is none to tell.
+type advice struct {
+	size, remaining int64
+	wait            time.Duration
+}
+
+func adviceOf(v account.Verdict) advice {
+	if v.Granted {
+		return advice{v.Size, v.Remaining, ask.Verdict{ResetAfterMs: v.ResetAfterMs}.Wait()}
+	}
+	a := advice{size: -1, wait: -1}
+	if v.HasLeft && bytes.HasPrefix(v.Limit, []byte("requests/")) {
+		a.size = v.Size
+	}
+	if v.RetryAfterMs >= 0 {
+		a.wait = ask.Verdict{RetryAfterMs: v.RetryAfterMs}.Wait()
+	}
+	return a
+}
+
+// fill gives Envoy what it makes its own headers from.
+func (a advice) fill(s *descriptorStatus, name string) {
+	if a.wait >= 0 {
+		s.CurrentLimit = &rls.RateLimitResponse_RateLimit{Name: name, RequestsPerUnit: uint32(min(max(a.size, 0), math.MaxUint32))}
+		s.LimitRemaining, s.DurationUntilReset = uint32(min(a.remaining, math.MaxUint32)), durationpb.New(a.wait)
+	}
+}
+
+func (a advice) headers(isRefused bool) (headers []*core.HeaderValue) {
+	add := func(name string, value int64) {
+		headers = append(headers, &core.HeaderValue{Key: name, Value: strconv.FormatInt(value, 10)})
+	}
+	if a.size >= 0 {
+		add("RateLimit-Limit", a.size)
+	}
+	add("RateLimit-Remaining", a.remaining)
+	if a.wait >= 0 {
+		add("RateLimit-Reset", int64(a.wait.Seconds()))
+	}
+	if a.wait >= 0 && isRefused {
+		add("Retry-After", int64(a.wait.Seconds()))
+	}
+	return headers
+}
