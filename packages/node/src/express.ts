@@ -1,0 +1,78 @@
+// Middleware for Express. It needs only Node's own types.
+
+import type { IncomingMessage, ServerResponse } from "node:http";
+
+import type { Call } from "./call.js";
+import type { Tallyhouse } from "./client.js";
+import type { OnOutage } from "./settings.js";
+import { type Amounts, Refused, Unavailable } from "./values.js";
+
+export type Estimate = Amounts & { path: string; onOutage?: OnOutage };
+
+type Response = ServerResponse & { locals: Record<string, unknown> };
+
+/**
+ * Makes each request a call, which handlers find in res.locals.call. estimate returns undefined for a request that is free.
+ *
+ * The call ends with the response. If the caller hangs up, the handler has graceMs to end the response or the call.
+ */
+export function metered<Request extends IncomingMessage>(
+  th: Tallyhouse,
+  estimate: (req: Request) => Estimate | undefined | Promise<Estimate | undefined>,
+  { graceMs = 5000 }: { graceMs?: number } = {},
+): (req: Request, res: Response, next: (error?: unknown) => void) => void {
+  const admit = async (req: Request, res: Response): Promise<boolean> => {
+    const wanted = await estimate(req);
+    if (wanted === undefined) return true;
+    const { path, onOutage, ...amounts } = wanted;
+    const call = await th.begin(path, amounts, { onOutage });
+    if (res.closed || res.writableEnded) {
+      call.waive(); // no handler will run
+      await call.end();
+      return false;
+    }
+    res.locals.call = call;
+    endWithResponse(call, res, graceMs);
+    setHeaders(res, call.grant.headers());
+    return true;
+  };
+  return (req, res, next) => {
+    admit(req, res).then(
+      (isAdmitted) => isAdmitted && next(),
+      (error: unknown) => {
+        if (error instanceof Refused) turnAway(res, 429, error.headers(), { error: "refused", limit: error.limit, level: error.level });
+        else if (error instanceof Unavailable) turnAway(res, 503, { "Retry-After": "1" }, { error: "unavailable" });
+        else next(error || new Error("the estimate failed")); // Express would take a falsy one for success
+      },
+    );
+  };
+}
+
+function endWithResponse(call: Call, res: Response, graceMs: number): void {
+  const endSoon = () => setImmediate(() => void call.end()); // a handler may report just after it has ended the response
+  res.once("close", () => {
+    if (res.writableEnded) {
+      if (res.statusCode >= 400 && !call.hasReported) call.waive();
+      endSoon();
+      return;
+    }
+    // No event says that a handler has ended a response whose caller is gone.
+    const deadline = performance.now() + graceMs;
+    const watch = setInterval(() => {
+      if (!res.writableEnded && performance.now() < deadline) return;
+      clearInterval(watch);
+      void call.end();
+    }, 50).unref();
+  });
+}
+
+function setHeaders(res: Response, headers: Record<string, string>): void {
+  if (res.headersSent) return;
+  for (const [name, value] of Object.entries(headers)) res.setHeader(name, value);
+}
+
+function turnAway(res: Response, status: number, headers: Record<string, string>, body: object): void {
+  res.statusCode = status;
+  setHeaders(res, { ...headers, "Content-Type": "application/json" });
+  if (!res.writableEnded) res.end(JSON.stringify(body));
+}
