@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"strconv"
@@ -47,31 +46,25 @@ func describeSteps(response *rls.RateLimitResponse, domain *rules.Domain, checks
 	}
 }
 
-// advice is what a caller is told of an account's limits. size and wait are -1 if there is none to tell.
+// advice has a wait of -1 if waiting does not help.
 type advice struct {
-	size, remaining int64
-	wait            time.Duration
+	account.Advice
+	wait time.Duration
 }
 
 func adviceOf(v account.Verdict) advice {
-	if v.Granted {
-		return advice{v.Size, v.Remaining, ask.Verdict{ResetAfterMs: v.ResetAfterMs}.Wait()}
+	a, _ := v.Advice()
+	if a.ResetAfterMs < 0 {
+		return advice{a, -1}
 	}
-	a := advice{size: -1, wait: -1}
-	if v.HasLeft && bytes.HasPrefix(v.Limit, []byte("requests/")) {
-		a.size = v.Size
-	}
-	if v.RetryAfterMs >= 0 {
-		a.wait = ask.Verdict{RetryAfterMs: v.RetryAfterMs}.Wait()
-	}
-	return a
+	return advice{a, ask.Verdict{ResetAfterMs: a.ResetAfterMs}.Wait()}
 }
 
 // fill gives Envoy what it makes its own headers from.
 func (a advice) fill(s *descriptorStatus, name string) {
 	if a.wait >= 0 {
-		s.CurrentLimit = &rls.RateLimitResponse_RateLimit{Name: name, RequestsPerUnit: uint32(min(max(a.size, 0), math.MaxUint32))}
-		s.LimitRemaining, s.DurationUntilReset = uint32(min(a.remaining, math.MaxUint32)), durationpb.New(a.wait)
+		s.CurrentLimit = &rls.RateLimitResponse_RateLimit{Name: name, RequestsPerUnit: uint32(min(max(a.Size, 0), math.MaxUint32))}
+		s.LimitRemaining, s.DurationUntilReset = uint32(min(a.Remaining, math.MaxUint32)), durationpb.New(a.wait)
 	}
 }
 
@@ -79,10 +72,10 @@ func (a advice) headers(isRefused bool) (headers []*core.HeaderValue) {
 	add := func(name string, value int64) {
 		headers = append(headers, &core.HeaderValue{Key: name, Value: strconv.FormatInt(value, 10)})
 	}
-	if a.size >= 0 {
-		add("RateLimit-Limit", a.size)
+	if a.Size >= 0 {
+		add("RateLimit-Limit", a.Size)
 	}
-	add("RateLimit-Remaining", a.remaining)
+	add("RateLimit-Remaining", a.Remaining)
 	if a.wait >= 0 {
 		add("RateLimit-Reset", int64(a.wait.Seconds()))
 	}
