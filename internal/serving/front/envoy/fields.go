@@ -73,11 +73,13 @@ func (s *Server) noteUnknown(request *rls.RateLimitRequest, hasRules bool) {
 	}
 }
 
-// noteRefusedRefunds tells the operator, since Envoy ignores the answer to a call that follows a response.
-func (s *Server) noteRefusedRefunds(domain *rules.Domain, checks []*check) {
+// noteMistakes tells the operator, since Envoy ignores the answer to a call that follows a response.
+func (s *Server) noteMistakes(domain *rules.Domain, checks []*check) {
 	for _, c := range checks {
 		if c.Rule != nil && c.refundsToUnknownSource() {
-			s.refusedRefunds.once(s.config.Log, errRefundHasNoSource.Text, "rule", domain.Name+"."+c.Label)
+			s.mistakes.once(s.config.Log, errRefundHasNoSource.Text, "rule", domain.Name+"."+c.Label)
+		} else if c.err == errNoStep {
+			s.mistakes.once(s.config.Log, errNoStep.Text+"; its request is refused, or its usage is lost", "domain", domain.Name)
 		}
 	}
 }

@@ -151,7 +151,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	if barredFor != "" {
 		h.server.config.Audit.Denied(h.caller(user.Name()), barredFor)
 	}
-	h.server.noteRefusedRefunds(domain, checks)
+	h.server.noteMistakes(domain, checks)
 	h.server.reports.noteOwed(checks)
 	if slices.ContainsFunc(checks, func(c *check) bool { return h.server.reports.mayHaveLapsed(call, c) }) {
 		h.shed(call, user, domain, checks) // the backlog charges what still counts

@@ -87,7 +87,7 @@ type Server struct {
 	progress progress
 	reports  *reports
 
-	unknownFields, unknownDomains, refusedRefunds, missingRecords notices
+	unknownFields, unknownDomains, mistakes, missingRecords notices
 }
 
 // progress takes the cluster for silent only if both the calls and the backend find it so. A call that is refused

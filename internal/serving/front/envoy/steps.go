@@ -46,13 +46,14 @@ func (c *check) makeStep(hasOwnLimit bool) {
 			s.Amounts[meter] = min(c.hits, account.MaxAmount/each+1) * each // more than that is as wrong, and could overflow
 		}
 	}
-	switch c.step = s; {
+	isPlain := !hasOwnLimit && !c.refund
+	switch c.step, c.refund = s, false; { // a refund that is barred would not refuse
 	case c.barred:
 	case c.Rule.Step == rules.StepNone:
 		c.bar(errNoStep)
 	case c.keyIsLost:
 		c.bar(errNoRoom)
-	case hasOwnLimit || c.refund:
+	case !isPlain:
 		c.bar(errStepIsPlain)
 	default:
 		c.vetStep()
