@@ -328,7 +328,7 @@ class Core:
         except Miss:
             return False
         except Rejected as error:
-            if error.code == "OOM":
+            if error.code in ("OOM", "NOAUTH"):  # it can wait for room, or for its secret to be put right
                 return False
             self._lose(end, error)
             return True
@@ -392,7 +392,7 @@ class Core:
             yield from self._try(("TH.ACCOUNT", "GET", path), Doubt())
         except Miss:
             return False
-        except Rejected as error:  # an end can wait for its secret to be put right
+        except Rejected as error:
             return error.code != "NOAUTH"
         return True
 
