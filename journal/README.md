@@ -249,6 +249,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5501: [A refund goes back by the books](5501-a-refund-goes-back-by-the-books.md)
 - 6201: [An Envoy rule counts only with its record](6201-a-rule-counts-only-with-its-record.md)
 - 7300: [A waiting report follows its rule](7300-a-waiting-report-follows-its-rule.md)
+- 7301: [Accounts behind Envoy](7301-accounts-behind-envoy.md)
+- 7302: [Packages for Python and Node](7302-packages-for-python-and-node.md)
 
 ## Overload
 

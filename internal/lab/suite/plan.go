@@ -50,7 +50,7 @@ var (
 // kind is that of a job with one of the program's tests, or with several.
 func (p *program) kind(tests int) kind {
 	switch {
-	case p.startsClusters && within(p.dir, "examples", "test/faults", "test/groups", "test/outside", "test/rejoin", "test/standby"):
+	case p.startsClusters && within(p.dir, "examples", "packages", "test/faults", "test/groups", "test/outside", "test/rejoin", "test/standby"):
 		return largeClusters
 	case p.startsClusters:
 		return clusters
