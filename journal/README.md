@@ -207,6 +207,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 2070: [The executor in a real replica](2070-the-executor-in-a-real-replica.md)
 - 6000: [One path for every check](6000-one-path-for-every-check.md)
 - 6001: [Where the executor's instructions go](6001-where-the-executors-instructions-go.md)
+- 7000: [Following the executor into a real replica](7000-following-the-executor.md)
 - 6601: [What a loop waits for](6601-what-a-loop-waits-for.md)
 - 6801: [A core for each thread that clients wait for](6801-a-core-for-each-thread.md)
 
