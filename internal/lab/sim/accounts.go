@@ -20,10 +20,15 @@ func RunAccounts(seed uint64, trace io.Writer) Result {
 	case 0:
 		return runMembers(seed, trace, true)
 	case 1:
-		return runSplits(seed/5, trace, seed%2 == 0, true)
+		return runSplits(seed, trace, seed%3 == 0, true)
 	}
 	rng := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(randomShape(rng).withRoomForAccounts(), rng, trace)
+	s, isFull := randomShape(rng).withRoomForAccounts(), seed%5 == 2
+	if isFull {
+		s = s.crowd()
+		s.replicas = min(s.replicas, 5)
+	}
+	w := newWorld(s, rng, trace)
 	return w.run(seed, func() {
 		if w.chance(0.3) {
 			w.configureTenants("other", "r")
@@ -31,7 +36,7 @@ func RunAccounts(seed uint64, trace io.Writer) Result {
 		dial := func() *conn { return w.dial(pick(rng, w.machines...)) }
 		w.healAll()
 		w.openAccounts(dial)
-		if seed%5 == 2 {
+		if isFull {
 			w.billing.fillStore()
 		}
 		w.meterInAStorm(w.randomCommand, func() { w.billing.settle(dial) })

@@ -216,7 +216,7 @@ type acknowledgement struct {
 
 // noteSent keeps the acknowledgement that a client has put on a command.
 func (o *oracle) noteSent(c command.Command) {
-	if c.CopiesPlan() { // which a router makes up
+	if op, _ := c.Op(); op.CopiesPlan() || op.IsOnTier() && string(op.Key) == command.AllTiers { // which a router makes up
 		o.submitted[identity(c)] = true
 	}
 	if n, _, numbered := c.Numbering(); numbered {

@@ -12,7 +12,9 @@ import (
 //	level:     usage, the rest
 //	customer:  usage, books, each live promotion, the rest
 //	the rest:  what each bucket lacks; what each has refilled, in four bytes; its own options' numbers, and names
-//	call:      end, and unless it is a receipt the cost, tokens and units that it holds
+//	call:      end, and the cost, tokens and units that it holds
+//	           or end, and in one word a set bit, a small cost and a few tokens: most calls then become receipts without moving
+//	receipt:   end, zero
 
 const (
 	usageBytes  = 22 * 8
@@ -110,24 +112,33 @@ func (cu *customerRecord) append(dst []byte) []byte {
 	return cu.appendRest(dst)
 }
 
+const shortCostBits, shortTokensBits = 34, 29
+
 // A receipt's record outlasts it by graceMs, so that a try which has arrived in its life finds it.
 func (k *call) decode(value []byte) (ok bool) {
-	switch len(value) {
-	case ReceiptBytes:
+	switch {
+	case IsReceipt(value):
 		k.end, k.receipt = End(value)-graceMs, true
-	case OpenCallBytes:
-		k.end, k.receipt = End(value), false
-		k.held = Amounts{Cost: int64(le.Uint64(value[8:])), Requests: 1, Tokens: int64(le.Uint64(value[16:])), Units: int64(le.Uint64(value[24:]))}
+		return true
+	case len(value) == ReceiptBytes:
+		both := le.Uint64(value[8:]) >> 1
+		k.held[Cost], k.held[Tokens], k.held[Units] = int64(both%(1<<shortCostBits)), int64(both>>shortCostBits), 0
+	case len(value) == OpenCallBytes:
+		k.held[Cost], k.held[Tokens], k.held[Units] = int64(le.Uint64(value[8:])), int64(le.Uint64(value[16:])), int64(le.Uint64(value[24:]))
 	default:
 		return false
 	}
+	k.end, k.receipt, k.held[Requests] = End(value), false, 1
 	return true
 }
 
 func (k *call) append(dst []byte) []byte {
 	if k.receipt {
-		return le.AppendUint64(dst, uint64(k.end+graceMs))
+		return le.AppendUint64(le.AppendUint64(dst, uint64(k.end+graceMs)), 0)
 	}
-	dst = le.AppendUint64(le.AppendUint64(dst, uint64(k.end)), uint64(k.held[Cost]))
-	return le.AppendUint64(le.AppendUint64(dst, uint64(k.held[Tokens])), uint64(k.held[Units]))
+	cost, tokens, units := uint64(k.held[Cost]), uint64(k.held[Tokens]), uint64(k.held[Units])
+	if dst = le.AppendUint64(dst, uint64(k.end)); cost>>shortCostBits|tokens>>shortTokensBits|units == 0 {
+		return le.AppendUint64(dst, (tokens<<shortCostBits|cost)<<1|1)
+	}
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, cost), tokens), units)
 }

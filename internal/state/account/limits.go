@@ -20,15 +20,17 @@ var meterNames = [meters]string{"cost", "requests", "tokens", "units"}
 type Amounts [meters]int64
 
 func (a *Amounts) add(b *Amounts) {
-	for m := range a {
-		a[m] += b[m]
-	}
+	a[Cost] += b[Cost]
+	a[Requests] += b[Requests]
+	a[Tokens] += b[Tokens]
+	a[Units] += b[Units]
 }
 
 func (a *Amounts) subtract(b *Amounts) {
-	for m := range a {
-		a[m] -= b[m]
-	}
+	a[Cost] -= b[Cost]
+	a[Requests] -= b[Requests]
+	a[Tokens] -= b[Tokens]
+	a[Units] -= b[Units]
 }
 
 func (a *Amounts) greatest() int64 { return max(a[Cost], a[Requests], a[Tokens], a[Units]) }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 )
 
 // Place says which of a Request's records a name is. The first are its levels, from the customer down.
@@ -33,13 +34,13 @@ func End(value []byte) int64 { return int64(le.Uint64(value)) }
 // IsSet reports whether the value is that of a customer or a level that has been set.
 func IsSet(level []byte) bool { return End(level) == never }
 
-// Summary is a number that nearly any difference in what a customer has used or holds shows in.
-func Summary(customer []byte) (sum uint64) {
-	words := (*[usageBytes + booksBytes]byte)(customer)
-	for at := 0; at < len(words); at += 16 {
-		sum = 3*sum + le.Uint64(words[at:]) + 5*le.Uint64(words[at+8:])
-	}
-	return sum
+// IsReceipt takes the value of any record.
+func IsReceipt(value []byte) bool { return len(value) == ReceiptBytes && le.Uint64(value[8:]) == 0 }
+
+// Summary is a number in which a customer's time, and what it has used or holds, nearly always show.
+func Summary(customer []byte) uint64 {
+	u := (*usage)(unsafe.Pointer((*[usageBytes]byte)(customer)))
+	return uint64(u.at + 3*u.inPeriod[Cost] + 5*u.inPeriod[Requests] + 7*u.inPeriod[Tokens] + 9*u.inPeriod[Units] + 11*u.holds.of(Cost) + 13*u.holds.calls())
 }
 
 // The longest value of each kind. A level's is that of one that is not set.
@@ -50,7 +51,7 @@ const (
 	MaxStatementsBytes    = 8 + 1 + keptStatements*(8*(3+int(totalCount))+1+MaxLevelBytes)
 	MaxRefusalsBytes      = 8 + 1 + keptSpells*(2+3*8)
 	OpenCallBytes         = 4 * 8
-	ReceiptBytes          = 8
+	ReceiptBytes          = 2 * 8
 	PaymentBytes          = 3*8 + 2
 )
 

@@ -45,7 +45,7 @@ const (
 
 // VisitAt shows visit the records of a space at one position. There is seldom more than one. visit must not change the table.
 func (t *Table) VisitAt(at Position, space Space, visit func(name, value []byte)) {
-	t.slotsAt(at, func(s slot) bool {
+	t.slotsAt(t.kept(at), func(s slot) bool {
 		if r := t.record(s.offset()); r.space() == space {
 			visit(r.name(), r.value())
 		}

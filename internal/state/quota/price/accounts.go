@@ -12,9 +12,9 @@ import (
 const (
 	customerMemoryBytes = 2200
 	setLevelMemoryBytes = 730
-	levelMemoryBytes    = 362
-	paymentMemoryBytes  = 80
-	openCallMemoryBytes = 88
+	levelMemoryBytes    = 360
+	paymentMemoryBytes  = 64
+	openCallMemoryBytes = 80
 	receiptMemoryBytes  = 64
 
 	// A level whose name is longer may be rounded up to a coarse size.
@@ -22,7 +22,7 @@ const (
 )
 
 // AccountSpareBytes is what the table's holes may take for each record, and listedBytes what the lists of ends may.
-const AccountSpareBytes, listedBytes = 8, 16
+const AccountSpareBytes, listedBytes = 3, 16
 
 // Each price covers what is really taken, or this does not compile.
 const (
@@ -84,7 +84,7 @@ func AccountRecord(kind account.Kind, nameBytes int, value []byte) Footprint {
 	case kind == account.KindLevel:
 		return Level(nameBytes, account.IsSet(value))
 	}
-	return AccountID(kind, nameBytes, len(value) == account.OpenCallBytes)
+	return AccountID(kind, nameBytes, !account.IsReceipt(value))
 }
 
 // accountGrowth bounds what an op of KindAccount adds.

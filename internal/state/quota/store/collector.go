@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
@@ -174,7 +175,7 @@ func (s *collector) IsGarbage(space table.Space, b []byte) bool {
 func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time) {
 	switch space {
 	case record.SpaceAccounts:
-		if ends = entry.AccountEnd(b); !isReceipt(b) {
+		if ends = entry.AccountEnd(b); !account.IsReceipt(b) {
 			return ends
 		}
 	case record.SpaceHolds:

@@ -69,6 +69,7 @@ func New(config capacity.Config) *Store {
 		Advances: newAdvances(), Changes: changes.NewLog(config.OffHeap),
 	}
 	ks.Accounts.store, ks.Accounts.Tiers.Damage = ks, table.Damage("a tier")
+	ks.Accounts.busy = newBusyRecords(config.OffHeap)
 	if config.FeedBytes > 0 {
 		ks.Feed = events.NewFeed(config.FeedBytes)
 	}
