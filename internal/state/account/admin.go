@@ -36,7 +36,7 @@ func (m *Machine) set(dst []byte, c *Command, now int64) (command.Reply, error) 
 func (ch *chain) setCustomer(change *Change, known bool) {
 	cu := &ch.customer
 	before := cu.schedule()
-	change.applyTo(&cu.own)
+	cu.change(change)
 	if cu.end = never; known && cu.schedule() == before {
 		return
 	}
@@ -52,7 +52,7 @@ func (ch *chain) setLowerLevel(change *Change) {
 		l.end = never
 		ch.customer.setLevels++
 	}
-	change.applyTo(&l.own)
+	l.change(change)
 	ch.saveLevel(len(ch.levels) - 1)
 }
 
@@ -67,7 +67,7 @@ func (m *Machine) delete(dst []byte, now int64) (command.Reply, error) {
 	case len(ch.levels) > 1:
 		ch.deleteLowerLevel()
 		return appendBool(dst, ch.last().end > 0), nil
-	case !ch.customer.own.has.has(optionSuspended):
+	case !ch.customer.own.has(optionSuspended):
 		return nil, errNotSuspended
 	}
 	return appendBool(dst, true), ch.forgetCustomer()

@@ -5,7 +5,10 @@ import "math/bits"
 // buckets is how many limits are token buckets. They are the first options.
 const buckets = int(perDay) * int(meters)
 
-var bucketMs = [perDay]int64{second, minute, hour}
+var bucketMs = [perDay + 1]int64{second, minute, hour}
+
+// spanMs is for a bucket.
+func (o option) spanMs() int64 { return bucketMs[o.span()%(perDay+1)] }
 
 // bucket says how much a token bucket lacks, so that it keeps its usage when its size changes. The zero value is full.
 // It refills by its size in every span.
@@ -16,33 +19,29 @@ type bucket struct {
 }
 
 // refill goes by the present size, whatever that was meanwhile.
-func (b *bucket) refill(size, spanMs, elapsedMs int64) {
-	b.limit(size)
-	if b.lacks == 0 || elapsedMs == 0 {
-		return
+func (b bucket) refill(size, spanMs, elapsedMs int64) bucket {
+	if b = b.limited(size); elapsedMs == 0 {
+		return b
 	}
 	hi, lo := bits.Mul64(uint64(size), uint64(min(elapsedMs, 2*spanMs)))
 	lo, carry := bits.Add64(lo, uint64(b.refilled), 0)
+	if lacksHi, lacksLo := bits.Mul64(uint64(b.lacks), uint64(spanMs)); hi+carry > lacksHi || hi+carry == lacksHi && lo >= lacksLo {
+		return bucket{}
+	}
 	tokens, rest := bits.Div64(hi+carry, lo, uint64(spanMs))
-	if *b = (bucket{b.lacks - int64(tokens), uint32(rest)}); b.lacks <= 0 {
-		*b = bucket{}
-	}
+	return bucket{b.lacks - int64(tokens), uint32(rest)}
 }
 
-func (b *bucket) take(size, n int64) {
-	b.lacks += n
-	b.limit(size)
-}
-
-// limit keeps a call that cost far more than its estimate, or a lowered size, from locking the account out for long.
-func (b *bucket) limit(size int64) {
+// limited keeps a call that cost far more than its estimate, or a lowered size, from locking the account out for long.
+func (b bucket) limited(size int64) bucket {
 	if b.lacks > 2*size {
-		*b = bucket{lacks: 2 * size}
+		return bucket{lacks: 2 * size}
 	}
+	return b
 }
 
 // msUntil is how long it takes until the bucket has n tokens, which are no more than its size.
-func (b *bucket) msUntil(size, spanMs, n int64) int64 {
+func (b bucket) msUntil(size, spanMs, n int64) int64 {
 	missing := b.lacks - (size - n)
 	if missing <= 0 {
 		return 0

@@ -21,6 +21,14 @@ type chain struct {
 	closed *statement
 
 	lower [MaxLevels - 1]level
+	all   [MaxLevels]*level
+}
+
+func (ch *chain) init(s *store, tiers *Tiers) {
+	ch.store, ch.tiers, ch.all[0] = s, tiers, &ch.customer.level
+	for i := range ch.lower {
+		ch.all[1+i] = &ch.lower[i]
+	}
 }
 
 func (ch *chain) now() int64   { return ch.customer.at }
@@ -30,27 +38,32 @@ func (ch *chain) last() *level { return ch.levels[len(ch.levels)-1] }
 // A level whose tier is missing gets none, and that is an error.
 func (ch *chain) load(now int64) (known bool, err error) {
 	cu, name := &ch.customer, ch.names.level(0)
-	ch.levels, ch.closed = append(ch.levels[:0], &cu.level), nil
+	ch.levels, ch.closed = ch.all[:1], nil
 	if value := ch.store.Get(0, name); value != nil {
-		mustDecode(cu.decode(value), name, value)
+		cu.decode(value)
 	} else {
-		*cu = customerRecord{}
+		cu.clear()
 	}
 	if now = max(now, cu.at); !cu.isSet() {
-		cu.at, cu.tier = now, noTier
+		cu.at = now
+		cu.putUnder(noTier)
 		return false, nil
 	}
-	ch.findTier(&cu.level, nil, &err)
+	cu.putUnder(ch.tierOf(&cu.level, nil, &err))
 	ch.closed = cu.advance(now)
 	for i := 1; i < ch.names.depth; i++ {
-		l, name := &ch.lower[i-1], ch.names.level(i)
-		if value := ch.store.Get(Place(i), name); value != nil && End(value) > now {
-			mustDecode(l.decode(value), name, value)
+		l, parent := &ch.lower[i-1], ch.last()
+		if value := ch.store.Get(Place(i), ch.names.level(i)); value != nil && End(value) > now {
+			l.decode(value)
 		} else {
 			l.clear()
 		}
-		ch.findTier(l, ch.last(), &err)
-		ch.levels = append(ch.levels, l)
+		if t := parent.tier.ofMembers; t != nil && !l.own.has(optionTier) && !parent.own.has(optionMembers) {
+			l.putUnder(ch.tiers.checked(t))
+		} else {
+			l.putUnder(ch.tierOf(l, parent, &err))
+		}
+		ch.levels = ch.all[:i+1]
 		l.advance(now, cu.period)
 	}
 	return true, err
@@ -70,26 +83,24 @@ func (ch *chain) errUnknown() error {
 	return fmt.Errorf("there is no customer %q", name[:len(name)-1])
 }
 
-// findTier gives a level its own tier, or else that of its parent's members.
-func (ch *chain) findTier(l, parent *level, missing *error) {
+// tierOf returns a level's own tier, or else that of its parent's members.
+func (ch *chain) tierOf(l, parent *level, missing *error) *tier {
 	var name []byte
 	switch {
-	case l.own.has.has(optionTier):
-		name = l.own.tier.get()
-	case parent != nil && parent.own.has.has(optionMembers):
-		name = parent.own.members.get()
-	case parent == nil || !parent.tier.has.has(optionMembers):
-		l.tier = noTier
-		return
-	case parent.tier.ofMembers != nil:
-		l.tier = ch.tiers.checked(parent.tier.ofMembers)
-		return
+	case l.own.has(optionTier):
+		name = l.ownName(optionTier)
+	case parent == nil || !parent.inForce.has(optionMembers):
+		return noTier
+	case parent.own.has(optionMembers):
+		name = parent.ownName(optionMembers)
 	default:
 		name = parent.tier.members.get()
 	}
-	if l.tier = ch.tiers.find(name); l.tier == nil {
-		l.tier, *missing = noTier, errNoTier(name)
+	if t := ch.tiers.find(name); t != nil {
+		return t
 	}
+	*missing = errNoTier(name)
+	return noTier
 }
 
 func (ch *chain) charge(amounts *Amounts) {
@@ -141,12 +152,13 @@ func (ch *chain) saveCustomer() {
 		s.write(Elsewhere, KindStatements, s.nameOf(KindStatements, name), &all)
 		ch.closed = nil
 	}
-	s.put(0, KindCustomer, name, ch.customer.append(s.encoded[:0]))
+	s.Put(0, KindCustomer, name, ch.customer.encoded())
 }
 
 func (ch *chain) saveLevel(i int) {
-	ch.levels[i].outlastUsage(ch.customer.periodEnd)
-	ch.store.put(Place(i), KindLevel, ch.names.level(i), ch.levels[i].append(ch.store.encoded[:0]))
+	l := ch.levels[i]
+	l.outlastUsage(ch.customer.periodEnd)
+	ch.store.Put(Place(i), KindLevel, ch.names.level(i), l.encoded())
 }
 
 func (ch *chain) statements() (all statements) {

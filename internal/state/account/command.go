@@ -88,6 +88,8 @@ func (c *Command) Validate() error { return c.validate(depthOf(c.Path)) }
 
 func (c *Command) validate(depth int) error {
 	switch {
+	case c.isUsualRequest(depth):
+		return nil
 	case c.Op < OpCharge || c.Op > OpListTiers || (c.Change != nil) != (c.Op == OpSet || c.Op == OpSetTier):
 		return errMalformed
 	case c.Op < OpList && depth == 0:
@@ -112,6 +114,12 @@ func (c *Command) validate(depth int) error {
 		return c.Change.check(tierOptions, "a tier")
 	}
 	return nil
+}
+
+// isUsualRequest is a short cut. All that it accepts is valid.
+func (c *Command) isUsualRequest(depth int) bool {
+	return c.Op-OpCharge <= OpEnd-OpCharge && c.Change == nil && depth > 0 && uint(len(c.ID)-1) < MaxIDBytes &&
+		uint64(c.Amounts.bits()) <= MaxAmount && c.Amounts[Requests] == 0
 }
 
 func (c *Command) validateAmounts() error {

@@ -10,10 +10,16 @@ type customerRecord struct {
 	wallet
 }
 
+// clear makes it a customer without a record.
+func (cu *customerRecord) clear() {
+	cu.level.clear()
+	cu.books = books{}
+}
+
 // forget leaves only the time and the identity of the period.
 func (cu *customerRecord) forget() {
 	at, period := cu.at, cu.period
-	*cu = customerRecord{}
+	cu.clear()
 	cu.at, cu.period, cu.end = at, period, max(at, period)+1
 }
 
@@ -60,7 +66,9 @@ func (cu *customerRecord) available() int64 { return max(0, cu.funds()-cu.holds.
 
 // pay is the part of a charge that only a customer has.
 func (cu *customerRecord) pay(amounts *Amounts) {
-	cu.wallet.pay(amounts[Cost], cu.number(optionAllowance), cu.periodEnd)
+	if amounts[Cost] != 0 {
+		cu.wallet.pay(amounts[Cost], cu.number(optionAllowance), cu.periodEnd)
+	}
 	cu.wallet.count(totalRequests, amounts[Requests])
 	cu.wallet.count(totalTokens, amounts[Tokens])
 	cu.wallet.count(totalUnits, amounts[Units])

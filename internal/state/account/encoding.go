@@ -111,10 +111,8 @@ func (c *Command) decodeArguments(op *command.Op) (err error) {
 	case OpCharge, OpBegin, OpEnd:
 		flags := r.Byte()
 		c.ID, c.Left, c.IfOpen = r.Bytes(), flags&hasLeft != 0, flags&hasIfOpen != 0
-		for m := range c.Amounts {
-			if flags&(1<<m) != 0 {
-				c.Amounts[m] = r.Varint()
-			}
+		for given := optionSet(flags) & (1<<meters - 1); given != 0; given = given.withoutFirst() {
+			c.Amounts[given.first().meter()] = r.Varint()
 		}
 	case OpGrant, OpRefund:
 		c.Promotion, c.ID, c.N, c.Expires = r.Byte()&hasPromotion != 0, r.Bytes(), r.Varint(), r.Varint()

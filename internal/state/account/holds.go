@@ -16,10 +16,11 @@ type holds [2]struct {
 }
 
 func (h *holds) lapse(now int64) {
-	for i := range h {
-		if h[i].end <= now {
-			h[i].end, h[i].sum = 0, Amounts{}
-		}
+	if h[0].end <= now {
+		h[0].end, h[0].sum = 0, Amounts{}
+	}
+	if h[1].end <= now {
+		h[1].end, h[1].sum = 0, Amounts{}
 	}
 }
 

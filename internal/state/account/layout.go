@@ -1,8 +1,8 @@
 package account
 
 import (
+	"bytes"
 	"encoding/binary"
-	"slices"
 	"unsafe"
 )
 
@@ -10,21 +10,25 @@ import (
 // They keep their lengths from one request to the next, so a store can change them where they lie.
 //
 //	level:     usage, the rest
-//	customer:  usage, books, each live promotion, the rest
-//	the rest:  what each bucket lacks; what each has refilled, in four bytes; its own options' numbers, and names
+//	customer:  usage, the rest, each live promotion, books
+//	the rest:  what each bucket lacks; what each has refilled, in four bytes; its own options' numbers, and names; zeros to end the word
 //	call:      end, and the cost, tokens and units that it holds
 //	           or end, and in one word a set bit, a small cost and a few tokens: most calls then become receipts without moving
 //	receipt:   end, zero
 
 const (
-	usageBytes  = 22 * 8
-	booksBytes  = 16 * 8
-	bucketBytes = 8 + 4
+	usageBytes     = 22 * 8
+	booksBytes     = 16 * 8
+	bucketBytes    = 8 + 4
+	promotionBytes = 2 * 8
 
 	// The structs have no padding, or this does not compile.
-	_ = uint(usageBytes-int(unsafe.Sizeof(usage{}))) + uint(int(unsafe.Sizeof(usage{}))-usageBytes)
+	_ = uint(usageBytes-int(unsafe.Offsetof(level{}.rest))) + uint(int(unsafe.Offsetof(level{}.rest))-usageBytes)
 	_ = uint(booksBytes-int(unsafe.Sizeof(books{}))) + uint(int(unsafe.Sizeof(books{}))-booksBytes)
 )
+
+// levelRest has room for all that follows a customer's usage.
+type levelRest [MaxCustomerValueBytes - usageBytes]byte
 
 func init() {
 	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
@@ -35,81 +39,121 @@ func init() {
 func (u *usage) bytes() *[usageBytes]byte { return (*[usageBytes]byte)(unsafe.Pointer(u)) }
 func (b *books) bytes() *[booksBytes]byte { return (*[booksBytes]byte)(unsafe.Pointer(b)) }
 
-func (l *level) decode(value []byte) (ok bool) {
-	if len(value) < usageBytes {
+// record is its usage and its rest.
+func (l *level) record() *[MaxCustomerValueBytes]byte {
+	return (*[MaxCustomerValueBytes]byte)(unsafe.Pointer(l))
+}
+
+// These take a bucket's place among those that the level has.
+
+func (l *level) lacks(i int) int64 { return *l.lacksAt(i) }
+
+func (l *level) lacksAt(i int) *int64 { return &(*[buckets]int64)(unsafe.Pointer(&l.rest))[i] }
+
+func (l *level) refilledAt(i int) *uint32 {
+	return &(*[3 * buckets]uint32)(unsafe.Pointer(&l.rest))[2*l.bucketCount+i]
+}
+
+func (l *level) bucket(i int) bucket       { return bucket{*l.lacksAt(i), *l.refilledAt(i)} }
+func (l *level) setBucket(i int, b bucket) { *l.lacksAt(i), *l.refilledAt(i) = b.lacks, b.refilled }
+
+func (l *level) ownValues() []byte { return l.rest[l.bucketCount*bucketBytes : l.restBytes] }
+
+// override lays the level's own numbers over its tier's.
+func (l *level) override() {
+	l.overridden, l.numbers = l.tier.numbers, &l.overridden
+	for left, values := l.own&numbers, l.ownValues(); left != 0; left, values = left.withoutFirst(), values[8:] {
+		l.overridden[left.first()] = int64(le.Uint64(values))
+	}
+}
+
+// ownName is for optionTier or optionMembers, which the level must have.
+func (l *level) ownName(o option) []byte {
+	names := l.ownValues()[8*(l.own&numbers).count():]
+	if o == optionMembers && l.own.has(optionTier) {
+		names = names[1+names[0]:]
+	}
+	return names[1:][:names[0]]
+}
+
+func (l *level) ownTerms() (t terms) {
+	c := reading(l.ownValues())
+	t.has = l.own
+	t.codeValues(&c)
+	return t
+}
+
+// changeBuckets gives it those that are in force.
+func (l *level) changeBuckets() {
+	if l.own == 0 { // as for every level that is new
+		l.layOut(l.inForce&bucketLimits, &noTier.terms)
+	} else {
+		own := l.ownTerms()
+		l.layOut(l.inForce&bucketLimits, &own)
+	}
+}
+
+// layOut makes the rest anew. Of those buckets, one that the level did not have is full.
+func (l *level) layOut(has optionSet, own *terms) {
+	var kept [buckets]bucket
+	for o := range (has & l.hasBuckets).all() {
+		kept[has.countBefore(o)] = l.bucket(l.hasBuckets.countBefore(o))
+	}
+	l.hasBuckets, l.own, l.bucketCount = has, own.has, has.count()
+	for i, b := range kept[:l.bucketCount] {
+		l.setBucket(i, b)
+	}
+	c := writing(l.rest[:l.bucketCount*bucketBytes]) // in place, since it has room
+	own.codeValues(&c)
+	l.restBytes = (len(c.bytes) + 7) &^ 7
+	clear(l.rest[len(c.bytes):l.restBytes])
+}
+
+// decode takes a value that has passed Check.
+func (l *level) decode(value []byte) {
+	l.restBytes = copy(l.record()[:], value) - usageBytes
+	l.bucketCount = l.hasBuckets.count()
+}
+
+// encoded is valid until the level changes.
+func (l *level) encoded() []byte { return l.record()[:usageBytes+l.restBytes] }
+
+// decodeAny is safe on any bytes. It fails unless they are a level with no other options than those.
+func (l *level) decodeAny(value []byte, allowed optionSet) (ok bool) {
+	if len(value) < usageBytes || len(value) > MaxCustomerValueBytes {
 		return false
 	}
-	*l.usage.bytes() = [usageBytes]byte(value)
-	return l.decodeRest(value[usageBytes:])
-}
-
-func (l *level) decodeRest(rest []byte) (ok bool) {
-	count := l.hasBuckets.count()
-	if l.hasBuckets&^bucketLimits != 0 || l.hasOwn&^allOptions != 0 || len(rest) < count*bucketBytes {
+	if l.decode(value); l.hasBuckets&^bucketLimits != 0 || l.own&^allowed != 0 || l.restBytes < l.bucketCount*bucketBytes {
 		return false
 	}
-	lacks, refilled := rest, rest[8*count:]
-	for o := range l.hasBuckets.all() {
-		l.buckets[o] = bucket{int64(le.Uint64(lacks)), le.Uint32(refilled)}
-		lacks, refilled = lacks[8:], refilled[4:]
-	}
-	if l.own.has = l.hasOwn; l.hasOwn == 0 {
-		return len(refilled) == 0
-	}
-	c := reading(refilled)
-	l.own.codeValues(&c)
-	return c.end() == nil
+	own := l.ownTerms()
+	l.layOut(l.hasBuckets, &own)
+	return bytes.Equal(l.encoded(), value) && own.check() == nil && (l.own == 0 || l.isSet()) && l.at >= 0 && l.end > 0
 }
 
-func (l *level) append(dst []byte) []byte {
-	l.hasOwn = l.own.has
-	return l.appendRest(append(dst, l.usage.bytes()[:]...))
+// decodeWallet returns the part of a customer's value that any level has.
+func (cu *customerRecord) decodeWallet(value []byte) (ofLevel []byte) {
+	end := len(value) - booksBytes
+	*cu.books.bytes() = [booksBytes]byte(value[end:])
+	for i := min(int(cu.live), maxPromotions, end/promotionBytes) - 1; i >= 0; i-- {
+		end -= promotionBytes
+		cu.promotions[i] = promotion{int64(le.Uint64(value[end:])), int64(le.Uint64(value[end+8:]))}
+	}
+	return value[:end]
 }
 
-func (l *level) appendRest(dst []byte) []byte {
-	start, count := len(dst), l.hasBuckets.count()
-	dst = slices.Grow(dst, count*bucketBytes)[:start+count*bucketBytes]
-	lacks, refilled := dst[start:], dst[start+8*count:]
-	for o := range l.hasBuckets.all() {
-		le.PutUint64(lacks, uint64(l.buckets[o].lacks))
-		le.PutUint32(refilled, l.buckets[o].refilled)
-		lacks, refilled = lacks[8:], refilled[4:]
-	}
-	if l.hasOwn == 0 {
-		return dst
-	}
-	c := writing(dst)
-	l.own.codeValues(&c)
-	return c.bytes
+func (cu *customerRecord) decode(value []byte) { cu.level.decode(cu.decodeWallet(value)) }
+
+func (cu *customerRecord) decodeAny(value []byte) (ok bool) {
+	return len(value) >= booksBytes && cu.level.decodeAny(cu.decodeWallet(value), customerOptions) && cu.live <= maxPromotions
 }
 
-// isSound is for one that has just been decoded.
-func (l *level) isSound(allowed optionSet) bool {
-	return l.own.has&^allowed == 0 && l.own.check() == nil && (l.own.has == 0 || l.isSet()) && l.at >= 0 && l.end > 0
-}
-
-func (cu *customerRecord) decode(value []byte) (ok bool) {
-	if len(value) < usageBytes+booksBytes {
-		return false
-	}
-	*cu.usage.bytes(), *cu.books.bytes() = [usageBytes]byte(value), [booksBytes]byte(value[usageBytes:])
-	rest := value[usageBytes+booksBytes:]
-	if cu.live > maxPromotions || len(rest) < 16*int(cu.live) {
-		return false
-	}
-	for i := range cu.live {
-		cu.promotions[i], rest = promotion{int64(le.Uint64(rest)), int64(le.Uint64(rest[8:]))}, rest[16:]
-	}
-	return cu.decodeRest(rest)
-}
-
-func (cu *customerRecord) append(dst []byte) []byte {
-	cu.hasOwn = cu.own.has
-	dst = append(append(dst, cu.usage.bytes()[:]...), cu.books.bytes()[:]...)
+func (cu *customerRecord) encoded() []byte {
+	value := cu.level.encoded()
 	for _, p := range cu.promotions[:cu.live] {
-		dst = le.AppendUint64(le.AppendUint64(dst, uint64(p.left)), uint64(p.expires))
+		value = le.AppendUint64(le.AppendUint64(value, uint64(p.left)), uint64(p.expires))
 	}
-	return cu.appendRest(dst)
+	return append(value, cu.books.bytes()[:]...)
 }
 
 const shortCostBits, shortTokensBits = 34, 29

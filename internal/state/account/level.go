@@ -1,13 +1,18 @@
 package account
 
-// level is the record of one level of a path: its own terms, and what it has used and holds.
+// level is one level of a path: its own terms, and what it has used and holds. It begins with its record, as layout.go describes that.
 type level struct {
 	usage
-	buckets [buckets]bucket
-	own     terms
+	rest levelRest
 
-	// tier is the one in force. It is not stored.
-	tier *tier
+	// The others are not stored. restBytes of the rest are in use, and have bucketCount buckets.
+	restBytes, bucketCount int
+	// tier is the one in force. inForce is the options that it or the level has, and numbers has their values or the defaults.
+	tier    *tier
+	inForce optionSet
+	numbers *optionNumbers
+	// overridden is the memory of those numbers if the level has any of its own.
+	overridden optionNumbers
 }
 
 // usage is the part of a level that has a fixed size. Its layout is part of the disk format.
@@ -18,54 +23,62 @@ type usage struct {
 	at, period      int64
 	inDay, inPeriod Amounts
 	holds           holds
-	// hasBuckets are those that were in force at that time. hasOwn stands for own.has in the record.
-	hasBuckets, hasOwn optionSet
+	// hasBuckets are those that were in force at that time, and own the options that the level has itself.
+	hasBuckets, own optionSet
 }
 
 func (l *level) isSet() bool { return l.end == never }
 
 // clear makes it a level without a record.
-func (l *level) clear() { l.usage, l.own.has = usage{}, 0 }
+func (l *level) clear() { l.usage, l.restBytes, l.bucketCount = usage{}, 0, 0 }
 
-// inForce is the options that the level or its tier has.
-func (l *level) inForce() optionSet { return l.own.has | l.tier.has }
+// putUnder gives it the tier that is in force.
+func (l *level) putUnder(t *tier) {
+	if l.tier, l.inForce, l.numbers = t, l.own|t.has, &t.numbers; l.own&numbers != 0 {
+		l.override()
+	}
+}
+
+// change applies to its own terms.
+func (l *level) change(ch *Change) {
+	own := l.ownTerms()
+	ch.applyTo(&own)
+	l.layOut(l.hasBuckets, &own)
+	l.putUnder(l.tier)
+}
 
 // number is the value in force of an option that is one.
-func (l *level) number(o option) int64 {
-	switch {
-	case l.own.has.has(o):
-		return l.own.numbers[o]
-	case l.tier.has.has(o):
-		return l.tier.numbers[o]
-	}
-	return defaults[o]
-}
+func (l *level) number(o option) int64 { return l.numbers[o] }
 
 // advance brings the usage up to a later time, which is in the given period of its customer.
 func (l *level) advance(now, period int64) {
-	if now/day != l.at/day {
+	elapsed := now - l.at
+	if elapsed != 0 && uint64(now)/day != uint64(l.at)/day {
 		l.inDay = Amounts{}
 	}
 	if period != l.period {
 		l.inPeriod = Amounts{}
 	}
-	l.holds.lapse(now)
-	inForce := l.inForce() & bucketLimits
-	for o := range inForce.all() {
-		if l.hasBuckets.has(o) {
-			l.buckets[o].refill(l.number(o), bucketMs[o.span()], now-l.at)
-		} else {
-			l.buckets[o] = bucket{}
+	l.at, l.period = now, period
+	if l.holds.lapse(now); l.hasBuckets != l.inForce&bucketLimits {
+		l.changeBuckets()
+	}
+	for i, left := 0, l.hasBuckets; left != 0; i, left = i+1, left.withoutFirst() {
+		if o := left.first(); l.lacks(i) != 0 {
+			l.setBucket(i, l.bucket(i).refill(l.number(o), o.spanMs(), elapsed))
 		}
 	}
-	l.at, l.period, l.hasBuckets = now, period, inForce
 }
 
 func (l *level) charge(amounts *Amounts) {
 	l.inDay.add(amounts)
 	l.inPeriod.add(amounts)
-	for o := range l.hasBuckets.all() {
-		l.buckets[o].take(l.number(o), amounts[o.meter()])
+	for i, left := 0, l.hasBuckets; left != 0; i, left = i+1, left.withoutFirst() {
+		if o := left.first(); amounts[o.meter()] != 0 {
+			b := l.bucket(i)
+			b.lacks += amounts[o.meter()]
+			l.setBucket(i, b.limited(l.number(o)))
+		}
 	}
 }
 
@@ -77,7 +90,7 @@ func (l *level) used(limit option) int64 {
 	case perPeriod:
 		return l.inPeriod[limit.meter()]
 	}
-	return l.buckets[limit].lacks
+	return l.lacks(l.hasBuckets.countBefore(limit))
 }
 
 // left is what a limit in force has room for. It may be negative.
@@ -96,10 +109,10 @@ func (l *level) msUntil(limit option, n, periodEnd int64) int64 {
 	case perPeriod:
 		return periodEnd - l.at
 	}
-	return l.buckets[limit].msUntil(l.number(limit), bucketMs[limit.span()], n)
+	return l.bucket(l.hasBuckets.countBefore(limit)).msUntil(l.number(limit), limit.spanMs(), n)
 }
 
-func (l *level) dayEnd() int64 { return (l.at/day + 1) * day }
+func (u *usage) dayEnd() int64 { return int64(uint64(u.at)/day+1) * day }
 
 // outlastUsage sets the end of an unset level. By then it is like one without a record, whatever
 // its tier becomes: a bucket lacks at most twice its size, so the slowest is full in two hours.
@@ -108,5 +121,8 @@ func (l *level) outlastUsage(periodEnd int64) {
 }
 
 func (l *level) overflows() bool {
+	if l.inDay.bits()|l.inPeriod.bits()|l.holds[0].sum.bits()|l.holds[1].sum.bits() <= maxSum/2 {
+		return false
+	}
 	return max(l.inDay.greatest(), l.inPeriod.greatest(), l.holds.of(Cost), l.holds.of(Tokens), l.holds.of(Units)) > maxSum
 }

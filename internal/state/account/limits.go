@@ -33,6 +33,9 @@ func (a *Amounts) subtract(b *Amounts) {
 	a[Units] -= b[Units]
 }
 
+// bits is no less than any of them, and quicker.
+func (a *Amounts) bits() int64 { return a[Cost] | a[Requests] | a[Tokens] | a[Units] }
+
 func (a *Amounts) greatest() int64 { return max(a[Cost], a[Requests], a[Tokens], a[Units]) }
 
 // span is the time over which a limit counts. The first three are token buckets.

@@ -21,7 +21,7 @@ type Machine struct {
 // NewMachine keeps both.
 func NewMachine(records Records, tiers *Tiers) *Machine {
 	m := &Machine{store: store{Records: records}}
-	m.chain.store, m.chain.tiers = &m.store, tiers
+	m.chain.init(&m.store, tiers)
 	return m
 }
 

@@ -71,7 +71,7 @@ func TestWhatARequestTouchesIsSmall(t *testing.T) {
 	for _, line := range append(gateway, "th.account set acme tier pro", "th.begin acme/lab/key a tokens 5", "th.end acme/lab/key a cost 5") {
 		do(s, 0, line)
 	}
-	most := map[account.Kind]int{account.KindCustomer: 332, account.KindLevel: 200, account.KindCall: 16}
+	most := map[account.Kind]int{account.KindCustomer: 336, account.KindLevel: 200, account.KindCall: 16}
 	for name, value := range s.Records {
 		if len(value) > most[account.KindOf([]byte(name))] {
 			t.Errorf("%v takes %d bytes", name, len(value))

@@ -65,9 +65,13 @@ const (
 func (s optionSet) has(o option) bool { return s&(1<<o) != 0 }
 func (s optionSet) count() int        { return bits.OnesCount32(uint32(s)) }
 
+func (s optionSet) first() option            { return option(bits.TrailingZeros32(uint32(s))) }
+func (s optionSet) withoutFirst() optionSet  { return s & (s - 1) }
+func (s optionSet) countBefore(o option) int { return (s & (1<<o - 1)).count() }
+
 func (s optionSet) all() iter.Seq[option] {
 	return func(yield func(option) bool) {
-		for rest := s; rest != 0 && yield(option(bits.TrailingZeros32(uint32(rest)))); rest &= rest - 1 {
+		for rest := s; rest != 0 && yield(rest.first()); rest = rest.withoutFirst() {
 		}
 	}
 }
@@ -75,8 +79,11 @@ func (s optionSet) all() iter.Seq[option] {
 // everyMonth is the value of optionEvery that is no number of milliseconds.
 const everyMonth = 0
 
-// defaults are for the options that are numbers, and no limits.
-var defaults = [optionSuspended]int64{optionLease: minute, optionKeep: 30 * second, optionEvery: everyMonth}
+// optionNumbers has a value for each option that is a number.
+type optionNumbers [optionSuspended]int64
+
+// defaults are for those that are no limits.
+var defaults = optionNumbers{optionLease: minute, optionKeep: 30 * second, optionEvery: everyMonth}
 
 // bounds is for an option that is a number.
 func (o option) bounds() (least, most int64) {
@@ -117,7 +124,7 @@ func checkTierName(name []byte) error {
 // terms are the options of one account or tier. Only the fields of those in has mean anything.
 type terms struct {
 	has           optionSet
-	numbers       [optionSuspended]int64
+	numbers       optionNumbers
 	tier, members tierName
 }
 

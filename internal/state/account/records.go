@@ -46,8 +46,8 @@ func Summary(customer []byte) uint64 {
 // The longest value of each kind. A level's is that of one that is not set.
 const (
 	MaxLevelValueBytes    = usageBytes + buckets*bucketBytes
-	MaxSetLevelValueBytes = MaxLevelValueBytes + 8*int(optionAllowance) + 2*(1+MaxLevelBytes)
-	MaxCustomerValueBytes = MaxSetLevelValueBytes + 8*int(optionSuspended-optionAllowance) + booksBytes + 16*maxPromotions
+	MaxSetLevelValueBytes = MaxLevelValueBytes + 8*int(optionAllowance) + 2*MaxLevelBytes + 8
+	MaxCustomerValueBytes = MaxSetLevelValueBytes + 8*int(optionSuspended-optionAllowance) + booksBytes + promotionBytes*maxPromotions
 	MaxStatementsBytes    = 8 + 1 + keptStatements*(8*(3+int(totalCount))+1+MaxLevelBytes)
 	MaxRefusalsBytes      = 8 + 1 + keptSpells*(2+3*8)
 	OpenCallBytes         = 4 * 8
@@ -60,11 +60,9 @@ func Check(name, value []byte) error {
 	ok := false
 	switch kind := KindOf(name); kind {
 	case KindCustomer:
-		var cu customerRecord
-		ok = cu.decode(value) && cu.isSound(customerOptions)
+		ok = new(customerRecord).decodeAny(value)
 	case KindLevel:
-		var l level
-		ok = l.decode(value) && l.isSound(lowerOptions)
+		ok = new(level).decodeAny(value, lowerOptions)
 	case KindCall:
 		ok = new(call).decode(value)
 	case KindPayment:

@@ -41,11 +41,12 @@ func appendTerms(dst []byte, t *terms) command.Reply {
 }
 
 func appendLevel(dst []byte, l *level) command.Reply {
-	dst = appendTerms(appendText(dst, "options"), &l.own)
+	own := l.ownTerms()
+	dst = appendTerms(appendText(dst, "options"), &own)
 	dst = command.AppendBulk(appendText(dst, "tier"), l.tier.name)
 	dst = appendNumber(dst, "calls", l.holds.calls())
 	dst = appendNumbers(appendText(dst, "used"), meterNames[:], l.inPeriod[:])
-	limits := l.inForce() & allLimits
+	limits := l.inForce & allLimits
 	dst = command.AppendMap(appendText(dst, "left"), limits.count())
 	for limit := range limits.all() {
 		dst = appendNumber(dst, limit.String(), l.left(limit))

@@ -31,7 +31,7 @@ func (m *Machine) findCall(id []byte) callState {
 	if value == nil {
 		return callUnknown
 	}
-	switch mustDecode(k.decode(value), ch.names.bytes, value); {
+	switch k.decode(value); {
 	case k.end > ch.now() && !k.receipt:
 		return callOpen
 	case !k.receipt:
@@ -210,6 +210,10 @@ func appendVerdictHead(dst []byte, left bool, reason string, r refusal, availabl
 	if left {
 		elements++
 	}
-	dst = appendText(appendBool(command.AppendArray(dst, elements), !r.refuses()), reason)
+	if !r.refuses() { // [1, "", 0, 0, available]
+		const array, integer, bulk = byte(command.TypeArray), byte(command.TypeInt), byte(command.TypeBulk)
+		return command.AppendVarintAtOnce(append(dst, array, byte(elements), integer, 2, bulk, 0, integer, 0, integer, 0, integer), available)
+	}
+	dst = appendText(command.AppendInt(command.AppendArray(dst, elements), 0), reason)
 	return command.AppendInt(command.AppendInt(command.AppendInt(dst, int64(r.level)), r.waitMs), available)
 }

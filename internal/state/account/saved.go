@@ -31,7 +31,7 @@ func Shifted(name, value []byte, by int64) []byte {
 		}
 		u.end, u.at, u.holds[0].end, u.holds[1].end = max(u.end, moved(u.end)), moved(u.at), moved(u.holds[0].end), moved(u.holds[1].end)
 		if kind == KindLevel {
-			u.end = max(u.end, (u.at/day+1)*day)
+			u.end = max(u.end, u.dayEnd())
 		}
 		copy(value, u.bytes()[:])
 	case KindPayment:
@@ -65,18 +65,18 @@ func Describe(name, value []byte, yield func(Description)) {
 	var k call
 	var all statements
 	switch {
-	case kind == KindCustomer && cu.decode(value) && cu.isSet():
+	case kind == KindCustomer && cu.decodeAny(value) && cu.isSet():
 		d.Kind, d.Value, d.End = "customer", cu.balance(), cu.periodEnd
-		d.addOptions(&cu.own)
+		d.addOptions(cu.ownTerms())
 		d.addNumbers(totalNames[:], cu.totals[:])
 		d.addNumbers([]string{"start", "allowance_used"}, []int64{cu.start, cu.allowanceUsed})
 		for _, p := range cu.promotions[:cu.live] {
 			d.addNumbers([]string{"promotion_left", "promotion_expires"}, []int64{p.left, p.expires})
 		}
 		yield(d)
-	case kind == KindLevel && cu.level.decode(value):
+	case kind == KindLevel && cu.level.decodeAny(value, lowerOptions):
 		d.Kind, d.Value = "level", cu.inPeriod[Cost]
-		d.addOptions(&cu.own)
+		d.addOptions(cu.ownTerms())
 		d.addNumbers(meterNames[:], cu.inPeriod[:])
 		d.addNumbers([]string{"as_of"}, []int64{cu.at})
 		yield(d)
@@ -98,11 +98,11 @@ func Describe(name, value []byte, yield func(Description)) {
 func DescribeTier(encoded []byte) []string {
 	var d Description
 	t, _ := decodeTier(encoded)
-	d.addOptions(&t)
+	d.addOptions(t)
 	return d.Fields
 }
 
-func (d *Description) addOptions(t *terms) {
+func (d *Description) addOptions(t terms) {
 	for o := range t.has.all() {
 		d.Fields = append(d.Fields, o.String(), string(t.text(o)))
 	}

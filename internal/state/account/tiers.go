@@ -13,6 +13,7 @@ import (
 // tier is terms that many accounts share. They refer to it by name, so a change reaches them all at once.
 type tier struct {
 	name []byte
+	// terms has the defaults for the numbers that it lacks.
 	terms
 	// ofMembers saves a search. It is nil unless the terms name such a tier, and that is there.
 	ofMembers *tier
@@ -33,6 +34,7 @@ func (t *terms) codeTier(c *codec) {
 
 func decodeTier(encoded []byte) (t terms, err error) {
 	c := reading(encoded)
+	t.numbers = defaults
 	t.codeTier(&c)
 	return t, c.end()
 }
@@ -50,13 +52,15 @@ func (t *tier) checkNow() uint32 {
 }
 
 // noTier is in force where none is named.
-var noTier = new(tier)
+var noTier = &tier{terms: terms{numbers: defaults}}
 
 // Tiers are all that a store has, decoded. Whoever keeps them encoded gives each to Put. None is ever deleted. The zero value is empty.
 type Tiers struct {
 	// Damage is what to panic with if one has changed by itself.
 	Damage error
 	byName map[string]*tier
+	// recent was found last.
+	recent *tier
 	round  uint64
 }
 
@@ -78,10 +82,12 @@ func (all *Tiers) verify(t *tier) {
 
 // find returns nil if there is none.
 func (all *Tiers) find(name []byte) *tier {
-	if t := all.byName[string(name)]; t != nil {
-		return all.checked(t)
+	if all.recent == nil || string(all.recent.name) != string(name) {
+		if all.recent = all.byName[string(name)]; all.recent == nil {
+			return nil
+		}
 	}
-	return nil
+	return all.checked(all.recent)
 }
 
 func errNoTier(name []byte) error { return fmt.Errorf("there is no tier %q", name) }

@@ -27,7 +27,7 @@ func (r *refusal) consider(other refusal) {
 // judge says whether some amounts fit beside what is held, and whether one more call does if it opens one.
 func (ch *chain) judge(amounts *Amounts, opens bool) (r refusal) {
 	for i, l := range ch.levels {
-		if l.own.has.has(optionSuspended) {
+		if l.own.has(optionSuspended) {
 			return refusal{optionSuspended, uint8(i + 1), waitForever}
 		}
 	}
@@ -36,12 +36,13 @@ func (ch *chain) judge(amounts *Amounts, opens bool) (r refusal) {
 		r.consider(refusal{reasonMoney, 1, cu.waitForMoney(cost)})
 	}
 	for i, l := range ch.levels {
-		for limit := range (l.inForce() & meterLimits).all() {
+		for left := l.inForce & meterLimits; left != 0; left = left.withoutFirst() {
+			limit := left.first()
 			if n := amounts[limit.meter()]; n > 0 && n > l.left(limit) {
 				r.consider(refusal{limit, uint8(i + 1), l.waitFor(limit, n, cu.periodEnd)})
 			}
 		}
-		if opens && l.inForce().has(optionCalls) && l.left(optionCalls) < 1 {
+		if opens && l.inForce.has(optionCalls) && l.holds.calls() >= l.number(optionCalls) {
 			r.consider(refusal{optionCalls, uint8(i + 1), l.waitForCall()})
 		}
 	}
@@ -79,7 +80,7 @@ func (l *level) waitForCall() int64 {
 func (ch *chain) tightest() (at *level, limit option) {
 	for _, l := range ch.levels {
 		for _, s := range [spans]span{perDay, perHour, perMinute, perPeriod, perSecond} {
-			if o := limitOn(Requests, s); l.inForce().has(o) && (at == nil || max(0, l.left(o)) < max(0, at.left(limit))) {
+			if o := limitOn(Requests, s); l.inForce.has(o) && (at == nil || max(0, l.left(o)) < max(0, at.left(limit))) {
 				at, limit = l, o
 			}
 		}

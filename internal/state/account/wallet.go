@@ -119,5 +119,6 @@ func (w *wallet) dropFirstPromotion() {
 
 func (w *wallet) overflows() bool {
 	spent := w.totals[totalFromAllowance] + w.totals[totalFromPromotions] + w.totals[totalFromBalance]
-	return max(slices.Max(w.totals[:]), -w.totals[totalToppedUp], spent, w.balance(), -w.balance()) > maxSum
+	t, balance := &w.totals, w.balance() // each of the totals that are left out is a part of another
+	return max(t[totalToppedUp], -t[totalToppedUp], t[totalPromoted], t[totalRequests], t[totalTokens], t[totalUnits], spent, balance, -balance) > maxSum
 }

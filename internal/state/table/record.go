@@ -59,10 +59,11 @@ func (r record) init(space Space, name []byte, valueBytes int) {
 
 // bounds are where the name begins, and where the value begins and ends.
 func (r record) bounds() (name, value, end int) {
-	lengths := int(le.Uint16(r[checkBytes:]))
-	if r[0]&wideBit != 0 {
+	head := (*[headerBytes]byte)(r)
+	lengths := int(le.Uint16(head[checkBytes:]))
+	if head[0]&wideBit != 0 {
 		value = wideHeaderBytes + lengths
-		return wideHeaderBytes, value, value + int(le.Uint16(r[headerBytes:]))
+		return wideHeaderBytes, value, value + int(le.Uint16((*[wideHeaderBytes]byte)(r)[headerBytes:]))
 	}
 	value = headerBytes + lengths&(1<<narrowNameBits-1)
 	return headerBytes, value, value + lengths>>narrowNameBits
@@ -86,10 +87,19 @@ func (r record) value() []byte {
 	return r[start:end:end]
 }
 
-// firstWord is what the header must begin with, given its first byte and what the check covers.
+// crcStepBytes is the least that fourCRCs takes.
+const crcStepBytes = 32
+
+// firstWord is what the header must begin with, given its first byte and what the check covers. No check leaves the process.
 func firstWord(first byte, checked []byte) uint32 {
+	var check uint32
+	if len(checked) >= crcStepBytes && hasCRC {
+		check = fourCRCs(&checked[0], len(checked))
+	} else {
+		check = uint32(xxh3.Hash(checked))
+	}
 	flags := uint32(first & flagsMask)
-	return (uint32(xxh3.Hash(checked))+flags)<<flagBits | flags
+	return (check+flags)<<flagBits | flags
 }
 
 // seal must follow every change.

@@ -71,7 +71,7 @@ func (k *Keeper) Run(dst []byte, op *command.Op, at account.Moment) (command.Rep
 
 // Listed returns the item that a listing of accounts has for a record, or nil.
 func (k *Keeper) Listed(l *command.Listing, name, value []byte, now command.Time) command.Reply {
-	k.records.keys = nil
+	k.records.depth = 0
 	if shown := k.machine.Listed(l, name, value, int64(now/command.Millisecond)); shown != nil {
 		return command.AppendBulk(command.AppendArray(nil, 1), shown)
 	}
@@ -81,18 +81,25 @@ func (k *Keeper) Listed(l *command.Listing, name, value []byte, now command.Time
 // records implements account.Records.
 type records struct {
 	store *store.Store
-	// keys begins with those of the request in hand, which has that depth. It is nil if there is none.
+	// keys begins with those of the request in hand, which has that depth. That is zero if there is none.
 	keys  []table.Key
 	depth int
 	other table.Key
 }
 
 func (r *records) keyAt(at account.Place, name []byte) *table.Key {
-	if at == account.Elsewhere || r.keys == nil {
-		r.store.Hash(&r.other, record.SpaceAccounts, name)
-		return &r.other
+	if int(at) < r.depth {
+		return &r.keys[at]
 	}
-	return &r.keys[min(int(at), r.depth)]
+	return r.keyBeyondLevels(at, name)
+}
+
+func (r *records) keyBeyondLevels(at account.Place, name []byte) *table.Key {
+	if at == account.PlaceOfID && r.depth > 0 {
+		return &r.keys[r.depth]
+	}
+	r.store.Hash(&r.other, record.SpaceAccounts, name)
+	return &r.other
 }
 
 func (r *records) Get(at account.Place, name []byte) []byte { return r.store.Get(r.keyAt(at, name)) }

@@ -40,19 +40,29 @@ func bytesOf(word uint64) int { return (bits.Len64(word) + 7) >> 3 }
 
 func pack(dst, value []byte) (at int) {
 	record.Le.PutUint16(dst, uint16(len(value)))
-	for at = 2; len(value) >= 16; value = value[16:] {
-		a, b, to := record.Le.Uint64(value), record.Le.Uint64(value[8:]), (*[17]byte)(dst[at:])
-		first, second := bytesOf(a), bytesOf(b)
+	pairs := len(value) &^ 15
+	at = 2
+	for from := 0; from < pairs; from += 16 {
+		pair := (*[16]byte)(value[from : from+16])
+		a, b := record.Le.Uint64(pair[:]), record.Le.Uint64(pair[8:])
+		if a|b == 0 {
+			dst[at], at = 0, at+1
+			continue
+		}
+		first, second, to := min(bytesOf(a), 8), bytesOf(b), (*[17]byte)(dst[at:at+17])
 		to[0] = byte(first | second<<4)
 		record.Le.PutUint64(to[1:], a)
-		record.Le.PutUint64(to[1+min(first, 8):], b)
+		record.Le.PutUint64(to[1+first:], b)
 		at += 1 + first + second
 	}
-	if len(value) >= 8 {
+	if value = value[pairs:]; len(value) >= 8 {
 		a := record.Le.Uint64(value)
 		dst[at] = byte(bytesOf(a))
 		record.Le.PutUint64(dst[at+1:], a)
 		at, value = at+1+bytesOf(a), value[8:]
+	}
+	if len(value) == 0 {
+		return at
 	}
 	return at + copy(dst[at:], value)
 }

@@ -35,10 +35,14 @@ func (a *Accounts) Fetch(keys []table.Key) {
 
 // Write stores a record for a command. The kind is that of the key's name.
 func (a *Accounts) Write(key *table.Key, kind account.Kind, value []byte) {
-	a.put(key, kind, value)
-	switch {
-	case !changes.Saved:
-	case kind == account.KindCall || !a.defers(key, len(value)):
+	t := a.store.Table
+	if old := t.Get(key); kind != account.KindCall && len(old) == len(value) && account.End(old) == account.End(value) { // nearly every write of a level
+		copy(old, value)
+		t.Reseal(key)
+	} else {
+		a.put(key, kind, value)
+	}
+	if changes.Saved && (kind == account.KindCall || !a.defers(key, len(value))) {
 		a.list(key.Chunk(), key.Name, value)
 	}
 	if kind == account.KindCustomer {
@@ -56,11 +60,6 @@ func (a *Accounts) Remove(key *table.Key) {
 func (a *Accounts) put(key *table.Key, kind account.Kind, value []byte) {
 	t := a.store.Table
 	old := t.Get(key)
-	if len(old) == len(value) && account.End(old) == account.End(value) && kind != account.KindCall { // nearly every write of a level
-		copy(old, value)
-		t.Reseal(key)
-		return
-	}
 	if more := price.AccountRecord(kind, len(key.Name), value).Minus(price.AccountRecord(kind, len(key.Name), old)); more != (price.Footprint{}) {
 		a.count(key.Position(), key.Name, more)
 	}
