@@ -28,14 +28,16 @@ A begin that is given up or cancelled is followed by an end of nothing. That rel
 | Node asks for integers as text, and makes bigints. | node-redis rounds them beyond 2^53, which ten of the largest grants pass. |
 | TypeScript, compiled when it is installed from git. | JavaScript with a file of types beside it says everything twice. ESLint cannot read it under TypeScript 7 without a parser of its own, so Oxlint does. |
 
+**A trap.** A test of cancellation failed once on a busy machine: the task went on. With a socket timeout, redis-py writes inside `asyncio.wait_for`, and Python 3.11's returns a result that is ready in place of the cancellation. The async client now times each try itself, and a test cancels at each turn of the event loop.
+
 ## The cost
 
-`go test ./packages -run none -bench . -benchtime 1x` makes one call after another, by turns through the package and as a bare `TH.BEGIN` and `TH.END`. This is one run, with three replicas and an edge on the same two cores of a crowded machine. So the waits are the cluster's, and the caches are cold: compare within a row.
+`go test ./packages -run none -bench . -benchtime 1x` makes one call after another, by turns through the package and as a bare `TH.BEGIN` and `TH.END`. This is one run for each language, with three replicas and an edge on the same two cores of a crowded machine. So the waits are the cluster's, and the caches are cold: compare within a row.
 
 | µs for a call | median, bare | median, package | the client's processor time, bare | package |
 |---|---|---|---|---|
-| Python | 5,765 | 5,913 | 743 | 812 |
-| Python, async | 6,296 | 6,362 | 1,265 | 1,298 |
+| Python | 4,884 | 4,936 | 599 | 654 |
+| Python, async | 5,286 | 5,178 | 1,018 | 863 |
 | Node | 5,153 | 5,449 | 451 | 708 |
 
 A package adds no round trip. Node's also sets three timers and asks for `LEFT`; which part costs what was not measured.

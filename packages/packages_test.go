@@ -18,6 +18,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 )
 
 func TestPython(t *testing.T) {
@@ -80,7 +82,21 @@ func newWorkshop(t testing.TB) workshop {
 	outage := httptest.NewServer(outageSwitch(t, cluster))
 	t.Cleanup(outage.Close)
 	w.env = []string{"TALLYHOUSE_EDGE=" + cluster.Edges[0].Addr, "TALLYHOUSE_SWITCH=" + outage.URL}
+	w.env = append(w.env, startGuarded(t)...)
 	return w
+}
+
+// startGuarded starts another store, whose edge has TLS, and the users ops and gateway. Both have the tests' secret.
+func startGuarded(t testing.TB) (env []string) {
+	dir, certificate := t.TempDir(), authtest.NewCertificate(t)
+	users := filepath.Join(dir, "users.yaml")
+	must(t, errors.Join(
+		os.WriteFile(filepath.Join(dir, "secret"), []byte("the-secret-of-these-tests"), 0o600),
+		os.WriteFile(users, []byte("users: [{name: ops, role: admin, secret_file: secret}, {name: gateway, role: spend, secret_file: secret, prefixes: ['acme']}]"), 0o600)))
+	cluster := localtest.New(t, local.Config{Replicas: 1, Edges: 1, EdgeFlags: []string{"--users", users, "--tls-cert", certificate.Cert, "--tls-key", certificate.Key}})
+	cluster.Edges[0].Client = status.NewClient(certificate.Client)
+	must(t, cluster.Start(localtest.Context(t)))
+	return []string{"TALLYHOUSE_GUARDED_EDGE=" + cluster.Edges[0].Addr, "TALLYHOUSE_CA=" + certificate.CA}
 }
 
 // outageSwitch kills a majority at /down, and starts it again at /up. It answers once the edge knows.

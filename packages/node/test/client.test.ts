@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -76,6 +77,18 @@ test("bad input is no outage", async (t) => {
   assert.throws(() => new Tallyhouse(url, { onOutage: "allow" }), RangeError);
   await assert.rejects(th.charge("a//b"), { name: "Rejected", code: "ERR" });
   await assert.rejects(th.charge("nobody"), { name: "Refused", limit: "unknown", retryAfterMs: undefined });
+});
+
+test("a spender calls over TLS, and a denial is no outage", async (t) => {
+  const { client } = await setUp(t);
+  const socket = { tls: true as const, ca: readFileSync(process.env.TALLYHOUSE_CA!) };
+  const guarded = (credential: string) => client({ onOutage: "admit", redis: { socket } }, [`rediss://${credential}@${process.env.TALLYHOUSE_GUARDED_EDGE}`]);
+  const [ops, gateway] = [guarded("ops:the-secret-of-these-tests"), guarded("gateway:the-secret-of-these-tests")];
+  await ops.setAccount("acme", { allowance: 10 });
+  await gateway.call("acme/ann", { cost: 3 }, () => {});
+  assert.equal((await gateway.charge("acme")).available, 7n);
+  await assert.rejects(gateway.charge("other"), { name: "Rejected", code: "NOPERM" });
+  await assert.rejects(guarded("gateway:wrong").charge("acme"), { name: "Rejected", code: "NOAUTH" });
 });
 
 test("lost replies charge once", async (t) => {

@@ -18,7 +18,9 @@ class AsyncTallyhouse:
 
     def __init__(self, *urls: str, **settings: Unpack[Settings]) -> None:
         self._core = Core(urls, settings, self._spawn)
-        options = self._core.redis_options
+        # With a timeout of its own, redis-py writes inside asyncio.wait_for, which in Python 3.11 can swallow a cancellation.
+        self._try_timeout = self._core.redis_options["socket_timeout"]
+        options = self._core.redis_options | {"socket_timeout": None}
         self._pools = [redis.asyncio.BlockingConnectionPool.from_url(url, **options) for url in self._core.urls]
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -101,9 +103,10 @@ class AsyncTallyhouse:
         pool = self._pools[send.edge]
         connection: Any = None
         try:
-            connection = await pool.get_connection()  # type: ignore[no-untyped-call]
-            await connection.send_command(*send.words)
-            return await connection.read_response()
+            async with asyncio.timeout(self._try_timeout):
+                connection = await pool.get_connection()  # type: ignore[no-untyped-call]
+                await connection.send_command(*send.words)
+                return await connection.read_response()
         except BaseException as error:
             if connection is not None and not isinstance(error, redis.ResponseError):
                 # A task of its own does this, since a cancelled one may be cancelled again at each await.

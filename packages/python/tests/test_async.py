@@ -78,6 +78,29 @@ class Async(WithClient):
                 await asyncio.to_thread(until, self.proxy.delivered.is_set)
                 self.assertEqual(spent(self.acme), (cost, 0))
 
+    async def test_no_cancellation_is_swallowed_or_leaves_a_hold(self) -> None:
+        async def work() -> None:
+            async with self.th.call(self.acme):
+                await asyncio.Event().wait()
+
+        for turns in range(40):  # of the event loop, so that it strikes at each await on the way
+            await self.th.account(self.acme)
+            task = asyncio.create_task(work())
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.wait([task], timeout=PATIENCE)
+            self.assertTrue(task.cancelled(), f"after {turns} turns")
+        await self.expect(0)
+
+    async def test_a_try_that_gets_no_reply_is_repeated(self) -> None:
+        self.proxy.faults = {b"TH.CHARGE": "hold"}
+        async with AsyncTallyhouse(self.proxy.url, timeout=PATIENCE, keep=600, redis={"socket_timeout": 1}) as th:
+            await th.charge(self.acme, cost=20)
+        self.proxy.release.set()
+        await asyncio.to_thread(until, self.proxy.delivered.is_set)
+        await self.expect(20)
+
     async def test_a_long_call_is_renewed(self) -> None:
         await self.th.set_account(self.acme, {"lease": 1000})
         async with AsyncTallyhouse(URL, timeout=PATIENCE, lease=1) as th, th.call(self.acme, cost=100):

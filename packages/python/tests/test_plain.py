@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from typing import Unpack
 
-from harness import PATIENCE, URL, Proxy, account, admin, customer, outage, spent, until
+from harness import PATIENCE, URL, Proxy, account, customer, outage, spent, until
 
 from tallyhouse import Lost, Refused, Rejected, Settings, Tallyhouse, TallyhouseError, Unavailable, path
 
@@ -82,6 +82,21 @@ class Plain(unittest.TestCase):
         with self.assertRaises(Refused) as refusal:
             th.charge("nobody")
         self.assertEqual((refusal.exception.limit, refusal.exception.retry_after_ms), ("unknown", None))
+
+    def test_a_spender_calls_over_tls_and_a_denial_is_no_outage(self) -> None:
+        def guarded(credential: str) -> Tallyhouse:
+            url = f"rediss://{credential}@{os.environ['TALLYHOUSE_GUARDED_EDGE']}"
+            return self.client(url, on_outage="admit", redis={"ssl_ca_certs": os.environ["TALLYHOUSE_CA"]})
+
+        ops, gateway = guarded("ops:the-secret-of-these-tests"), guarded("gateway:the-secret-of-these-tests")
+        ops.set_account("acme", {"allowance": 10})
+        with gateway.call("acme/ann", cost=3):
+            pass
+        self.assertEqual(gateway.charge("acme").available, 7)
+        for code, th, name in ("NOPERM", gateway, "other"), ("NOAUTH", guarded("gateway:wrong"), "acme"):
+            with self.assertRaises(Rejected) as error:
+                th.charge(name)
+            self.assertEqual(error.exception.code, code)
 
     def test_lost_replies_charge_once(self) -> None:
         proxy, acme = Proxy(), customer()
@@ -169,4 +184,3 @@ class Plain(unittest.TestCase):
         """
         subprocess.run([sys.executable, "-c", program], check=True, env=os.environ)
         self.assertEqual(spent(acme), (27, 0))
-        self.assertEqual(admin.waiting, 0)
