@@ -1,0 +1,196 @@
+#!/usr/bin/env python3
+"""Strikes five replicas under an open load through four edges, and says how much traffic each fault made late.
+
+    experiments/peak-faults/run.py FAULT...
+
+A fault is calm, freeze, slow, kill, stop or two, with ":c" if it strikes the coordinator. RATE, SCALE, PORTS and
+TALLYHOUSE are as in scripts/scenario. With events.patch it also says where the late requests waited. See journal/7601.
+"""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+
+BINARY = os.environ.get("TALLYHOUSE", "bin/tallyhouse")
+RATE = int(os.environ.get("RATE", "350000"))
+PORTS = 100 * int(os.environ.get("PORTS", "61"))
+FOLDER = tempfile.mkdtemp()
+SECONDS = {"calm": 2, "freeze": 3, "slow": 2, "kill": 7, "stop": 7, "two": 9}
+running: dict[str, subprocess.Popen[bytes]] = {}
+marks: list[tuple[float, str]] = []
+
+
+def addresses(kind: int, count: int) -> list[str]:
+    return [f"127.0.0.1:{PORTS + 10 * kind + i}" for i in range(count)]
+
+
+PEERS, REPLICAS, EDGES = ",".join(addresses(0, 5)), ",".join(addresses(1, 5)), ",".join(addresses(3, 4))
+
+
+def launch(name: str, *args: str) -> None:
+    with open(f"{FOLDER}/{name}.log", "ab") as log:
+        running[name] = subprocess.Popen([BINARY, *args], stdout=log, stderr=log)
+
+
+def start(i: int) -> None:
+    launch(f"r{i}", "serve", "--id", str(i), "--peers", PEERS, "--data", f"{FOLDER}/{i}", "--listen", addresses(1, 5)[i], "--http", addresses(2, 5)[i])
+
+
+def says(i: int, line: bytes) -> bool:
+    try:
+        with socket.create_connection(("127.0.0.1", PORTS + 10 + i), timeout=0.5) as s:
+            s.sendall(b"INFO\r\n")
+            return b"\n" + line in s.recv(1 << 16)
+    except OSError:
+        return False
+
+
+def await_voter(i: int) -> None:
+    limit = time.time() + 30
+    while not says(i, b"role:voter") and time.time() < limit:
+        time.sleep(0.05)
+
+
+def bench(*args: str) -> list[str]:
+    return [BINARY, "bench", "--quiet", "--workload", "metered", "--key-scale", os.environ.get("SCALE", "0.1"), "--run-id", "1", *args]
+
+
+def mark(label: str) -> None:
+    marks.append((time.time(), label))
+    with open(f"{FOLDER}/marks", "a") as file:
+        print(marks[-1][0] - 0.02, f"{len(marks)}.{label}", file=file)
+
+
+def strike(fault: str) -> None:
+    kind, _, whom = fault.partition(":")
+    ends = time.time() + SECONDS[kind]
+    first = (next((i for i in range(5) if says(i, b"coordinator:1")), 0) + (whom != "c")) % 5
+    victims = [first, (first + 1) % 5] if kind == "two" else [first]
+    process = running[f"r{first}"]
+    mark(f"{fault}{first}")
+    if kind == "freeze":
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(1.1)
+        mark("thaw")
+        process.send_signal(signal.SIGCONT)
+    elif kind == "slow":
+        for _ in range(30):
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(0.02)
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.01)
+    elif kind != "calm":
+        for i in victims:
+            running[f"r{i}"].send_signal(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        time.sleep(1.1)
+        if kind == "two":
+            mark("down")
+            time.sleep(1.1)
+        for i in victims:
+            running[f"r{i}"].wait()
+            start(i)
+        mark("start")
+        for i in victims:
+            await_voter(i)
+        marks.append((time.time(), "voter"))
+    time.sleep(max(0.5, ends - time.time()))
+
+
+@dataclass
+class Event:
+    at: float
+    process: str
+    kind: str
+    words: list[str]
+
+
+def read_events() -> list[Event]:
+    events = []
+    for name in running:
+        with open(f"{FOLDER}/{name}.log", errors="replace") as log:
+            events += [Event(float(w[1]), name, w[2], w[3:]) for w in map(str.split, log) if len(w) > 3 and w[0] == "EV"]
+    return sorted(events, key=lambda e: e.at)
+
+
+def explain(burst: list[Event], events: list[Event]) -> str:
+    """A late event is dated by its arrival, and has a count, a wait, the part of that in the edge's queue, a replica, and its copies."""
+    count = sum(int(e.words[0]) for e in burst)
+    began, longest = burst[0].at, max(float(e.words[1]) for e in burst)
+    at, label = max((m for m in marks if m[0] < began + 0.03), default=(began, "before"))
+    near = [e for e in events if began - 0.002 < e.at < burst[-1].at + longest / 1000]
+
+    def share(parts: list[Event]) -> int:
+        return 9 * sum(int(e.words[0]) for e in parts) // count
+
+    def each(kind: str, prefix: str = "r") -> str:
+        most = [max((float(e.words[0]) for e in near if (e.kind, e.process) == (kind, f"{prefix}{i}")), default=0) for i in range(5)]
+        return f" {prefix.strip('r')}{kind}" + ",".join(f"{m:.0f}".lstrip("0") for m in most) if any(most) else ""
+
+    def first(kind: str) -> str:
+        found = [e for e in near if e.kind == kind]
+        return f" {kind}{(found[0].at - began) * 1000:.0f}{found[0].words[0]}" + (f"*{len(found)}" if kind == "W" and found[1:] else "") if found else ""
+
+    links = "".join(str(share([e for e in burst if e.words[3] == str(i)])) for i in range(5))
+    queued, copied = share([e for e in burst if float(e.words[2]) > 5]), share([e for e in burst if e.words[4] != "1"])
+    gaps = sorted(float(e.words[0]) for e in near if e.kind == "G")
+    line = f"{label}{(began - at) * 1000:+.0f} {count * 1000 / RATE:.0f}/{(burst[-1].at - began) * 1000:.0f} max{longest:.0f} at{links} q{queued}c{copied}"
+    return line + (f" G{gaps[len(gaps) // 2]:.0f}" if gaps else "") + first("L") + first("W") + first("F") + each("S") + each("D") + each("X") + each("S", "e")
+
+
+def report(result: str, began: float) -> None:
+    figures = json.loads(subprocess.run([BINARY, "bench", "merge", "--json", result], capture_output=True, check=False).stdout)
+    events = [e for e in read_events() if e.at > began]
+    bursts: list[list[Event]] = []
+    for e in events:
+        if e.kind == "late":
+            if not bursts or e.at - bursts[-1][-1].at > 0.05:
+                bursts.append([])
+            bursts[-1].append(e)
+    worst = sorted(bursts, key=lambda b: -sum(int(e.words[0]) for e in b))[: int(os.environ.get("BURSTS", "14"))]
+    for burst in sorted(worst, key=lambda b: b[0].at):
+        print(explain(burst, events)[:125])
+    print(*(f"{a['label'].partition('.')[2]}={a['missed'][0] * 1000 / RATE:.0f}" for a in figures.get("aftermaths", [])))
+    joins = [f"{b[0] - a[0]:.1f}" for a, b in zip(marks, marks[1:], strict=False) if b[1] == "voter"]
+    whole = figures["overall"]
+    print(f"p50 {whole['p50_ms']:.1f} usual p99 {whole['usual_p99_ms']:.1f} late {whole['miss_share'] * whole['seconds'] * 1000:.0f} ms",
+          f"worst {100 * figures['worst_miss_share']:.2f}% failed {whole['failed']} wrong {figures['wrong']}",
+          f"sender {figures['generator_lateness']['p999_ms']:.0f} elections {sum(e.kind == 'W' for e in events)} joins", *joins)
+
+
+def main() -> None:
+    for i in range(5):
+        subprocess.run([BINARY, "init", "--id", str(i), "--peers", PEERS, "--data", f"{FOLDER}/{i}"], stdout=subprocess.DEVNULL, check=True)
+        start(i)
+    for i in range(4):
+        launch(f"e{i}", "edge", "--replicas", REPLICAS, "--listen", addresses(3, 4)[i], "--http", addresses(4, 4)[i])
+    for i in range(5):
+        await_voter(i)
+    subprocess.run(bench("--addrs", REPLICAS, "--steps", "load"), stdout=subprocess.DEVNULL, check=True)
+    seconds, began, result = sum(SECONDS[f.partition(":")[0]] for f in sys.argv[1:]) + 1, int(time.time()) + 4, f"{FOLDER}/send.gz"
+    mark("begin")
+    launch("load", *bench("--addrs", EDGES, "--steps", "send", "--rate", str(RATE), "--connections", "64", "--tick", "500us", "--warmup", "2s",
+                          "--start-at", str(began), "--seconds", str(seconds), "--marks", f"{FOLDER}/marks", "--out", result)[1:])
+    time.sleep(began + 0.5 - time.time())
+    for fault in sys.argv[1:]:
+        if time.time() < began + seconds - 1:
+            strike(fault)
+    running["load"].wait()
+    report(result, began)
+
+
+try:
+    main()
+finally:
+    for child in running.values():
+        child.kill()
+        child.wait()
+    if os.environ.get("OUT"):
+        shutil.copytree(FOLDER, os.environ["OUT"], ignore=shutil.ignore_patterns("[0-4]"), dirs_exist_ok=True)
+    shutil.rmtree(FOLDER)
