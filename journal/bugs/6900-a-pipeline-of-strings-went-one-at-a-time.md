@@ -26,6 +26,10 @@ The edge has since learned that the followers of such a command need a runner to
 
 **What is left.** The first twelve still cost a round trip each, which passes the default deadline where one takes about 70 ms. A connection that only sets the expiries of strings never sees one, and pays that for each burst.
 
-**Tests.** `resp.TestFewCommandsThatMayNeedARunnerAreLeftInARow` and `TestReadsStopGoingStraightOnceAStringIsSeen`, each with a planted bug in `chains.patch`.
+**Later: a row needs a sign that its key is a counter.** Twelve was a guess about the connection, and the question is about the key. Now one such command passes behind another only if an unanswered one counts or spends on that key,
+as `INCR` does before `EXPIRE`. Any pipeline on one string is then at most four commands for the edge: a lone one, one that passes, one with a ticket, and all the rest as one. 0.3 had two. A row of bare reads of a counter is joined likewise, as in 0.3.
+We first remembered the keys whose replies had shown numbers. That made a connection's first burst on counters wait, and every row of `INCR` and `EXPIRE`, which shows no value.
+
+**Tests.** `resp.TestAShortPipelineOnAStringTakesFewRoundTrips`, `resp.TestFewCommandsThatMayNeedARunnerAreLeftInARow` and `TestReadsStopGoingStraightOnceAStringIsSeen`, each with a planted bug in `chains.patch`.
 
 **Who found it.** A new reader, from the last sentence of 6501.

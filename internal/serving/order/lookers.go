@@ -10,23 +10,26 @@ import (
 )
 
 // A GET or an EXPIRE needs a runner if its key holds a string, and nobody knows that before it has run. An edge then cannot chain
-// it, and such commands take a round trip each if they follow one another. The gate would have joined them. So few may pass.
-const (
-	// longestRow is how many may pass that stand one behind the other on their keys.
-	longestRow = 12
-	// mostLookers bounds the search for those ahead.
-	mostLookers = 256
-)
+// it, and such commands take a round trip each if they follow one another. The gate would have joined them. So one
+// passes behind another only if a command that counts or spends is ahead of it on that key, as INCR is of EXPIRE.
+
+// mostLookers bounds the search for those ahead, and mostLookedBack that for such a command.
+const mostLookers, mostLookedBack = 256, 64
 
 // looker is one key of a command that has passed, and may need a runner.
 type looker struct {
 	tag, hash uint64
-	// row counts it and those that it stood behind.
-	row int
+	isCounter bool
+}
+
+// Earlier is a connection's commands, by their tags.
+type Earlier interface {
+	// Unanswered returns nil for one that has its reply.
+	Unanswered(tag uint64) command.Command
 }
 
 // PassesForRunner is the last question about a command that Passes, if it may need a runner. All tags before oldest are answered.
-func (g *Gate) PassesForRunner(tag, oldest uint64, cmd command.Command) bool {
+func (g *Gate) PassesForRunner(tag, oldest uint64, cmd command.Command, earlier Earlier) bool {
 	if tag == oldest {
 		g.lookers = g.lookers[:0]
 		return true // a lone request hashes no key
@@ -36,26 +39,42 @@ func (g *Gate) PassesForRunner(tag, oldest uint64, cmd command.Command) bool {
 	}
 	g.touches = cmd.Touches(g.touches[:0])
 	defer clear(g.touches)
-	ahead, row := len(g.lookers), 1
+	ahead := len(g.lookers)
 	if ahead+len(g.touches) > mostLookers {
 		return false
 	}
 	for i := range g.touches {
-		hash := maphash.Bytes(seed, queueName(&g.touches[i]))
-		for _, l := range g.lookers[:ahead] {
-			if l.hash == hash {
-				row = max(row, l.row+1)
+		l, follows := looker{tag: tag, hash: maphash.Bytes(seed, queueName(&g.touches[i]))}, false
+		for _, other := range g.lookers[:ahead] {
+			if other.hash == l.hash {
+				follows, l.isCounter = true, other.isCounter
 			}
 		}
-		g.lookers = append(g.lookers, looker{tag: tag, hash: hash})
+		if follows && !l.isCounter {
+			if l.isCounter = isSpentFrom(g.touches[i].Key, earlier, oldest, tag); !l.isCounter {
+				g.lookers = g.lookers[:ahead]
+				return false
+			}
+		}
+		g.lookers = append(g.lookers, l)
 	}
-	if row > longestRow {
-		g.lookers = g.lookers[:ahead]
+	return true
+}
+
+// isSpentFrom reports whether one of the last commands before a tag takes the key for a counter.
+func isSpentFrom(key []byte, earlier Earlier, oldest, tag uint64) bool {
+	for from := tag - min(tag-oldest, mostLookedBack); tag > from; tag-- {
+		cmd := earlier.Unanswered(tag - 1)
+		if cmd == nil {
+			continue
+		}
+		for op := range cmd.Ops() {
+			if (op.Kind < command.KindGet || op.Kind == command.KindIncrBy) && bytes.Equal(op.Key, key) {
+				return true
+			}
+		}
 	}
-	for i := ahead; i < len(g.lookers); i++ {
-		g.lookers[i].row = row
-	}
-	return row <= longestRow
+	return false
 }
 
 // SeeValues takes a reply that may show values. If one is a string, the connection's next commands may well need a runner too.

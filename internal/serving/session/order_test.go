@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -187,29 +186,6 @@ func TestReadsOfAStringFindOutOnlyOnceThatTheyNeedARunner(t *testing.T) {
 }
 
 // A front end lets twelve such commands pass its gate.
-func TestAShortPipelineOnAStringTakesFewRoundTrips(t *testing.T) {
-	s := newOrderedScript(t)
-	s.submitOrdered(slices.Repeat([]command.Command{get("a")}, 12)...)
-	trips := 0
-	for ; len(s.answers) < 12 && trips < 100; trips++ {
-		for _, w := range s.take() {
-			if w.command.IsChained() {
-				s.reply(w, command.ChainBroken)
-			} else {
-				s.reply(w, longString())
-			}
-		}
-		s.wait(ms)
-	}
-	s.wantAnswer(s.lastTag, 0)
-	knownbug.Expect(t, "Through an edge, a short pipeline on one string takes a round trip for each command.", "twelve reads took", func() error {
-		if trips > 4 {
-			return fmt.Errorf("twelve reads took %d round trips", trips)
-		}
-		return nil
-	})
-}
-
 func TestAReadThatFindsNoRoomInItsSessionGoesWithoutANumber(t *testing.T) {
 	s := newOrderedScript(t)
 	s.submitOrdered(add("a"), get("a"))

@@ -64,7 +64,7 @@ func (p *pipeline) enter(tag uint64, s *slot, cmd command.Command) (held bool) {
 	if tag > p.head && !p.slot(tag-1).answered {
 		before = p.bytesOf(p.slot(tag - 1))
 	}
-	if s.isStraight = p.gate.Passes(cmd, before) && (!s.room.viaRunner || p.gate.PassesForRunner(tag, p.head, cmd) && p.findOwnRoom(tag, s)); s.isStraight {
+	if s.isStraight = p.gate.Passes(cmd, before) && (!s.room.viaRunner || p.gate.PassesForRunner(tag, p.head, cmd, &p.slots) && p.findOwnRoom(tag, s)); s.isStraight {
 		p.unsent = min(p.unsent, tag)
 		return false
 	}

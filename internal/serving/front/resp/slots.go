@@ -86,6 +86,14 @@ func (q *slots) command(tag uint64) command.Command {
 	return q.bytesOf(q.slot(tag))
 }
 
+// Unanswered is as in order.Earlier.
+func (q *slots) Unanswered(tag uint64) command.Command {
+	if s := q.slot(tag); !s.answered {
+		return q.bytesOf(s)
+	}
+	return nil
+}
+
 func (q *slots) bytesOf(s *slot) command.Command { return q.commands.before(s.commandEnd, int(s.size)) }
 
 // keepReply answers a slot. The reply may lie in the slot's own buffer.

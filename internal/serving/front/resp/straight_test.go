@@ -94,8 +94,14 @@ func TestReadsThatGoStraightStayWithinTheBudget(t *testing.T) {
 	}
 }
 
-// sentAlone runs a burst, answers each GET with a value, and counts the commands that the edge was given one by one.
-func sentAlone(p *pipeline, value string, commands int, ask func(i int) command.Command) (alone int) {
+// sentAlone counts the commands of a burst that the edge was given one by one.
+func sentAlone(p *pipeline, value string, commands int, ask func(i int) command.Command) int {
+	alone, _ := runBurst(p, value, commands, ask)
+	return alone
+}
+
+// runBurst answers each GET with a value. sent counts all that the edge was given.
+func runBurst(p *pipeline, value string, commands int, ask func(i int) command.Command) (alone, sent int) {
 	for i := range commands {
 		p.add(ask(i), false, dates{})
 	}
@@ -109,13 +115,13 @@ func sentAlone(p *pipeline, value string, commands int, ask func(i int) command.
 			for range command.Command(cmd).Ops() {
 				reply = command.AppendBulk(reply, []byte(value))
 			}
-			if p.slot(tag).ticket == nil {
+			if sent++; p.slot(tag).ticket == nil {
 				alone++
 			}
 			p.complete(tag, reply)
 		}
 	}
-	return alone
+	return alone, sent
 }
 
 // An edge takes a round trip for each of them, if the key holds a string.
@@ -131,15 +137,25 @@ func TestFewCommandsThatMayNeedARunnerAreLeftInARow(t *testing.T) {
 			return slices.Concat(command.AppendGroup(nil, command.KindMulti, 2), on(command.KindGet, i), on(command.KindGet, i+1))
 		},
 	} {
-		if alone := sentAlone(pipelineOfAnEdge(1000), "1", 300, ask); alone > 30 {
+		if alone := sentAlone(pipelineOfAnEdge(1000), "1", 300, ask); alone > 4 {
 			t.Errorf("%s: %d went straight", name, alone)
+		}
+	}
+}
+
+// Each command that the edge is given takes a round trip, if all are on one string.
+func TestAShortPipelineOnAStringTakesFewRoundTrips(t *testing.T) {
+	for _, kind := range []command.Kind{command.KindGet, command.KindPersist} {
+		ask := func(int) command.Command { return command.Op{Kind: kind, Key: []byte("a")}.Append(nil) }
+		if _, trips := runBurst(pipelineOfAnEdge(100), "text", 12, ask); trips > 4 {
+			t.Errorf("%v: twelve took %d round trips", kind, trips)
 		}
 	}
 }
 
 func TestReadsStopGoingStraightOnceAStringIsSeen(t *testing.T) {
 	get := func(i int) command.Command {
-		return command.Op{Kind: command.KindGet, Key: fmt.Append(nil, i%5)}.Append(nil)
+		return command.Op{Kind: command.KindGet, Key: fmt.Append(nil, i)}.Append(nil)
 	}
 	for value, want := range map[string]int{"-17": 20, "text": 0, "": 0} {
 		p := pipelineOfAnEdge(100)
