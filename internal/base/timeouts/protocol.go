@@ -49,7 +49,7 @@ func (p Protocol) Handover() time.Duration { return 3 * p.Heartbeat }
 // LogPeerProgress is how often the peers' progress is logged. It is the most of it that a power cut forgets.
 func (p Protocol) LogPeerProgress() time.Duration { return 10 * p.Heartbeat }
 
-// Stagger is the head start of each replica with a lower id in an election, so that there is usually one candidate.
+// Stagger is the longest head start of each replica with a lower id in an election, so that there is usually one candidate.
 func (p Protocol) Stagger() time.Duration { return p.Dead / 2 }
 
 // Behind is how long a replica may take to reach the base that its peers had, and still count as caught up.

@@ -136,6 +136,12 @@ var busyFailures = map[string]struct {
 	"coordinator frozen":          {0, 1, func(c *busyCluster, v []*machine) { c.freeze(v, 400*ms) }},
 	"two frozen":                  {1, 2, func(c *busyCluster, v []*machine) { c.freeze(v, 400*ms) }},
 	"coordinator and heir frozen": {0, 2, func(c *busyCluster, v []*machine) { c.freeze(v, 400*ms) }},
+	"coordinator frozen and heir deaf": {0, 2, func(c *busyCluster, v []*machine) {
+		c.freeze(v[:1], 400*ms)
+		for from := range c.replicas {
+			c.links[from][v[1].id].cut = true
+		}
+	}},
 	"coordinator runs a third of the time": {0, 1, func(c *busyCluster, v []*machine) {
 		for at := time.Duration(0); at < 900*ms; at += 6 * ms {
 			c.after(at, func() { c.freeze(v, 4*ms) })

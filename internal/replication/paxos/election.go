@@ -76,11 +76,12 @@ func (e *election) watch(now time.Duration, needed bool) (due bool) {
 	return false
 }
 
-// stagger lets replicas with lower ids go first, if they are about to campaign.
+// stagger lets replicas with lower ids go first, if they are about to campaign. One that fails to
+// holds up every command, and a second candidate only costs a sync. So it gets less time than a coordinator does.
 func (e *election) stagger() (wait time.Duration) {
 	for id := range e.cfg.ID {
 		if s := &e.peers.list[id].status; e.peers.connected(id) && s.eligible && wantsElection(s) && s.leads.ballot.round == 0 {
-			wait += max(e.cfg.Timeouts.Stagger(), e.timing.distance)
+			wait += max(min(e.cfg.Timeouts.Stagger(), e.peers.Excused(0)/2), e.timing.distance)
 		}
 	}
 	return wait

@@ -9,11 +9,11 @@ import (
 )
 
 func encode(frames ...[]byte) []byte {
-	r := route{queueBytes: 1 << 30}
+	var wire []byte
 	for _, frame := range frames {
-		r.enqueue(frame)
+		wire = appendFrame(wire, frame, checksum(frame))
 	}
-	return r.queue
+	return wire
 }
 
 func decode(wire []byte) (frames [][]byte, err error) {

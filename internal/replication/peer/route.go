@@ -38,8 +38,7 @@ type route struct {
 	queueBytes int
 
 	mu            sync.Mutex
-	queue         []byte  // whole frames, as on the wire
-	spare         []byte  // the queue's other half
+	queue         frameQueue
 	writer        *link   // of the write under way
 	links         []*link // oldest first
 	current       *link   // the one that takes the queue; nil if there is none
@@ -79,22 +78,30 @@ func (r *route) enqueue(frame []byte) {
 	defer r.mu.Unlock()
 	// The old frames go rather than the new: a peer this far behind has to fetch
 	// what it missed anyway, and needs to hear how far the others have got.
-	if len(r.queue)+frameHeaderBytes+len(frame) > r.queueBytes {
+	if r.queue.bytes+frameHeaderBytes+len(frame) > r.room() {
 		r.dropQueue()
 	}
 	if alone != nil {
-		r.queue = alone
+		r.queue.open, r.queue.bytes = alone, len(alone)
 	} else {
-		r.queue = appendFrame(r.queue, frame, sum)
+		r.queue.add(frame, sum)
 	}
 }
 
-func (r *route) dropQueue() {
-	r.droppedBytes += int64(len(r.queue))
-	r.queue = r.queue[:0]
+// room is less for live frames without a link. A block outlasts a quick reconnection, and a process that starts anew has no use for more.
+func (r *route) room() int {
+	if r.class == live && r.current == nil {
+		return min(r.queueBytes, blockBytes)
+	}
+	return r.queueBytes
 }
 
-// flush writes the queue, unless the current link is still busy with earlier frames.
+func (r *route) dropQueue() {
+	r.droppedBytes += int64(r.queue.bytes)
+	r.queue.clear()
+}
+
+// flush writes the queue, a block at a time, unless the current link is still busy with earlier frames.
 func (r *route) flush() {
 	if l, frames := r.take(); len(frames) > promptBytes {
 		go r.write(l, frames)
@@ -106,10 +113,10 @@ func (r *route) flush() {
 func (r *route) take() (l *link, frames []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.current == nil || r.writer != nil || len(r.queue) == 0 || r.current.conn.Unsent() > 0 {
+	if r.current == nil || r.writer != nil || r.queue.bytes == 0 || r.current.conn.Unsent() > 0 {
 		return nil, nil
 	}
-	r.writer, frames, r.queue, r.spare = r.current, r.queue, r.spare, nil
+	r.writer, frames = r.current, r.queue.take()
 	r.sentBytes += int64(len(frames))
 	return r.writer, frames
 }
@@ -118,9 +125,8 @@ func (r *route) write(l *link, frames []byte) {
 	l.conn.Write(frames) // a failure ends the link's reader
 	r.mu.Lock()
 	r.copyToRivals(l, frames)
-	if r.writer = nil; cap(frames) <= maxIdleBufferBytes {
-		r.spare = frames[:0]
-	}
+	r.writer = nil
+	r.queue.recycle(frames)
 	r.mu.Unlock()
 	r.flush()
 }
@@ -191,7 +197,7 @@ func (r *route) tick() {
 	// hold memory, and then delay the news.
 	if r.unlinkedTicks++; r.unlinkedTicks >= deadTicks {
 		r.dropQueue()
-		r.queue, r.spare = nil, nil
+		r.queue = frameQueue{}
 	}
 }
 
@@ -206,15 +212,15 @@ func (r *route) waitingBytes() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.current == nil {
-		return len(r.queue)
+		return r.queue.bytes
 	}
-	return len(r.queue) + r.current.conn.Unsent()
+	return r.queue.bytes + r.current.conn.Unsent()
 }
 
 func (r *route) flushing() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.current != nil && (len(r.queue) > 0 || r.writer != nil || r.current.conn.Unsent() > 0)
+	return r.current != nil && (r.queue.bytes > 0 || r.writer != nil || r.current.conn.Unsent() > 0)
 }
 
 func (r *route) addTo(s *Stats) {
@@ -223,7 +229,7 @@ func (r *route) addTo(s *Stats) {
 	if r.class == live {
 		s.Connected = r.current != nil && !r.current.silent()
 	}
-	s.QueuedBytes += int64(len(r.queue))
+	s.QueuedBytes += int64(r.queue.bytes)
 	s.SentBytes += r.sentBytes
 	s.DroppedBytes += r.droppedBytes
 }
