@@ -3,8 +3,9 @@
 
     experiments/peak-faults/run.py FAULT...
 
-A fault is calm, freeze, slow, kill, stop or two, with ":c" if it strikes the coordinator. RATE, SCALE, PORTS and
-TALLYHOUSE are as in scripts/scenario. With events.patch it also says where the late requests waited. See journal/7601.
+A fault is calm, freeze, slow, kill, stop, two, outage (of 40 s) or lag (two are slowed, and then a third is killed),
+with ":c" if it strikes the coordinator. DEPTH closes the loop. RATE, SCALE, OWN_CORES, PORTS and TALLYHOUSE are as in
+scripts/scenario. With events.patch it also says where the late requests waited. See journal/7601.
 """
 
 import json
@@ -16,13 +17,14 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from dataclasses import dataclass
 
 BINARY = os.environ.get("TALLYHOUSE", "bin/tallyhouse")
 RATE = int(os.environ.get("RATE", "350000"))
 PORTS = 100 * int(os.environ.get("PORTS", "61"))
 FOLDER = tempfile.mkdtemp()
-SECONDS = {"calm": 2, "freeze": 3, "slow": 2, "kill": 7, "stop": 7, "two": 9}
+SECONDS = {"calm": 2, "freeze": 3, "slow": 2, "kill": 7, "stop": 7, "two": 9, "outage": 64, "lag": 14}
 running: dict[str, subprocess.Popen[bytes]] = {}
 marks: list[tuple[float, str]] = []
 
@@ -35,8 +37,11 @@ PEERS, REPLICAS, EDGES = ",".join(addresses(0, 5)), ",".join(addresses(1, 5)), "
 
 
 def launch(name: str, *args: str) -> None:
+    own = int(os.environ.get("OWN_CORES", "0"))
+    cores = range(int(name[1]) * own, (int(name[1]) + 1) * own) if name[0] == "r" else range(5 * own, os.cpu_count() or 0)
+    confined = ["taskset", "-c", ",".join(map(str, cores))] if own else []
     with open(f"{FOLDER}/{name}.log", "ab") as log:
-        running[name] = subprocess.Popen([BINARY, *args], stdout=log, stderr=log)
+        running[name] = subprocess.Popen([*confined, BINARY, *args], stdout=log, stderr=log)
 
 
 def start(i: int) -> None:
@@ -86,10 +91,18 @@ def strike(fault: str) -> None:
             time.sleep(0.02)
             process.send_signal(signal.SIGCONT)
             time.sleep(0.01)
+    elif kind == "lag":
+        while time.time() < ends - 2:
+            for sent, seconds in (signal.SIGSTOP, 0.004), (signal.SIGCONT, 0.006):
+                for i in (first + 1) % 5, (first + 2) % 5:
+                    running[f"r{i}"].send_signal(sent)
+                time.sleep(seconds)
+        mark("kill")
+        process.kill()
     elif kind != "calm":
         for i in victims:
             running[f"r{i}"].send_signal(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
-        time.sleep(1.1)
+        time.sleep(40 if kind == "outage" else 1.1)
         if kind == "two":
             mark("down")
             time.sleep(1.1)
@@ -141,12 +154,14 @@ def explain(burst: list[Event], events: list[Event]) -> str:
     queued, copied = share([e for e in burst if float(e.words[2]) > 5]), share([e for e in burst if e.words[4] != "1"])
     gaps = sorted(float(e.words[0]) for e in near if e.kind == "G")
     line = f"{label}{(began - at) * 1000:+.0f} {count * 1000 / RATE:.0f}/{(burst[-1].at - began) * 1000:.0f} max{longest:.0f} at{links} q{queued}c{copied}"
+    causes = Counter(e.words[1] for e in near if e.kind == "S" and e.words[1:])
+    line += "".join(f" {cause}" for cause, _ in causes.most_common(2))
     return line + (f" G{gaps[len(gaps) // 2]:.0f}" if gaps else "") + first("L") + first("W") + first("F") + each("S") + each("D") + each("X") + each("S", "e")
 
 
 def report(result: str, began: float) -> None:
     figures = json.loads(subprocess.run([BINARY, "bench", "merge", "--json", result], capture_output=True, check=False).stdout)
-    events = [e for e in read_events() if e.at > began]
+    events = [e for e in read_events() if began < e.at < began + figures["overall"]["seconds"] - 0.3]
     bursts: list[list[Event]] = []
     for e in events:
         if e.kind == "late":
@@ -159,6 +174,11 @@ def report(result: str, began: float) -> None:
     print(*(f"{a['label'].partition('.')[2]}={a['missed'][0] * 1000 / RATE:.0f}" for a in figures.get("aftermaths", [])))
     joins = [f"{b[0] - a[0]:.1f}" for a, b in zip(marks, marks[1:], strict=False) if b[1] == "voter"]
     whole = figures["overall"]
+    if any(f.startswith(("outage", "lag")) for f in sys.argv[1:]):
+        print("p99", *(f"{s['p99_ms']:.0f}" for s in figures["timeline"]), "rate", *(f"{s['rate'] / 1000:.0f}" for s in figures["timeline"][:16]))
+        print("longest silence", figures["longest_gap_ms"], "at", figures["longest_gap_at"])
+    stalls = Counter(e.words[1] for e in events if e.kind == "S" and e.process[0] == "r" and e.words[1:])
+    print("stalls", *(f"{cause}={count}" for cause, count in stalls.most_common()))
     print(f"p50 {whole['p50_ms']:.1f} usual p99 {whole['usual_p99_ms']:.1f} late {whole['miss_share'] * whole['seconds'] * 1000:.0f} ms",
           f"worst {100 * figures['worst_miss_share']:.2f}% failed {whole['failed']} wrong {figures['wrong']}",
           f"sender {figures['generator_lateness']['p999_ms']:.0f} elections {sum(e.kind == 'W' for e in events)} joins", *joins)
@@ -175,7 +195,8 @@ def main() -> None:
     subprocess.run(bench("--addrs", REPLICAS, "--steps", "load"), stdout=subprocess.DEVNULL, check=True)
     seconds, began, result = sum(SECONDS[f.partition(":")[0]] for f in sys.argv[1:]) + 1, int(time.time()) + 4, f"{FOLDER}/send.gz"
     mark("begin")
-    launch("load", *bench("--addrs", EDGES, "--steps", "send", "--rate", str(RATE), "--connections", "64", "--tick", "500us", "--warmup", "2s",
+    shape = ["--depth", os.environ["DEPTH"]] if "DEPTH" in os.environ else ["--rate", str(RATE), "--tick", "500us"]
+    launch("load", *bench("--addrs", EDGES, "--steps", "send", *shape, "--connections", "64", "--warmup", "2s",
                           "--start-at", str(began), "--seconds", str(seconds), "--marks", f"{FOLDER}/marks", "--out", result)[1:])
     time.sleep(began + 0.5 - time.time())
     for fault in sys.argv[1:]:
