@@ -700,5 +700,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 6960: [Distant replicas were waited for](6960-distant-replicas-were-waited-for.md)
 - 6961: [An understudy that was gaining was waited for](6961-an-understudy-that-was-gaining-was-waited-for.md)
 - 6962: [A distant cluster got no credit](6962-a-distant-cluster-got-no-credit.md)
+- 7600: [A hundred refusals in a second](7600-a-hundred-refusals-in-a-second.md)
 
 <!-- End of the generated part. -->
