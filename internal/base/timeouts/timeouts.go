@@ -112,7 +112,7 @@ const (
 	// LongestSuspicion bounds how long a silent replica goes on getting commands, so that
 	// a run of slow answers does not make the next failover slow too.
 	LongestSuspicion = 60 * time.Millisecond
-	// LongestGrace bounds the time between a suspicion and its hedges. Most false alarms are over by then.
+	// LongestGrace bounds the time between a suspicion and its hedges, which follows the round trip.
 	LongestGrace = 15 * time.Millisecond
 	// BrowseHedge is how long a replica has to answer a scan, a listing or a count before the next is asked too.
 	// A page takes a few milliseconds, so only a replica in trouble makes another do the same work.

@@ -52,8 +52,10 @@ type world struct {
 type fakeReplica struct {
 	connection  int // changes when the link breaks
 	frozenUntil time.Duration
-	slowness    time.Duration
-	refuses     command.Code
+	// It answers pings, but no command, before stalledUntil.
+	stalledUntil time.Duration
+	slowness     time.Duration
+	refuses      command.Code
 }
 
 // request is an INCR of a key of its own, so the key tells how often it ran.
@@ -233,7 +235,7 @@ func (w *world) propose(i, connection int, commands submit.Pack) {
 	}
 	chosen := w.now
 	if refuses == 0 {
-		chosen = w.busyUntil + w.replicas[i].slowness + ms + w.jitterOf(ms/2)
+		chosen = max(w.busyUntil, w.replicas[i].stalledUntil) + w.replicas[i].slowness + ms + w.jitterOf(ms/2)
 	}
 	w.at(chosen, func() { w.decide(i, connection, quick, refuses) })
 	w.at(max(chosen, w.electedAt)+ms, func() { w.decide(i, connection, hot, refuses) })

@@ -30,10 +30,10 @@ func (r *roundTrip) suspectAfter() time.Duration {
 }
 
 // hedgeDelay is how long a pack waits at such a replica before its commands go
-// to another too. By then most false alarms are over.
+// to another too. It is about two and a half round trips, so a copy is in time wherever four are.
 func (r *roundTrip) hedgeDelay() time.Duration {
 	suspect := r.suspectAfter()
-	return max(r.leastHedge, suspect+min(suspect*3/2, timeouts.LongestGrace))
+	return max(r.leastHedge, suspect+min(suspect/4, timeouts.LongestGrace))
 }
 
 // pingTimeout is how long a replica that is suspected may ignore its ping. The

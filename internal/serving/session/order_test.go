@@ -185,7 +185,6 @@ func TestReadsOfAStringFindOutOnlyOnceThatTheyNeedARunner(t *testing.T) {
 	s.wantAnswer(s.lastTag, 0)
 }
 
-// A front end lets twelve such commands pass its gate.
 func TestAReadThatFindsNoRoomInItsSessionGoesWithoutANumber(t *testing.T) {
 	s := newOrderedScript(t)
 	s.submitOrdered(add("a"), get("a"))
@@ -348,8 +347,12 @@ func TestAtSeventyPercentALostReplicaMakesLittleLate(t *testing.T) {
 			w.at(to, func() { w.replicas[i].slowness -= by })
 		}
 	}
+	// Each replica's executor in turn stands still for 25 ms, as when its table grows.
+	hiccups := func(w *world, i int, from, to time.Duration) {
+		w.every(from, to, 60*ms, func() { w.replicas[i%5].stalledUntil, i = w.now+25*ms, i+1 })
+	}
 	for name, fault := range map[string]func(*world, int, time.Duration, time.Duration){
-		"killed": (*world).kill, "frozen": (*world).freeze, "6 ms slower": slowed(6 * ms), "10 ms slower": slowed(10 * ms), "14 ms slower": slowed(14 * ms),
+		"hiccups": hiccups, "killed": (*world).kill, "frozen": (*world).freeze, "6 ms slower": slowed(6 * ms), "10 ms slower": slowed(10 * ms), "14 ms slower": slowed(14 * ms),
 		"20 ms slower": slowed(20 * ms), "100 ms slower": slowed(100 * ms),
 	} {
 		w := newWorld(t, 1, Config{})
