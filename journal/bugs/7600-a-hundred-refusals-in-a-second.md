@@ -12,7 +12,7 @@
 
 **The cause.** At a replica, a hold keeps its key until it is answered ([944](944-a-write-overtook-a-repeat.md)), so the gate joins those behind it into one transaction. That gets `OOM`, and goes again a part at a time.
 Before each refusal the replica proposes a probe, which is a round of the protocol. The test ended only when a whole pipeline had nothing but `OOM`: that is, when a hundred rounds fitted in the deadline of one second.
-With rounds of 10 ms it waited for luck, which took 45 s here. The gate and the probes are the same in 0.3, and [129](../129-a-tenant-at-its-limit.md) had met this with scripts.
+With rounds of 10 ms it waited for luck, which took 45 s here. 0.3 does the same: under this test it was still at the holds after 40 s. And [129](../129-a-tenant-at-its-limit.md) had met this with scripts.
 
 **The test** now waits for a hundred refusals in a row, with nothing else between them, and halves a pipeline that outlasts the deadline. Holds then take 3 s. It passed on two crowded cores, in 90 s.
 
