@@ -136,12 +136,6 @@ var busyFailures = map[string]struct {
 	"coordinator frozen":          {0, 1, func(c *busyCluster, v []*machine) { c.freeze(v, 400*ms) }},
 	"two frozen":                  {1, 2, func(c *busyCluster, v []*machine) { c.freeze(v, 400*ms) }},
 	"coordinator and heir frozen": {0, 2, func(c *busyCluster, v []*machine) { c.freeze(v, 400*ms) }},
-	"coordinator frozen and heir deaf": {0, 2, func(c *busyCluster, v []*machine) {
-		c.freeze(v[:1], 400*ms)
-		for from := range c.replicas {
-			c.links[from][v[1].id].cut = true
-		}
-	}},
 	"coordinator runs a third of the time": {0, 1, func(c *busyCluster, v []*machine) {
 		for at := time.Duration(0); at < 900*ms; at += 6 * ms {
 			c.after(at, func() { c.freeze(v, 4*ms) })
@@ -279,6 +273,24 @@ func TestAFailureAtSeventyPercentMakesLittleLate(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The heir says that it has lost the coordinator, and never hears that the others have too.
+func TestAnHeirThatFailsToStandMakesLittleLate(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := newBusyCluster(t, 1)
+	victims := c.takeOut(0, 2)
+	c.offer(20 * ms)
+	c.freeze(victims[:1], 400*ms)
+	for from := range c.replicas {
+		c.links[from][victims[1].id].cut = true
+	}
+	c.offer(200 * ms)
+	late, longest := c.lateTraffic()
+	if t.Logf("%v of traffic was late, and the longest wait was %v", late, longest); late > 10*ms {
+		t.Fail()
 	}
 }
 
