@@ -281,12 +281,15 @@ func TestAnHeirThatFailsToStandMakesLittleLate(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	c := newBusyCluster(t, 1)
-	victims := c.takeOut(0, 2)
+	coordinator := c.takeOut(0, 1)
+	slices.SortFunc(c.sound, func(a, b *machine) int { return a.id - b.id })
+	heir := c.takeOut(0, 1)[0]
 	c.offer(20 * ms)
-	c.freeze(victims[:1], 400*ms)
 	for from := range c.replicas {
-		c.links[from][victims[1].id].cut = true
+		c.links[from][heir.id].cut = true
 	}
+	c.offer(5 * ms)
+	c.freeze(coordinator, 400*ms)
 	c.offer(200 * ms)
 	late, longest := c.lateTraffic()
 	if t.Logf("%v of traffic was late, and the longest wait was %v", late, longest); late > 10*ms {
