@@ -84,8 +84,13 @@ func (e *edge) connectAll() {
 func (e *edge) connect(index int, p *process) {
 	l := &edgeLink{index: index, process: p}
 	l.source.Deliver = func(replies submit.Pack) {
-		replies = bytes.Clone(replies)
-		e.travel(l, func() { e.cluster.Receive(e.w.now, index, replies) })
+		replies, queued := bytes.Clone(replies), l.source.Queued()
+		e.travel(l, func() {
+			if !p.lacksNewest {
+				e.cluster.HearQueued(index, queued)
+			}
+			e.cluster.Receive(e.w.now, index, replies)
+		})
 	}
 	p.hangUps = append(p.hangUps, func() { e.drop(l) })
 	e.links[index] = l

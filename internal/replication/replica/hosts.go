@@ -34,6 +34,10 @@ func (h pathHost) Fetching() bool { return h.node.shared.Standing == shared.Fetc
 
 func (h pathHost) Voters() int { return h.node.shared.Protocol.Replicas }
 
+func (h pathHost) Backlog() time.Duration {
+	return h.node.backlogs.ofCluster(h.Now(), h.node.local.Applier.Backlog(), h.Voters())
+}
+
 func (h pathHost) LogHasRoom() bool { return h.node.local.Room.ForBatch() && !h.node.local.Log.Full() }
 
 func (h pathHost) Ownership() *slot.Ownership { return h.node.local.Slots.Ownership }

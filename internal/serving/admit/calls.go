@@ -40,8 +40,8 @@ func (l *CallLimit) Release() { l.inFlight-- }
 
 // Judge takes the round trip of a call that has run, before its Release. A limit that is
 // in use grows by one for each that is prompt. It halves in a round trip of those that are not.
-func (l *CallLimit) Judge(now, trip, baseline time.Duration) {
-	if l.judgedAt = now; trip > max(promptCall, 2*baseline) {
+func (l *CallLimit) Judge(now, trip, path time.Duration) {
+	if l.judgedAt = now; trip > max(promptCall, 2*path) {
 		l.growth = max(l.growth-0.5, 0)
 	} else if 2*l.inFlight > l.size() {
 		l.growth++

@@ -49,7 +49,6 @@ func (q *Queue) refuseLate(now time.Duration, s *Source, refusal command.Reply) 
 		if missed && !r.isPatient() {
 			s.user.standing.noteMissed(r.Count, now-r.ArrivedAt)
 		}
-		s.user.standing.refused += r.Count
 		q.refuseFirst(s, refusal)
 	}
 }
@@ -121,6 +120,7 @@ func (q *Queue) clear(s *Source, refusal command.Reply) {
 
 func (q *Queue) refuseFirst(s *Source, refusal command.Reply) {
 	r := s.first
+	s.user.standing.dropped += r.Count
 	q.refuse(s, r.Commands, refusal)
 	q.remove(s, r.Count, len(r.Commands))
 }

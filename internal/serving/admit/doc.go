@@ -5,10 +5,9 @@
 // What is inside the cluster can be neither refused nor overtaken. So a backlog is kept here:
 //
 //   - queue.go, turns.go: it holds each submission as one [Run]. Users take turns, and within a user its connections do.
-//   - credit.go: only a few round trips of work may be in flight, and baseline.go measures how long one is.
-//     By part.go each user is sure of
-//     an equal part of that, and on an edge calls.go limits the scripts of patient callers as well.
-//   - standing.go: a user whose commands keep leaving the queue old is overloaded, unless excuses.go explains that.
+//   - credit.go: so much may be in flight that it queues further on for a few milliseconds, by what the replies say.
+//     By part.go each user is sure of an equal part of that, and on an edge calls.go limits the scripts of patient callers as well.
+//   - standing.go: a user whose commands keep leaving the queue old is overloaded, unless the cluster is in arrears.go with it.
 //   - deadline.go: a command that has waited too long is refused, and charges nothing. That
 //     is a few milliseconds if its user is overloaded, and never if its caller is patient.
 //   - reading.go: a front end that reads sockets refuses what is too old before it gets here.
@@ -24,7 +23,7 @@ const (
 
 	// intervalLength is the shortest period over which rates, round trips and ages are measured.
 	intervalLength = 20 * time.Millisecond
-	// memory is how long the best rate and an idle user are remembered, at least.
+	// memory is how long an idle user is remembered, at least.
 	// It outlasts a stall of timeouts.DefaultDeadline.
 	memory = 1500 * time.Millisecond
 )

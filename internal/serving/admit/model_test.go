@@ -47,6 +47,8 @@ type model struct {
 type flight struct {
 	tag            uint64
 	sentAt, backAt time.Duration
+	// queued is how long it waited for the cluster to get to it.
+	queued time.Duration
 }
 
 // group is callers of one kind.
@@ -191,7 +193,7 @@ func (m *model) reply(tag uint64, reply []byte) {
 func (m *model) serve() {
 	for m.budget += m.speed(m.now) * capacity * tick.Seconds(); m.budget >= 1 && len(m.waiting) > 0; m.budget-- {
 		f := m.waiting[0]
-		f.backAt = m.now + m.distance(m.now)
+		f.backAt, f.queued = m.now+m.distance(m.now), m.now-f.sentAt
 		m.waiting, m.done = m.waiting[1:], append(m.done, f)
 	}
 	for m.budget = min(m.budget, 1); len(m.done) > 0 && m.done[0].backAt <= m.now; m.done = m.done[1:] {
@@ -199,7 +201,7 @@ func (m *model) serve() {
 		m.Fly(-1)
 		m.attempts[f.tag].conn.user.holding.Cost--
 		m.Served(1)
-		m.Timed(m.now - f.sentAt)
+		m.Timed(m.now-f.sentAt, f.queued)
 		m.Reply(&m.attempts[f.tag].conn.Source, f.tag, nil)
 	}
 }

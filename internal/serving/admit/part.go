@@ -27,7 +27,7 @@ type Holding struct {
 // the turn to a user who holds less than an equal part of both, and reports whether
 // there is one. That user's next command may leave, so nobody waits for what another holds.
 func (q *Queue) Favour(most Holding) bool {
-	users, cost := len(q.known.all), min(q.credit.most(), most.Cost)
+	users, cost := len(q.known.all), min(q.credit.limit(), most.Cost)
 	for range q.users.length {
 		u := q.users.front
 		if u.queued > 0 && u.holding.Cost*users < cost && u.holding.Bytes*users < most.Bytes {
@@ -45,13 +45,13 @@ const gentleTrip = 3 * time.Millisecond
 // roomForPatient is the cost that a user's patient commands may add to what is in flight.
 //
 // Nothing overtakes what is in flight. So while another user has callers who cannot wait, a bulk load
-// may only lengthen the shortest round trip by a quarter. It keeps a quarter of that room, however busy they are.
+// may only lengthen the path by a quarter. It keeps a quarter of that room, however busy they are.
 func (q *Queue) roomForPatient(now time.Duration, u *user) int {
 	if !q.hurried.anyBut(now, u) {
 		return math.MaxInt32
 	}
 	c := &q.credit
-	window := min(c.most()/2, inTrip(c.rateOf(steadyIntervals), max(gentleTrip, c.baseline.trip*5/4)))
+	window := min(c.limit()/2, inTrip(c.rate, max(gentleTrip, c.path*5/4)))
 	return max(window-c.inFlight-c.boarding, max(leastCredit, window/4)-u.holding.Cost)
 }
 

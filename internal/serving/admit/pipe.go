@@ -9,8 +9,10 @@ const (
 	// DeepPipeline unanswered commands make a connection deep. So do deepBytes,
 	// since TCP holds a client back at twice as many.
 	DeepPipeline, deepBytes = 500, 32 << 10
-	// settling is the one span of time in the rule for pipes.
+	// settling is the span of time in the rule for pipes.
 	settling = time.Second
+	// Two that have taken turns at sending for longestBurst are rivals. One that is over sooner was only a burst.
+	longestBurst = 200 * time.Millisecond
 )
 
 // Pipe is the one way to be patient without saying so, for tools such as redis-cli --pipe. A connection
@@ -44,8 +46,9 @@ type Pipes struct {
 }
 
 type latestPipe struct {
-	pipe                        *Pipe
-	since, deepAt, crowdedUntil time.Duration
+	pipe *Pipe
+	// It has been the only one since some time. The latest run of rivals began at contestedAt.
+	since, deepAt, contestedAt, crowdedUntil time.Duration
 }
 
 // Backlog is the commands on a connection that have no reply yet.
@@ -95,11 +98,16 @@ func (all *Pipes) claim(now time.Duration, p *Pipe) bool {
 	switch another := latest.pipe != nil && now-latest.deepAt < settling; {
 	case latest.pipe == p:
 	case !another:
-		latest.since = now
+		latest.since, latest.contestedAt = now, now
 	case now-latest.since >= settling:
 		return false
 	default:
-		latest.since, latest.crowdedUntil = now, now+settling
+		if now-latest.since > longestBurst {
+			latest.contestedAt = now
+		}
+		if latest.since = now; now-latest.contestedAt >= longestBurst {
+			latest.crowdedUntil = now + settling
+		}
 	}
 	latest.pipe, latest.deepAt = p, now
 	all.byUser[p.user] = latest
@@ -113,7 +121,8 @@ func (p *Pipe) Close(all *Pipes) {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.byUser[p.user].pipe == p {
+	// Gateways that hang up and dial again must not begin afresh each time.
+	if latest := all.byUser[p.user]; latest.pipe == p && (latest.contestedAt == latest.since || latest.deepAt-latest.since > longestBurst) {
 		delete(all.byUser, p.user)
 	}
 }

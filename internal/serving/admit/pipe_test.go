@@ -24,9 +24,12 @@ func TestWhichConnectionsArePipes(t *testing.T) {
 	if send(&later, "loader", 2*second, DeepPipeline) || !send(&first, "loader", 2*second, DeepPipeline) {
 		t.Error("a second connection took the first one's place")
 	}
-	send(&left, "pair", 2*second, DeepPipeline)
-	if send(&right, "pair", 2*second, DeepPipeline) || send(&left, "pair", 2*second, DeepPipeline) {
-		t.Error("one of two that began together is")
+	for now := 2 * second; now < 2*second+longestBurst; now += 50 * ms {
+		send(&left, "pair", now, DeepPipeline)
+		send(&right, "pair", now, DeepPipeline)
+	}
+	if send(&left, "pair", 2*second+longestBurst, DeepPipeline) || send(&right, "pair", 2*second+longestBurst, DeepPipeline) {
+		t.Error("one of two that began together, and went on, is")
 	}
 	first.Close(&all)
 	if !send(new(Pipe), "loader", 2*second, DeepPipeline) || !send(&gateway, "gateway", 4*second, DeepPipeline) {

@@ -37,7 +37,6 @@ type Queue struct {
 
 	credit  credit
 	hurried hurried
-	load    load
 
 	replied          []*Source
 	spares           spares
@@ -48,7 +47,7 @@ type Queue struct {
 func New(config Config) *Queue {
 	return &Queue{
 		config: config, known: users{identity: new(identity), byName: map[string]*user{}},
-		credit: credit{starting: config.StartingCredit, limit: config.StartingCredit}, spares: spares{most: config.Bytes},
+		credit: credit{starting: config.StartingCredit, window: float64(config.StartingCredit)}, spares: spares{most: config.Bytes},
 	}
 }
 
@@ -99,12 +98,7 @@ func (q *Queue) accept(now time.Duration, s *Source, commands submit.Pack, terms
 		}
 	}
 	q.offered, q.refused = q.offered+uint64(count+terms.Refused), q.refused+uint64(terms.Refused)
-	s.user.standing.asked, s.user.standing.refused = s.user.standing.asked+count+terms.Refused, s.user.standing.refused+terms.Refused
-	if w := &q.credit.current; terms.Routed {
-		w.routed += count
-	} else {
-		w.direct += count
-	}
+	s.user.standing.asked, s.user.standing.dropped = s.user.standing.asked+count+terms.Refused, s.user.standing.dropped+terms.Refused
 	s.patient = terms.Patient && terms.Timeout == 0
 	return q.enqueue(now, s, commands, count, terms)
 }
@@ -213,11 +207,11 @@ func (q *Queue) NextRun(now time.Duration) *Run {
 func (q *Queue) TakeRun(count, bytes, cost int) {
 	u := q.users.front
 	s := u.sources.front
-	if r := s.first; !r.Patient {
-		u.standing.note(cost, q.movedAt-r.ArrivedAt, r.timeout)
+	r := s.first
+	if s.waited = q.movedAt - r.ArrivedAt; !r.Patient {
+		u.standing.note(cost, s.waited, r.timeout)
+		u.standing.taken += count
 		q.hurried.note(q.movedAt, u)
-	} else {
-		q.load.patient = true
 	}
 	u.standing.sent, q.credit.boarding = u.standing.sent+cost, q.credit.boarding+cost
 	q.users.spend(cost)

@@ -31,10 +31,11 @@ func (q *Queue) roomForReplies(s *Source, bytes int) submit.Pack {
 func (q *Queue) Deliver(deliver func(*Source, submit.Pack)) {
 	for _, s := range q.replied {
 		if !s.closed {
+			s.reported.Store(int64(max(s.waited, 0) + s.setAside + q.credit.queued))
 			deliver(s, s.replies)
 		}
 		q.spares.keepBuffer(s.replies)
-		s.replies = nil
+		s.replies, s.setAside = nil, 0
 	}
 	clear(q.replied)
 	q.replied = q.replied[:0]

@@ -40,7 +40,7 @@ func TestLargeCommandsLeaveAnEdgeTimeToReadOthers(t *testing.T) {
 				}
 				work += time.Duration(c.Cost) * workPerCost
 				q.Served(c.Cost)
-				q.Timed(work)
+				q.Timed(work, work)
 				q.Reply(c.Source, c.Tag, nil)
 			}
 			q.Deliver(func(*Source, submit.Pack) {})

@@ -22,8 +22,17 @@ type Source struct {
 	user            *user
 	// calmFor is its user's, for other goroutines.
 	calmFor atomic.Pointer[atomic.Int64]
+	// Its latest command waited so long to leave, and those of its replies so long again in the owner's hands. reported is for Queued.
+	waited, setAside time.Duration
+	reported         atomic.Int64
 	place[*Source]
 }
+
+// Queued is as in submit.Reporter, and may be called from any goroutine.
+func (s *Source) Queued() time.Duration { return time.Duration(s.reported.Load()) }
+
+// WasSetAside says that the command which has just had its Reply also waited in a queue of the owner's, such as a runner's.
+func (s *Source) WasSetAside(wait time.Duration) { s.setAside = wait }
 
 // Closed reports whether nobody waits for the source's replies any more.
 func (s *Source) Closed() bool { return s.closed }

@@ -39,9 +39,7 @@ func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
 					})
 					m.run(5 * second)
 					for at := second; at < to; at += second {
-						if at == from && conns == 4 && giveUp == 20*ms && kind == "silent" {
-							knownbug.Expect(t, "A storm is noticed late.", `^6\d%`, func() error { return keptGoodput(g, at, 80) })
-						} else if err := keptGoodput(g, at, during(from, from+second, 80, 85)(at)); err != nil {
+						if err := keptGoodput(g, at, during(from, from+second, 80, 85)(at)); err != nil {
 							t.Error(err)
 						}
 					}
@@ -136,7 +134,7 @@ func serve(q *Queue, now time.Duration, commands int) {
 			return
 		}
 		q.Served(1)
-		q.Timed(min(now+ms, 10*ms))
+		q.Timed(min(now+ms, 10*ms), min(now, 9*ms))
 		q.Reply(c.Source, c.Tag, nil)
 	}
 }
@@ -521,10 +519,11 @@ func besideABurst(t *testing.T, at time.Duration) error {
 
 func TestAPipeKeepsItsPatienceBesideABurst(t *testing.T) {
 	t.Parallel()
-	if err := besideABurst(t, 1500*ms); err != nil {
-		t.Error(err)
+	for _, at := range []time.Duration{0, 500 * ms, 1500 * ms} {
+		if err := besideABurst(t, at); err != nil {
+			t.Errorf("with a burst at %v, %v", at, err)
+		}
 	}
-	knownbug.Expect(t, "A burst on another connection can get an undeclared bulk load refused.", `^6\d%`, func() error { return besideABurst(t, 500*ms) })
 }
 
 // Three tries for each request are just what the cluster can do, so the backlog neither grows nor drains.

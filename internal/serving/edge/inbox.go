@@ -29,8 +29,9 @@ type event struct {
 	postedAt  time.Duration
 	terms     submit.Terms
 
-	// A link has brought replies.
-	link *link
+	// A link has brought replies, which have queued for so long.
+	link   *link
+	queued time.Duration
 
 	do func(now time.Duration)
 }
@@ -97,10 +98,11 @@ func (in *inbox) leave(do func(now time.Duration)) {
 	}
 }
 
-func (in *inbox) postReplies(l *link, replies submit.Pack) {
+func (in *inbox) postReplies(l *link, replies submit.Pack, queued time.Duration) {
 	in.mu.Lock()
 	if !in.ended {
-		in.mail.add(replies).link = l
+		ev := in.mail.add(replies)
+		ev.link, ev.queued = l, queued
 	}
 	in.mu.Unlock()
 	in.loop.Wake()

@@ -170,7 +170,7 @@ func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pon
 	e.inbox.post(func(now time.Duration) { l.comeUp(now, client, pong) })
 	defer e.inbox.post(l.goDown)
 	return client.Listen(timeouts.ReplicaGone,
-		func(replies submit.Pack) { e.inbox.postReplies(l, replies) },
+		func(replies submit.Pack) { e.inbox.postReplies(l, replies, client.Queued()) },
 		func(pong upstream.Pong) {
 			if e.servesOldFormat(pong) {
 				client.Close() // its next hello will be refused

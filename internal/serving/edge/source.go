@@ -46,6 +46,8 @@ func (s *source) Overloaded(within time.Duration) bool {
 	return s.queue.Overloaded(s.edge.view.Load(), within)
 }
 
+func (s *source) Queued() time.Duration { return s.queue.Queued(s.edge.view.Load()) }
+
 func (s *source) Close() {
 	if !s.closed.Swap(true) {
 		s.edge.inbox.leave(func(time.Duration) { s.edge.router.Close(&s.queue) })

@@ -9,6 +9,7 @@
 package route
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,21 @@ func (s *Source) Overloaded(view *View, within time.Duration) bool {
 		}
 	}
 	return true
+}
+
+// Queued is as in submit.Reporter, and any goroutine may call it. It takes the group with the
+// shortest queue, since the caller has one credit for all, and a busy group must not hold up the others.
+func (s *Source) Queued(view *View) time.Duration {
+	shortest := time.Duration(math.MaxInt64)
+	for _, group := range view.InUse {
+		if q := s.queue(group); q != nil {
+			shortest = min(shortest, q.Queued())
+		}
+	}
+	if shortest == math.MaxInt64 {
+		return 0
+	}
+	return shortest
 }
 
 // Submit copies valid commands. Each gets exactly one reply under its tag, perhaps before Submit returns.

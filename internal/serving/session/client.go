@@ -162,6 +162,9 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 	c.receiver.receive(now, &c.links.all[replica], replies)
 }
 
+// HearQueued takes what a replica has said, as in submit.Reporter, of the replies that Receive is about to get.
+func (c *Client) HearQueued(replica int, queued time.Duration) { c.links.all[replica].queued = queued }
+
 // Ready reports whether some replica is connected and says that it can serve.
 func (c *Client) Ready() bool { return c.links.anyReady() }
 

@@ -39,6 +39,8 @@ type world struct {
 	newShare float64
 	// mischief is the chance of each kind of accident, for each pack or command.
 	mischief float64
+	// reportsNothing has the replicas keep their queue to themselves, as those of version 0.3 do.
+	reportsNothing bool
 	// inOrder leaves out the jitter, by which a replica's packs pass each other.
 	inOrder bool
 	steps   time.Duration
@@ -233,15 +235,15 @@ func (w *world) propose(i, connection int, commands submit.Pack) {
 			w.busyUntil = max(w.busyUntil, w.now) + w.cost
 		}
 	}
-	chosen := w.now
+	chosen, queued := w.now, max(w.busyUntil-w.now, 0)
 	if refuses == 0 {
 		chosen = max(w.busyUntil, w.replicas[i].stalledUntil) + w.replicas[i].slowness + ms + w.jitterOf(ms/2)
 	}
-	w.at(chosen, func() { w.decide(i, connection, quick, refuses) })
-	w.at(max(chosen, w.electedAt)+ms, func() { w.decide(i, connection, hot, refuses) })
+	w.at(chosen, func() { w.decide(i, connection, quick, refuses, queued) })
+	w.at(max(chosen, w.electedAt)+ms, func() { w.decide(i, connection, hot, refuses, queued) })
 }
 
-func (w *world) decide(i, connection int, commands submit.Pack, refuses command.Code) {
+func (w *world) decide(i, connection int, commands submit.Pack, refuses command.Code, queued time.Duration) {
 	var replies submit.Pack
 	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
 		replies = replies.Append(tag, w.outcome(cmd, refuses))
@@ -249,7 +251,12 @@ func (w *world) decide(i, connection int, commands submit.Pack, refuses command.
 	if len(replies) == 0 {
 		return
 	}
-	hear := func() { w.Receive(w.now, i, replies) }
+	hear := func() {
+		if !w.reportsNothing {
+			w.HearQueued(i, queued)
+		}
+		w.Receive(w.now, i, replies)
+	}
 	if w.tell(i, connection, hear); w.accident() {
 		w.tell(i, connection, hear)
 	}

@@ -40,6 +40,9 @@ func sourceOf(queued *admit.Source) *Source { return queued.Owner.(*Source) }
 // Overloaded is as in submit.Source, and any goroutine may call it.
 func (s *Source) Overloaded(within time.Duration) bool { return s.queued.Overloaded(within) }
 
+// Queued is as in submit.Reporter.
+func (s *Source) Queued() time.Duration { return s.queued.Queued() }
+
 // User is the name under which its latest commands were submitted.
 func (s *Source) User() string { return s.queued.User() }
 
@@ -70,9 +73,6 @@ func (c *Client) Close(s *Source) { c.queue.Close(&s.queued) }
 
 // tendQueue refuses the commands that have waited too long.
 func (c *Client) tendQueue(now time.Duration) {
-	if clock := c.Clock(now); !clock.IsZero() {
-		c.queue.SetClock(now, clock.UnixNano())
-	}
 	if c.Ready() {
 		c.queue.Tend(now, admit.Overloaded)
 		return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 )
 
 // This file takes the news of the links to all the parts that it concerns.
@@ -12,7 +13,7 @@ import (
 func (c *Client) LinkUp(now time.Duration, replica int, pong Pong) {
 	c.LinkDown(now, replica)
 	l := &c.links.all[replica]
-	l.up, l.ready, l.lead = true, false, lead{}
+	l.up, l.ready, l.lead, l.queued = true, false, lead{}, admit.Untold
 	l.pingAt, l.pingGap = now+timeouts.FirstPing, timeouts.FirstPing
 	l.suspicions, l.restUntil, l.distance = 0, 0, distance{}
 	l.beginProbation()

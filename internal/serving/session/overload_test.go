@@ -79,12 +79,9 @@ func TestASurgeIsShedBeforeItsBacklogGrowsOld(t *testing.T) {
 	if good := rest.offered - rest.missed; good < peak*85/100*8/10 {
 		t.Errorf("the first 150 ms %+v, the rest %+v", onset, rest)
 	}
-	knownbug.Expect(t, "A storm is noticed late.", `took 1[2-4]\d[.m]`, func() error {
-		if onset.longest > 120*ms {
-			return fmt.Errorf("an answer took %v", onset.longest)
-		}
-		return nil
-	})
+	if onset.longest > 120*ms {
+		t.Errorf("an answer took %v", onset.longest)
+	}
 }
 
 // Half a second's work comes at once, and then just what the cluster can do. Nobody retries.

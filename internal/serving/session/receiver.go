@@ -161,7 +161,7 @@ func (r *receiver) learnFrom(now time.Duration, p *pack, index int, timed bool) 
 	if l.advance(now, p); !timed {
 		return
 	}
-	if r.queue.Timed(now - p.sentAt); !r.links.isSlowAlone(now, p) {
+	if r.queue.Timed(now-p.sentAt, l.queued); !r.links.isSlowAlone(now, p) {
 		r.links.trip.observe(min(now-p.sentAt, 2*r.links.trip.suspectAfter()))
 	}
 }

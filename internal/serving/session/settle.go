@@ -42,7 +42,7 @@ func (st *settler) settle(now time.Duration, cmd *stray, h heard) {
 
 func (st *settler) succeed(now time.Duration, cmd *stray, reply command.Reply) {
 	if st.ledger.served(now, &cmd.run, 1, cmd.cost); cmd.marks&inCallLimit != 0 {
-		cmd.holding.Calls.Judge(now, now-cmd.sentAt, st.ledger.queue.Baseline())
+		cmd.holding.Calls.Judge(now, now-cmd.sentAt, st.ledger.queue.Path())
 	}
 	long := len(reply) > shortReplyBytes
 	if long {

@@ -56,6 +56,12 @@ type Source interface {
 	Close()
 }
 
+// Reporter is a Source that tells its caller how to set its credit.
+type Reporter interface {
+	// Queued is how long the commands whose replies are being delivered have waited behind others, here and further on.
+	Queued() time.Duration
+}
+
 // Terms say whose commands these are, and how long their caller waits.
 type Terms struct {
 	// User is the unit of fairness above the source.
@@ -86,7 +92,7 @@ type Terms struct {
 	Ordered bool
 	// Ranked says that the source's commands may always be taken in the order of their tags, and that their replies are needed in it.
 	Ranked bool
-	// Routed means that they come from an edge or a Go client that follows a split, and has a credit of its own.
+	// Routed means that they come from an edge or a Go client that follows a split.
 	Routed bool
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.

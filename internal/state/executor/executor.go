@@ -18,6 +18,7 @@ package executor
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -43,6 +44,8 @@ type Executor struct {
 	// Failed is told when the machine has met damaged memory or has panicked, before any callback of the tasks that were with it.
 	// From then on no work runs and no command is answered, but each done is still called.
 	Failed func(damage error)
+	// Clock is for Wait.
+	Clock func() time.Duration
 
 	machine *quota.Machine
 	worker  Worker
@@ -56,11 +59,13 @@ type Executor struct {
 	// The sums over jobs.
 	queuedBytes    int64
 	queuedBarriers int
+	// took is how long the latest job was here.
+	took time.Duration
 }
 
 // New takes over a machine.
 func New(machine *quota.Machine, worker Worker, trace tracelog.Log) *Executor {
-	return &Executor{machine: machine, worker: worker, trace: trace, summary: machine.Summary()}
+	return &Executor{Clock: func() time.Duration { return 0 }, machine: machine, worker: worker, trace: trace, summary: machine.Summary()}
 }
 
 // Apply queues chosen commands, whose bytes must never change. changeBytes is the sum of
@@ -112,7 +117,7 @@ func (e *Executor) openJob() *job {
 	} else {
 		j = new(job)
 	}
-	e.jobs = append(e.jobs, j)
+	e.jobs, j.openedAt = append(e.jobs, j), e.Clock()
 	return j
 }
 
@@ -130,7 +135,7 @@ func (e *Executor) Flush() {
 func (e *Executor) finishJob() {
 	j := e.jobs[0]
 	e.jobs[0] = nil
-	e.jobs, e.running = e.jobs[1:], e.running-1
+	e.jobs, e.running, e.took = e.jobs[1:], e.running-1, e.Clock()-j.openedAt
 	if j.damage == nil {
 		e.summary, j.summary = j.summary, e.summary // each keeps memory of its own
 	} else {
@@ -153,6 +158,14 @@ func (e *Executor) ChangedBytes() int64 { return e.summary.ChangedBytes }
 // QueuedBytes is the most that the commands and barriers beyond the Summary can take:
 // their own memory, and whatever they could add to the machine's changes.
 func (e *Executor) QueuedBytes() int64 { return e.queuedBytes }
+
+// Wait is how long tasks take to finish, by the latest job that has and the oldest that has not.
+func (e *Executor) Wait() time.Duration {
+	if len(e.jobs) == 0 {
+		return e.took
+	}
+	return max(e.took, e.Clock()-e.jobs[0].openedAt)
+}
 
 // WantsBarrier is the Summary's, unless a barrier is already on its way to the machine.
 func (e *Executor) WantsBarrier() bool { return e.summary.WantsBarrier && e.queuedBarriers == 0 }

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -28,6 +29,7 @@ type job struct {
 	// Only the loop uses these, also while the job runs.
 	bytes    int64
 	barriers int
+	openedAt time.Duration
 }
 
 // task either applies the job's next so many commands, or does other work.

@@ -124,7 +124,7 @@ func NewRunner(host Host, queue *admit.Queue, maxBytes int, trace tracelog.Log) 
 // Add copies a valid command that has been taken from the queue, and sees that it gets its reply.
 func (r *Runner) Add(request Request) {
 	t := newTask(request)
-	t.yieldsUntil = r.now + (t.deadline-r.now)/YieldShare
+	t.addedAt, t.yieldsUntil = request.At, r.now+(t.deadline-r.now)/YieldShare
 	id := userOf(t.source, t.command)
 	id.owner, id.tenant = cmp.Or(id.owner, request.For.Payer()), request.Tenant
 	if t.user = r.users[id]; t.user == nil {
@@ -368,6 +368,7 @@ func (r *Runner) finish(t *task, reply command.Reply) {
 		r.totals.Aborted++
 	}
 	r.queue.Reply(t.source, t.tag, reply)
+	t.source.WasSetAside(max(t.startedAt-t.addedAt, 0))
 	r.waiting.release(t, true)
 	u := t.user
 	u.callers.remove(t.caller)

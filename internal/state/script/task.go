@@ -18,8 +18,8 @@ type Request struct {
 	Command command.Command
 	Source  *admit.Source
 	Tag     uint64
-	// Deadline is when to stop trying.
-	Deadline time.Duration
+	// At is the present time, and Deadline when to stop trying.
+	At, Deadline time.Duration
 	// Date, unless zero, is as in admit.Command.
 	Date command.Time
 	// For is the user for whom an edge has sent a command that is no call. An edge may
@@ -45,9 +45,9 @@ type task struct {
 	runs  int
 	scouting
 	ticks int // see ticker
-	// startedAt is when its latest run began, and insists is for the next one's commit.
-	startedAt time.Duration
-	insists   command.Insistence
+	// It came at addedAt, its latest run began at startedAt, and insists is for the next one's commit.
+	addedAt, startedAt time.Duration
+	insists            command.Insistence
 	// stampedAt is the cluster's time at startedAt, or zero before the first run.
 	stampedAt command.Time
 	// Until yieldsUntil it may wait for a contest, and yielding says that it does.

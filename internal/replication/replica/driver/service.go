@@ -53,6 +53,8 @@ func (p *serverSource) Overloaded(within time.Duration) bool {
 	return p.source.Overloaded(within)
 }
 
+func (p *serverSource) Queued() time.Duration { return p.source.Queued() }
+
 func (p *serverSource) Close() {
 	if !p.closed.Swap(true) {
 		p.server.mailbox.postClosed(&p.source)

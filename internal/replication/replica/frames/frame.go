@@ -52,6 +52,8 @@ type Frame struct {
 	Format format.Number
 	Epoch  uint64
 	Bytes  int
+	// Backlog is the sender's, if the body is the protocol's.
+	Backlog Backlog
 	// Body is nil if this release does not have the format.
 	Body any
 }
@@ -103,6 +105,9 @@ func Parse(data []byte, decoder *paxos.Decoder, supported format.Range) (f *Fram
 	}
 	switch kind {
 	case kindProtocol:
+		if f.Format >= format.Ten {
+			f.Backlog = readBacklog(r)
+		}
 		f.Body, err = decoder.Frame(r.Take(len(r.Rest())))
 		r.Require(f.Protocol().FitsFormat(f.Format))
 	case kindBeacon:

@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
@@ -16,6 +17,8 @@ type Sender struct {
 	beacons *beacon.Exchange
 	frame   []byte
 	Relays  relays
+	// Backlog is this replica's, for the protocol's frames.
+	Backlog Backlog
 }
 
 // NewSender returns one that knows of no relays.
@@ -32,8 +35,13 @@ func (s *Sender) Begin(kind byte) wire.Writer {
 
 // SendProtocol empties the outbox for a peer, even if it is to stay silent.
 func (s *Sender) SendProtocol(to int, p *paxos.Node, silent bool) {
+	f := s.shared.Handover.Format.Get() // once, since it may rise meanwhile
+	w := AppendHeader(s.frame[:0], kindProtocol, s.beacons.Names.Own(), f, s.shared.Membership.Voters.Epoch)
+	if f >= format.Ten {
+		s.Backlog.write(&w)
+	}
 	var ok bool
-	s.frame, ok = p.Outbox(s.Begin(kindProtocol), to)
+	s.frame, ok = p.Outbox(w, to)
 	if ok && !silent {
 		s.sendToFellow(to, s.frame)
 	}

@@ -59,6 +59,9 @@ type Source struct {
 // Overloaded is as in submit.Source. Any goroutine may ask.
 func (p *Source) Overloaded(within time.Duration) bool { return p.source.Overloaded(within) }
 
+// Queued is as in submit.Reporter.
+func (p *Source) Queued() time.Duration { return p.source.Queued() }
+
 func (p *Source) submitTo(queue *admit.Queue, now time.Duration, commands submit.Pack, terms submit.Terms) {
 	p.source.Owner = p
 	queue.Submit(now, &p.source, commands, terms)

@@ -127,7 +127,7 @@ func (t *flights) of(b *paxos.Batch) *flight {
 func (t *flights) passToRunner(cmd command.Command, w *origin, tag uint64) {
 	t.trace.Print("passed a command to the runner")
 	t.runner.Add(script.Request{
-		Command: cmd, Source: w.source, Tag: tag, Deadline: t.host.TurnTime() + t.timeout, Date: w.date,
+		Command: cmd, Source: w.source, Tag: tag, At: t.host.TurnTime(), Deadline: t.host.TurnTime() + t.timeout, Date: w.date,
 		For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.host.TenantOf(cmd), Caller: w.sentFor,
 	})
 }
@@ -149,7 +149,7 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 	}
 	if !f.answering {
 		t.queue.Served(f.cost)
-		t.queue.Timed(t.host.TurnTime() - f.proposedAt)
+		t.queue.Timed(t.host.TurnTime()-f.proposedAt, t.host.Backlog())
 	}
 	t.beginLanding(f)
 	f.unapplied -= count

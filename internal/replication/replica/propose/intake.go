@@ -176,7 +176,6 @@ func (in *intake) stamp() command.Time {
 	stamp := in.beacons.Time.Stamp(in.executor.Summary().Clock)
 	in.stamping.to = in.host.Now()
 	in.leaps.Look(stamp, in.stamping.from, in.stamping.to)
-	in.queue.SetClock(in.stamping.from, int64(stamp))
 	return stamp
 }
 
@@ -333,7 +332,7 @@ func (in *intake) consult() bool {
 
 // run hands a command with a call in it to the runner of scripts.
 func (in *intake) run(c *admit.Command) {
-	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline, Date: c.Date, Caller: c.For})
+	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, At: in.host.TurnTime(), Deadline: c.Deadline, Date: c.Date, Caller: c.For})
 	in.queue.Served(c.Cost)
 }
 

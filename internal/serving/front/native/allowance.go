@@ -155,7 +155,7 @@ func (w *allowance) reserve(commands, cost int) {
 
 // deliver sends replies, in the room that their commands leave. We do not
 // remember each one's cost, so they leave the average.
-func (w *allowance) deliver(replies submit.Pack) {
+func (w *allowance) deliver(replies submit.Pack, send func(submit.Pack)) {
 	count := replies.Count()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -164,7 +164,7 @@ func (w *allowance) deliver(replies submit.Pack) {
 	if len(replies) > left && !w.makeRoom(len(replies)) && !w.borrow(len(replies)) {
 		replies = shorten(replies)
 	}
-	w.out.SendPack(frame.Replies, replies)
+	send(replies)
 }
 
 // shorten gives up the long replies. A client that numbers its commands asks

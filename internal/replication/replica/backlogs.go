@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
+)
+
+// backlogs are how long chosen commands wait to be applied, at the other voters. Each
+// applies every command, so that is the cluster's queue, by which package admit sets the credit.
+type backlogs [paxos.MaxReplicas]struct {
+	frames.Backlog
+	heardAt time.Duration
+}
+
+func (b *backlogs) hear(now time.Duration, from int, told frames.Backlog) {
+	b[from].Backlog, b[from].heardAt = told, now
+}
+
+// ofCluster is the longest, but for one that the majority can do without. So one sick
+// machine slows nobody, and the others are all ready to stand in for each other.
+func (b *backlogs) ofCluster(now, own time.Duration, voters int) time.Duration {
+	waits := append(make([]time.Duration, 0, paxos.MaxReplicas+1), own)
+	for id := range voters {
+		if p := &b[id]; p.Counts && now-p.heardAt < timeouts.Paused {
+			waits = append(waits, p.Wait)
+		}
+	}
+	if slices.Sort(waits); len(waits) > quorum.Majority(voters) {
+		waits = waits[:len(waits)-1]
+	}
+	return waits[len(waits)-1]
+}
