@@ -263,7 +263,7 @@ func (m *model) redial(g *group, c *conn, timedOut bool) *conn {
 	}
 	if !c.Closed() {
 		m.Close(&c.Source)
-		c.pipe.Close(&m.pipes)
+		c.pipe.Close(&m.pipes, m.backlog(c))
 		fresh := &conn{}
 		for i := range g.conns {
 			if g.conns[i] == c {

@@ -16,7 +16,7 @@ const (
 )
 
 // Pipe is the one way to be patient without saying so, for tools such as redis-cli --pipe. A connection
-// that grows deep within a second of beginning to send is a pipe, if no other of its user's is.
+// that grows deep within a second of beginning to send is a pipe, unless another of its user's keeps sending as one.
 // It stays one until it has not been deep for a second. Its zero value is ready for use.
 //
 // A gateway has been sending for longer when a storm makes it deep. And gateways that
@@ -47,8 +47,9 @@ type Pipes struct {
 
 type latestPipe struct {
 	pipe *Pipe
-	// It has been the only one since some time. The latest run of rivals began at contestedAt.
+	// No other has sent since some time. If contested, others have taken turns with it from contestedAt until then.
 	since, deepAt, contestedAt, crowdedUntil time.Duration
+	contested                                bool
 }
 
 // Backlog is the commands on a connection that have no reply yet.
@@ -87,7 +88,7 @@ func (p *Pipe) Judge(now time.Duration, all *Pipes, user string, unread bool) bo
 	return p.state == piping || p.state == beginning && unread
 }
 
-// claim reports whether a pipe has been its user's only one. One that has been so for a while keeps its place.
+// claim reports whether a pipe has no rival of its user's. One that has been alone for a while keeps its place.
 func (all *Pipes) claim(now time.Duration, p *Pipe) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -98,31 +99,37 @@ func (all *Pipes) claim(now time.Duration, p *Pipe) bool {
 	switch another := latest.pipe != nil && now-latest.deepAt < settling; {
 	case latest.pipe == p:
 	case !another:
-		latest.since, latest.contestedAt = now, now
+		latest.since, latest.contested = now, false
 	case now-latest.since >= settling:
 		return false
+	case !latest.isContested(now):
+		latest.since, latest.contested, latest.contestedAt = now, true, now
+	case now-latest.contestedAt < longestBurst:
+		latest.since = now
 	default:
-		if now-latest.since > longestBurst {
-			latest.contestedAt = now
-		}
-		if latest.since = now; now-latest.contestedAt >= longestBurst {
-			latest.crowdedUntil = now + settling
-		}
+		latest.since, latest.crowdedUntil = now, now+settling
 	}
 	latest.pipe, latest.deepAt = p, now
 	all.byUser[p.user] = latest
 	return now >= latest.crowdedUntil
 }
 
-// Close makes way for the user's next pipe.
-func (p *Pipe) Close(all *Pipes) {
+func (l *latestPipe) isContested(now time.Duration) bool {
+	return l.contested && now-l.since <= longestBurst
+}
+
+// Close makes way for the user's next pipe. But those that hang up side by side, with replies still owed, are gateways.
+func (p *Pipe) Close(all *Pipes, owed Backlog) {
 	if p.state != piping {
 		return
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	// Gateways that hang up and dial again must not begin afresh each time.
-	if latest := all.byUser[p.user]; latest.pipe == p && (latest.contestedAt == latest.since || latest.deepAt-latest.since > longestBurst) {
+	switch latest := all.byUser[p.user]; {
+	case owed.Commands > 0 && latest.isContested(latest.deepAt):
+		latest.crowdedUntil = latest.deepAt + settling
+		all.byUser[p.user] = latest
+	case latest.pipe == p:
 		delete(all.byUser, p.user)
 	}
 }

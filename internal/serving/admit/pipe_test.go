@@ -31,7 +31,7 @@ func TestWhichConnectionsArePipes(t *testing.T) {
 	if send(&left, "pair", 2*second+longestBurst, DeepPipeline) || send(&right, "pair", 2*second+longestBurst, DeepPipeline) {
 		t.Error("one of two that began together, and went on, is")
 	}
-	first.Close(&all)
+	first.Close(&all, Backlog{})
 	if !send(new(Pipe), "loader", 2*second, DeepPipeline) || !send(&gateway, "gateway", 4*second, DeepPipeline) {
 		t.Error("none is after a close, or after a silence")
 	}

@@ -38,6 +38,8 @@ type standing struct {
 	// The latest overloads have followed each other from since to until. If the last
 	// ended amid refusals, a queue that stands at all before watchedUntil is more of the same.
 	since, until, watchedUntil time.Duration
+	// refilled is what it had unanswered just after its end.
+	refilled int
 }
 
 // tally is of one user in one interval.
@@ -72,7 +74,7 @@ func (q *Queue) judge(w *interval) {
 	for _, u := range q.known.all {
 		s := &u.standing
 		heavy := 4*s.sent*senders >= 3*sent // nearly an equal part, or more
-		if s.judge(w, &q.config, u.queued, heavy); s.overloaded {
+		if s.judge(w, &q.config, u, heavy); s.overloaded {
 			u.calmFor.Store(0)
 		} else {
 			u.calmFor.Add(int64(w.length()))
@@ -90,18 +92,23 @@ func (s *standing) age(w *interval, queued int) time.Duration {
 	return max(age, time.Duration(float64(time.Second)*float64(queued)/pace)-s.grace)
 }
 
-func (s *standing) judge(w *interval, config *Config, queued int, heavy bool) {
+func (s *standing) judge(w *interval, config *Config, u *user, heavy bool) {
+	queued := u.queued
 	age, isSuspect := s.age(w, queued), s.overloaded || w.ended < s.watchedUntil
 	if s.arrears.follow(w, &s.tally, age); !isSuspect {
 		age -= s.arrears.excuse(config.Deadline)
 	}
 	// A light user's commands are old because of a heavy one, and a few because the host is busy. To refuse those would cure nothing.
 	backlog := max(queued, inTrip(w.perSecond(min(s.weight, w.answered)), age), inTrip(w.perSecond(s.missed), missedAge))
-	if isSuspect {
-		backlog *= 4 // a relapse is noticed soon, since callers in a hurry are all late meanwhile
+	many := backlog >= config.StartingCredit
+	// A relapse is noticed sooner. But callers who wait for their answers fill the queue at once, and then add no more.
+	if unanswered := backlog + u.holding.Cost; w.began == s.watchedUntil-relapseWithin {
+		s.refilled = unanswered
+	} else if isSuspect {
+		many = many || unanswered-s.refilled >= config.StartingCredit/4
 	}
 	drains := queued < inTrip(w.perSecond(s.queued-queued), drainsWithin)
-	s.follow(w, age, age > standingAge && heavy, backlog >= config.StartingCredit, drains)
+	s.follow(w, age, age > standingAge && heavy, many, drains)
 	s.tally = tally{queued: queued}
 }
 

@@ -150,8 +150,8 @@ func guessCommands(input []byte, n int) int {
 // sheds reports whether the next command is stale or surplus, and so is refused unread.
 func (a *admission) sheds() bool { return a.stale || a.surplus }
 
-func (a *admission) close(pipes *admit.Pipes) {
-	a.pipe.Close(pipes)
+func (a *admission) close(pipes *admit.Pipes, owed admit.Backlog) {
+	a.pipe.Close(pipes, owed)
 	if a.source != nil {
 		a.source.Close()
 		a.source = nil

@@ -131,7 +131,7 @@ func (c *conn) finish() (last phase, buffered []byte) {
 		c.phase = handedOver
 		c.socket.SetDeadline(time.Time{})
 	}
-	c.admission.close(&c.server.pipes)
+	c.admission.close(&c.server.pipes, c.pipe.owed())
 	buffered = c.reader.in
 	c.release()
 	return c.phase, buffered
