@@ -151,6 +151,7 @@ type process struct {
 	applied uint64
 	// queues holds each worker's jobs, of which the first is under way.
 	queues [shared.Workers][]job
+	worked [shared.Workers]time.Duration
 	// hangUps tell its clients that it has died.
 	hangUps []func()
 }
@@ -466,6 +467,9 @@ func (p *process) AtLowPriority(work func() error) error { return work() }
 
 func (p *process) GiveWay() {}
 
+// Worked implements shared.Env.
+func (p *process) Worked(worker shared.Worker) time.Duration { return p.worked[worker] }
+
 // Each implements shared.Env.
 func (p *process) Each(n int, work func(int) error) error {
 	p.folder.readsPanic = p.loadPanics
@@ -519,6 +523,7 @@ func (p *process) beginJob(worker shared.Worker) {
 			} else if worker == shared.StateWorker {
 				p.checkStateFile()
 			}
+			p.worked[worker] += j.cost
 			p.occupyDisk(p.folder.writtenBytes - written)
 			if p.queues[worker] = p.queues[worker][1:]; len(p.queues[worker]) > 0 {
 				p.beginJob(worker)

@@ -121,6 +121,53 @@ func TestSeveralEdgesKeepGoodputUnderThreeTimesTheCapacity(t *testing.T) {
 	}
 }
 
+// The gateways are at replica 1, whose own executor has time to spare.
+func TestAQuickReplicaKeepsToThePaceOfTheOthers(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	f := newFleet(t, 0, gateways{})
+	f.machines[1].commandCost = 20 * us
+	f.gateways = append(f.gateways, frontEnd{f.world, nil, new(admit.Pipes)}.newGateways(16, gateways{giveUp: 25 * ms}))
+	f.offer(0, 500*ms, 0.5)
+	f.offer(500*ms, 2*time.Second, 3)
+	start := f.now
+	f.runFor(2100 * ms)
+	if _, _, good := f.outcome(start+time.Second, start+2*time.Second, 25*ms); good < fleetCapacity*85/100 || good > fleetCapacity*11/10 {
+		t.Errorf("%d a second were answered in time", good)
+	}
+}
+
+func TestOneSlowReplicaSlowsNobody(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	f := newFleet(t, 0, gateways{})
+	f.machines[4].commandCost = 300 * us
+	f.gateways = append(f.gateways, frontEnd{f.world, nil, new(admit.Pipes)}.newGateways(16, gateways{}))
+	f.offer(0, time.Second, 0.7)
+	f.runFor(1100 * ms)
+	if sent, _, good := f.outcome(0, f.now, 20*ms); good < sent {
+		t.Errorf("%d of %d were answered in time", good, sent)
+	}
+}
+
+// A command takes four delays of 35 ms, and one more each way for its edge.
+func TestADistantClusterIsKeptBusyAndItsQueueShort(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	f := newFleet(t, 2, gateways{})
+	for ; f.delay < 35*ms; f.runFor(10 * ms) {
+		f.delay += ms
+	}
+	f.offer(0, 2*time.Second, 0.6)
+	f.offer(2*time.Second, 5*time.Second, 1.5)
+	start := f.now
+	f.runFor(6 * time.Second)
+	_, refused, _ := f.outcome(0, start+1500*ms, 0)
+	if _, _, good := f.outcome(start+4*time.Second, start+5*time.Second, 400*ms); refused > 0 || good < fleetCapacity*85/100 {
+		t.Errorf("%d were refused below the capacity, and beyond it %d a second were answered within 400 ms", refused, good)
+	}
+}
+
 // Nobody retries, so the backlog is worked off.
 func TestAFreezeAtSeventyPercentGetsNothingRefused(t *testing.T) {
 	longtest.Mark(t)

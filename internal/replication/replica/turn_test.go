@@ -67,6 +67,8 @@ func (lockstepEnv) Linked(int) bool { return true }
 
 func (lockstepEnv) GiveWay() {}
 
+func (lockstepEnv) Worked(shared.Worker) time.Duration { return 0 }
+
 func (lockstepEnv) Each(n int, work func(int) error) (err error) {
 	for i := 0; i < n && err == nil; i++ {
 		err = work(i)

@@ -146,3 +146,23 @@ func TestHiccupsDoNotKeepOverloadGoing(t *testing.T) {
 		t.Errorf("during %+v, after %+v", during, after)
 	}
 }
+
+// Those of version 0.3 do not say how much of a round trip was a queue.
+func TestAStormEndsAtReplicasThatReportNothing(t *testing.T) {
+	t.Parallel()
+	const peak = 10_000
+	for _, slowness := range []time.Duration{0, 140 * ms} {
+		w := newWorld(t, 1, Config{})
+		w.cost, w.reportsNothing = second/peak, true
+		for i := range w.replicas {
+			w.replicas[i].slowness = slowness
+		}
+		w.offer(0, 6*second, peak*3/4)
+		w.offer(2*second, 3500*ms, 2*peak)
+		w.run(8 * second)
+		before, during, after := w.tally(second, 1500*ms, ""), w.tally(2500*ms, 3500*ms, ""), w.tally(5500*ms, never, "")
+		if before.failed+after.failed > 0 || during.offered-during.failed < peak*85/100 || during.longest > 400*ms {
+			t.Errorf("%v away: before the storm %+v, during it %+v, after it %+v", slowness, before, during, after)
+		}
+	}
+}

@@ -44,8 +44,8 @@ type Executor struct {
 	// Failed is told when the machine has met damaged memory or has panicked, before any callback of the tasks that were with it.
 	// From then on no work runs and no command is answered, but each done is still called.
 	Failed func(damage error)
-	// Clock is for Wait.
-	Clock func() time.Duration
+	// Worked is how long the worker has run in all.
+	Worked func() time.Duration
 
 	machine *quota.Machine
 	worker  Worker
@@ -59,13 +59,13 @@ type Executor struct {
 	// The sums over jobs.
 	queuedBytes    int64
 	queuedBarriers int
-	// took is how long the latest job was here.
+	// took is how long the worker ran while the latest job was here.
 	took time.Duration
 }
 
 // New takes over a machine.
 func New(machine *quota.Machine, worker Worker, trace tracelog.Log) *Executor {
-	return &Executor{Clock: func() time.Duration { return 0 }, machine: machine, worker: worker, trace: trace, summary: machine.Summary()}
+	return &Executor{Worked: func() time.Duration { return 0 }, machine: machine, worker: worker, trace: trace, summary: machine.Summary()}
 }
 
 // Apply queues chosen commands, whose bytes must never change. changeBytes is the sum of
@@ -117,7 +117,7 @@ func (e *Executor) openJob() *job {
 	} else {
 		j = new(job)
 	}
-	e.jobs, j.openedAt = append(e.jobs, j), e.Clock()
+	e.jobs, j.workedBefore = append(e.jobs, j), e.Worked()
 	return j
 }
 
@@ -135,7 +135,7 @@ func (e *Executor) Flush() {
 func (e *Executor) finishJob() {
 	j := e.jobs[0]
 	e.jobs[0] = nil
-	e.jobs, e.running, e.took = e.jobs[1:], e.running-1, e.Clock()-j.openedAt
+	e.jobs, e.running, e.took = e.jobs[1:], e.running-1, e.Worked()-j.workedBefore
 	if j.damage == nil {
 		e.summary, j.summary = j.summary, e.summary // each keeps memory of its own
 	} else {
@@ -159,12 +159,13 @@ func (e *Executor) ChangedBytes() int64 { return e.summary.ChangedBytes }
 // their own memory, and whatever they could add to the machine's changes.
 func (e *Executor) QueuedBytes() int64 { return e.queuedBytes }
 
-// Wait is how long tasks take to finish, by the latest job that has and the oldest that has not.
+// Wait is the work that tasks wait for, with their own, by the latest job that has finished and the oldest that has not.
+// It leaves out the worker's waking. On a crowded host that takes long, however little it is given.
 func (e *Executor) Wait() time.Duration {
 	if len(e.jobs) == 0 {
 		return e.took
 	}
-	return max(e.took, e.Clock()-e.jobs[0].openedAt)
+	return max(e.took, e.Worked()-e.jobs[0].workedBefore)
 }
 
 // WantsBarrier is the Summary's, unless a barrier is already on its way to the machine.

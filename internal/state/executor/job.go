@@ -29,7 +29,8 @@ type job struct {
 	// Only the loop uses these, also while the job runs.
 	bytes    int64
 	barriers int
-	openedAt time.Duration
+	// workedBefore is what Executor.Worked said when it was opened.
+	workedBefore time.Duration
 }
 
 // task either applies the job's next so many commands, or does other work.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/thread"
@@ -21,6 +22,7 @@ type realEnv struct {
 	// tied is told of each Connect.
 	tied    func(*shared.Ties)
 	workers [shared.Workers]*thread.Queue[job]
+	worked  [shared.Workers]atomic.Int64
 }
 
 type job struct{ work, done func() }
@@ -33,7 +35,9 @@ func newRealEnv(transport *peer.Transport, mailbox *mailbox, wall func() time.Ti
 		jobs := thread.NewQueue[job](mostJobs, w == shared.LogWorker || w == shared.MachineWorker)
 		e.workers[w] = jobs
 		go jobs.Serve(func(j job) {
+			began := e.Now()
 			j.work()
+			e.worked[w].Add(int64(e.Now() - began))
 			mailbox.postFinished(j.done)
 		})
 	}
@@ -59,6 +63,10 @@ func (e *realEnv) Linked(link int) bool { return e.transport.Stats(link).Connect
 func (e *realEnv) BulkBytes(to int) int { return e.transport.BulkBytes(to) }
 
 func (e *realEnv) Go(worker shared.Worker, work, done func()) { e.workers[worker].Put(job{work, done}) }
+
+func (e *realEnv) Worked(worker shared.Worker) time.Duration {
+	return time.Duration(e.worked[worker].Load())
+}
 
 func (e *realEnv) close() {
 	e.Env.Close()

@@ -64,7 +64,7 @@ func (c *Copy) Attach(f *LoadedFolder, on Transitions) {
 	}
 	c.Paxos = paxos.New(c.shared.Protocol, f.Cover)
 	c.Executor = executor.New(f.Machine, state.RunMachine, state.Trace)
-	c.Executor.Clock = state.Env.Now
+	c.Executor.Worked = func() time.Duration { return state.Env.Worked(shared.MachineWorker) }
 	c.Executor.Failed = c.machineFailed
 	c.Log = &Log{shared: state, paxos: c.Paxos, Wal: f.Wal}
 	c.Saved = &Saved{shared: state, paxos: c.Paxos, executor: c.Executor, beacons: beacons, log: c.Log, Store: f.store}

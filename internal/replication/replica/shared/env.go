@@ -25,6 +25,8 @@ type Env interface {
 	// Go runs work in the background, after that worker's earlier work, and
 	// then calls done between two turns.
 	Go(worker Worker, work, done func())
+	// Worked is how long a worker has taken over all its finished work, without the time that it took to wake.
+	Worked(worker Worker) time.Duration
 	// AtLowPriority is for a worker. It runs work on a thread that gives way to
 	// all others when cores are short, and waits for it.
 	AtLowPriority(work func() error) error

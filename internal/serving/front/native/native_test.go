@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
@@ -262,4 +263,29 @@ func TestAPacksDateReachesTheBackend(t *testing.T) {
 
 func ourHello() []byte {
 	return frame.Append(nil, frame.Hello, frame.Program{Instance: 1}.Encode(), frame.Version)
+}
+
+// reporting is a mirror whose commands have all queued for 7 ms.
+type reporting struct{ mirror }
+
+func (reporting) Open(deliver func(submit.Pack)) submit.Source { return reporting{mirror{deliver}} }
+func (reporting) Queued() time.Duration                        { return 7 * time.Millisecond }
+
+func TestOnlyAClientThatCanReadItHearsHowLongCommandsHaveQueued(t *testing.T) {
+	reports := &Server{Backend: reporting{}, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers}
+	for backend, want := range map[*Server]time.Duration{reports: 7 * time.Millisecond, server: admit.Untold} {
+		l := connect(t, backend, everyone)
+		if l.exchange(time.Second, get("k")); l.Queued() != want {
+			t.Errorf("it heard %v; want %v", l.Queued(), want)
+		}
+	}
+	conn, _ := serve(t, reports, everyone)
+	hello := frame.Append(nil, frame.Hello, frame.Program{Instance: 1}.Encode(), frame.OldestVersion)
+	go conn.Write(frame.Append(hello, frame.Commands, submit.Pack(nil).Append(1, get("k")), 0))
+	frames := frame.NewReader(conn)
+	for _, want := range []frame.Kind{frame.Hello, frame.Replies} {
+		if k, _, err := frames.Next(); k != want {
+			t.Fatalf("a client of 0.3 got frame %d, %v; want %d", k, err, want)
+		}
+	}
 }
