@@ -14,7 +14,7 @@ const (
 	// leastCredit keeps a few commands moving, whatever has been measured.
 	leastCredit = 16
 	// longestUntold is the most of a round trip that is taken for the path, if the server does not say how much was a queue.
-	longestUntold = 200 * time.Millisecond
+	longestUntold = 150 * time.Millisecond
 	// The rate, and a window that is not used up, move by a meanStep'th of the difference in an interval.
 	meanStep = 8
 )

@@ -109,6 +109,9 @@ func (g *fakeGroup) answer(now time.Duration) {
 		g.pinged = false
 		g.Pong(now, 0, g.pong(), g.ownership)
 	}
+	if g.perStep > 0 {
+		g.Input().HearQueued(0, time.Duration(g.unread.Count()/g.perStep)*time.Millisecond)
+	}
 	for done := 0; len(g.unread) > 0 && (g.perStep == 0 || done < g.perStep); done++ {
 		tag, cmd, rest, _ := g.unread.Next()
 		g.unread = rest
