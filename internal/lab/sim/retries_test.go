@@ -158,7 +158,7 @@ func TestADistantClusterIsKeptBusyAndItsQueueShort(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	s := slowShape()
-	s.pace, s.barrierEvery = 5*ms, time.Second // or a lane would fill with small batches
+	s.barrierEvery, s.changesBytes = time.Second, 256<<20
 	f := newFleetOf(t, s, 2, gateways{})
 	for ; f.delay < 35*ms; f.runFor(10 * ms) {
 		f.delay += ms

@@ -27,7 +27,7 @@ func (a *arrears) follow(w *interval, t *tally, age time.Duration) {
 	rate := w.perSecond(t.taken)
 	switch {
 	case w.wasGrowing():
-		a.owed, a.usual = max(a.owed, age), max(a.usual, rate)
+		a.owed, a.usual = max(a.owed, age), (a.usual+rate)/2
 	case w.overtime > 0:
 	case age <= standingAge || a.learnt < usualIntervals:
 		a.learnt = min(a.learnt+1, usualIntervals)

@@ -126,6 +126,11 @@ func (q *Queue) Served(cost int) {
 // Timed takes the round trip of what has just been Served, and how long it has queued on the way, or Untold.
 func (q *Queue) Timed(trip, queued time.Duration) { q.credit.time(trip, queued) }
 
+// TurnedBack takes the cost of what has been refused further on as Overloaded. A queue that refuses stays short, and so says too little.
+func (q *Queue) TurnedBack(cost int) {
+	q.credit.window = max(leastCredit, q.credit.window-float64(cost))
+}
+
 // InFlight is the sum of what Fly was told.
 func (q *Queue) InFlight() int { return q.credit.inFlight }
 

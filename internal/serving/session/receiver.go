@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
@@ -133,6 +134,9 @@ func (r *receiver) receiveUncommon(now time.Duration, p *pack, index int, reply 
 		r.links.setReady(now, l, false)
 	case code == command.CodeTryAgain && !reply.IsCrowded() && l.health(now) < Shedding:
 		r.links.rest(now, l, Shedding)
+	}
+	if bytes.Equal(reply, admit.Overloaded) {
+		r.queue.TurnedBack(int(e.cost))
 	}
 	isNew := e.stray == nil
 	if isNew {
