@@ -275,6 +275,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6700: [Overload goes by the age of the queue](6700-overload-goes-by-age.md)
 - 6701: [All processes measure the baseline together](6701-the-baseline-is-measured-together.md)
 - 6702: [Patience is declared](6702-patience-is-declared.md)
+- 7500: [The queue is measured, and not inferred](7500-the-queue-is-measured.md)
 
 ## Hostile clients
 
