@@ -352,6 +352,9 @@ func (k *Manager) fits(d *waitingDelta) bool {
 func (k *Manager) stepBytes(p *pace, share, lag float64, doneBytes, totalBytes int64) int64 {
 	owedBytes := func(share float64) int64 { return int64(share*float64(totalBytes)) - doneBytes }
 	overdue, wanted := owedBytes(share-lag/2), k.leastBytesIn(k.clock.now-p.at.now)-doneBytes
+	if k.crawls(p, doneBytes) {
+		overdue = max(overdue, usualStepBytes)
+	}
 	due := share >= 1 || overdue >= 0 || owedBytes(share*k.clock.paceSince(p.at)) >= 0
 	if !due && !(k.clock.running && (wanted >= 0 || k.mayHurry(p, doneBytes))) {
 		return 0
@@ -390,6 +393,12 @@ func isLate(share float64, doneBytes, totalBytes int64) bool {
 // starves reports work that somebody awaits, and that is far from the least pace. Nothing else would ever hurry it.
 func (k *Manager) starves(p pace, doneBytes int64) bool {
 	return k.isAwaited() && k.leastBytesIn(k.now-p.at.real)-doneBytes > mostStepBytes
+}
+
+// crawls reports such work that has not made even half of the least pace. On crowded cores a small step takes as
+// long as a large one, and few fit in a turn. So it then waits for no turn, and takes steps of the usual size.
+func (k *Manager) crawls(p *pace, doneBytes int64) bool {
+	return k.starves(*p, doneBytes) && 2*doneBytes < k.leastBytesIn(k.now-p.at.real)
 }
 
 // advanceDelta aims to be done when the next cut is three quarters due. It gives way to a merge

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 // A backup asks for a checkpoint at any moment. Clients must not pay for its haste.
@@ -67,6 +69,29 @@ func paceOfAnAwaitedMerge(t *testing.T, loggedBytes uint64) float64 {
 		k.Advance(n.now, LogState{End: end, Durable: 2}, false)
 	}
 	return float64(bytes) / (n.now - began).Seconds() / float64(k.BytesPerSecond)
+}
+
+// On crowded cores any step takes a whole turn, however small it is.
+func TestAnAwaitedMergeDoesNotCrawlThroughItsTurns(t *testing.T) {
+	t.Parallel()
+	n := newLargeNode(t)
+	k := n.manager
+	k.BytesPerSecond = 16 << 20
+	k.Seat = func() Seat { return Seat{Among: 5, Time: n.now} }
+	k.Await(n.checkpoint(largeKeys))
+	n.applyLargeDelta()
+	run, rested := k.Go, time.Duration(0)
+	k.Go = func(urgent bool, work func() error, done func()) {
+		rested -= timeouts.CleanupTurn
+		run(urgent, work, done)
+	}
+	for end := uint64(2); k.merging(); end++ {
+		n.now, rested = n.now+timeouts.CleanupTurn, rested+timeouts.CleanupTurn
+		k.Advance(n.now, LogState{End: end, Durable: end}, false)
+	}
+	if rested > time.Second/2 {
+		t.Errorf("it rested for %v", rested)
+	}
 }
 
 // Each step at low priority takes an hour here, as if other programs had the cores.
