@@ -29,9 +29,14 @@ func exportCommand() *cobra.Command {
   list, set its elements                  the same
   hash      each field, then its value    the same
   zset      each member, then its score   the same
+  tier      each option, then its value
+  customer  balance, options and totals   its period's end
+  level     usage as last written, options
+  statement number, tier and totals       that period's end
+  call      amounts held                  when it lapses
 
 In CSV, a collection's value is itself a line of CSV, and the kind of a key in
-database 2 ends in @2. In JSON, the last four have "items" in place of "value",
+database 2 ends in @2. In JSON, the last nine have "items" in place of "value",
 and a field that is not UTF-8 is in base64, under its name with "_base64".`,
 		Example: "  tallyhouse export march.backup --prefix usage: > usage.csv",
 		Args:    cobra.ExactArgs(1),

@@ -33,7 +33,7 @@ func runSplits(seed uint64, trace io.Writer, withAdmins, withAccounts bool) Resu
 		shape.loss, shape.deadline, shape.sessionHorizon, shape.changesBytes = 0, time.Second, time.Hour, 1<<20
 		shape.keysBytes, shape.stateBytes, shape.logBytes, shape.checkpointBytes = 1<<20, 2<<20, 1<<20, 0
 	}
-	if withAdmins { // their edges need sessions too
+	if withAdmins || withAccounts { // their edges need sessions too
 		shape.keysBytes, shape.stateBytes = 1<<20, 2<<20
 	}
 	if withAccounts {

@@ -47,11 +47,9 @@ type Description struct {
 	Path []byte
 	// ID is a call's.
 	ID []byte
-	// Value is a customer's balance, a level's cost in its last period, what a call holds of cost, or a statement's number.
-	Value int64
 	// End is that of the period or the call, or zero.
 	End int64
-	// Fields are names and values in turn: options, and totals or usage.
+	// Fields are names and values in turn. The first is a customer's balance, a cost, or a statement's number.
 	Fields []string
 }
 
@@ -66,7 +64,8 @@ func Describe(name, value []byte, yield func(Description)) {
 	var all statements
 	switch {
 	case kind == KindCustomer && cu.decodeAny(value) && cu.isSet():
-		d.Kind, d.Value, d.End = "customer", cu.balance(), cu.periodEnd
+		d.Kind, d.End = "customer", cu.periodEnd
+		d.addNumbers([]string{"balance"}, []int64{cu.balance()})
 		d.addOptions(cu.ownTerms())
 		d.addNumbers(totalNames[:], cu.totals[:])
 		d.addNumbers([]string{"start", "allowance_used"}, []int64{cu.start, cu.allowanceUsed})
@@ -75,18 +74,18 @@ func Describe(name, value []byte, yield func(Description)) {
 		}
 		yield(d)
 	case kind == KindLevel && cu.level.decodeAny(value, lowerOptions):
-		d.Kind, d.Value = "level", cu.inPeriod[Cost]
-		d.addOptions(cu.ownTerms())
+		d.Kind = "level"
 		d.addNumbers(meterNames[:], cu.inPeriod[:])
 		d.addNumbers([]string{"as_of"}, []int64{cu.at})
+		d.addOptions(cu.ownTerms())
 		yield(d)
 	case kind == KindCall && k.decode(value) && !k.receipt:
-		d.Kind, d.ID, d.Value, d.End = "call", name[len(path)+2:], k.held[Cost], k.end
-		d.addNumbers(meterNames[Tokens:], k.held[Tokens:])
+		d.Kind, d.ID, d.End = "call", name[len(path)+2:], k.end
+		d.addNumbers(meterNames[:], k.held[:])
 		yield(d)
 	case kind == KindStatements && decode(&all, value):
 		for _, s := range all {
-			d.Kind, d.Value, d.End, d.Fields = "statement", s.number, s.end, []string{"tier", string(s.tier.get())}
+			d.Kind, d.End, d.Fields = "statement", s.end, []string{"number", strconv.FormatInt(s.number, 10), "tier", string(s.tier.get())}
 			d.addNumbers(totalNames[:], s.totals[:])
 			d.addNumbers([]string{"start"}, []int64{s.start})
 			yield(d)

@@ -3,8 +3,6 @@ package backup
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
-	"strconv"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
@@ -26,7 +24,7 @@ func (x Export) writeAccounts(e *entry.Entry, write func(row) error) (err error)
 		return nil
 	}
 	account.Describe(e.Key, e.Data, func(d account.Description) {
-		r := row{Key: string(d.Path), Kind: d.Kind, Value: json.Number(strconv.FormatInt(d.Value, 10)), Hold: string(d.ID), Items: d.Fields}
+		r := row{Key: string(d.Path), Kind: d.Kind, Hold: string(d.ID), Items: d.Fields}
 		if d.End != 0 {
 			r.Expires = time.UnixMilli(d.End).UTC().Format(milliseconds)
 		}

@@ -1,0 +1,65 @@
+package backup_test
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+)
+
+func TestAccountsAreExportedAndRestored(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	ctx, p := localtest.Context(t), c.Replicas[0]
+	must(t, c.Start(ctx))
+	do := func(line string) any {
+		t.Helper()
+		var args []any
+		for word := range strings.FieldsSeq(line) {
+			args = append(args, word)
+		}
+		reply, err := connect(t, p).Do(ctx, args...).Result()
+		must(t, err)
+		return reply
+	}
+	do("TH.TIER SET pro overdraft 7")
+	do("TH.ACCOUNT SET acme tier pro every 31622400000 lease 86400000 keep 604800000")
+	do("TH.GRANT acme payment 1000")
+	do("TH.BEGIN acme/lab ended cost 50")
+	do("TH.END acme/lab ended cost 30")
+	do("TH.BEGIN acme/lab open cost 20")
+	before := do("TH.ACCOUNT GET acme")
+	path, summary := save(t, p)
+	if summary.Customers != 1 || summary.Keys != 0 {
+		t.Errorf("the backup has %v", summary)
+	}
+	for flag, rows := range map[string][]string{
+		"--json=false": {`pro,tier,"overdraft,7"`, `acme,customer,"balance,970,`, `acme/lab,level,"cost,30,`, `acme/lab,call,"cost,20,requests,1,tokens,0,units,0",open,`},
+		"--json":       {`{"key":"acme","kind":"customer",`, `"items":["balance","970",`},
+	} {
+		exported := string(tallyhouse(t, "export", path, flag))
+		for _, row := range rows {
+			if !strings.Contains(exported, row) || strings.Contains(exported, "ended") {
+				t.Errorf("wanted %s, and no receipt, in\n%s", row, exported)
+			}
+		}
+	}
+
+	for _, flags := range [][]string{nil, {"--rewind=1h"}} {
+		must(t, p.Wipe())
+		tallyhouse(t, append([]string{"restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
+		must(t, c.Start(ctx))
+		do("TH.GRANT acme payment 1000")
+		do("TH.END acme/lab ended cost 30")
+		if after := do("TH.ACCOUNT GET acme"); !reflect.DeepEqual(after, before) {
+			t.Errorf("restored with %v, the account is\n%v\nand was\n%v", flags, after, before)
+		}
+		do("TH.END acme/lab open IFOPEN cost 5")
+		if after := fmt.Sprint(do("TH.ACCOUNT GET acme")); !strings.Contains(after, "balance:965") {
+			t.Errorf("restored with %v, the end of the open call leaves %s", flags, after)
+		}
+	}
+}
