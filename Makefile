@@ -6,7 +6,7 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo deve
 BINARY = bin/tallyhouse
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: build release test-release build-hooks test lint unit test-all lint-modules lint-systems lint-languages tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-power faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build release test-release build-hooks test lint unit test-all lint-modules lint-systems lint-languages tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits sim-accounts mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-power faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -85,6 +85,9 @@ sim-tenants:
 
 sim-members:
 	go run ./internal/lab/sim/simulate -members -seeds 1000 $(ARGS)
+
+sim-accounts:
+	go run ./internal/lab/sim/simulate -accounts -seeds 1000 $(ARGS)
 
 sim-splits:
 	go run ./internal/lab/sim/simulate -splits -seeds 1000 $(ARGS)

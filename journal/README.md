@@ -105,6 +105,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5401: [Accounts are a pure package, with one record for each level](5401-accounts-as-a-pure-package.md)
 - 5402: [The state machine is split into packages](5402-quota-is-split.md)
 - 5470: [A judge of accounts, written from the rules](5470-a-judge-of-accounts-written-from-the-rules.md)
+- 7100: [Accounts in the state machine](7100-accounts-in-the-machine.md)
 - 7200: [Accounts at every front](7200-accounts-at-every-front.md)
 
 ## Scripts

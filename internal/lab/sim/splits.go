@@ -33,11 +33,14 @@ func runSplits(seed uint64, trace io.Writer, withAdmins, withAccounts bool) Resu
 		shape.loss, shape.deadline, shape.sessionHorizon, shape.changesBytes = 0, time.Second, time.Hour, 1<<20
 		shape.keysBytes, shape.stateBytes, shape.logBytes, shape.checkpointBytes = 1<<20, 2<<20, 1<<20, 0
 	}
-	if withAdmins || withAccounts { // their edges need sessions too
+	if withAdmins { // their edges need sessions too
 		shape.keysBytes, shape.stateBytes = 1<<20, 2<<20
 	}
 	if withAccounts {
 		shape = shape.withRoomForAccounts()
+		if !calm { // the last edge writes, so it needs the room of the dead ones' sessions
+			shape.sessionHorizon = min(shape.sessionHorizon, recoveryLimit/4)
+		}
 	}
 	s := &splits{changes: newChanges(shape, rng, trace), calm: calm}
 	split := s.splitAmidBadDisks
