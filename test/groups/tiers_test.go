@@ -88,7 +88,12 @@ func TestAccountsSpreadOverGroupsThatShareTheirTiers(t *testing.T) {
 		connect(t, replica).await("TH.TIER GET pro", "map[allowance:20]")
 		connect(t, replica).await("TH.TIER LIST", "[new pro]")
 	}
-	edge.expect("TH.PURGE ACCOUNTS c1/ 0", "[0", "TH.CHARGE c1", "[0 unknown", "TH.CHARGE c10", "[1")
+	for cursor, more := any(0), true; more; more = cursor != "0" {
+		page, err := edge.Do(t.Context(), "TH.PURGE", "ACCOUNTS", "c1/", cursor).Slice()
+		must(t, err)
+		cursor = page[0]
+	}
+	edge.expect("TH.CHARGE c1", "[0 unknown", "TH.CHARGE c10", "[1")
 }
 
 func TestAListingOfAccountsThatSpansASplitListsNoneTwice(t *testing.T) {

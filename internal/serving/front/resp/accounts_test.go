@@ -82,8 +82,10 @@ var accountScripts = map[string]string{
 func TestAccounts(t *testing.T) {
 	for name, script := range accountScripts {
 		t.Run(name, func(t *testing.T) {
-			_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: stoppedClock})})
-			dial(t, addr).play(script)
+			backend := submittest.New(submittest.Options{Now: stoppedClock})
+			onFakeClock(t, Config{Backend: backend, Browser: backend}, func(_ *testing.T, _ *Server, dial func() *wire) {
+				dial().play("TH.DEADLINE 0 → OK" + script) // since that clock stands before the process began
+			})
 		})
 	}
 }
