@@ -70,22 +70,13 @@ var accountScripts = map[string]string{
 		TH.PURGE ACCOUNTS a 6917529027641081856       → -ERR invalid cursor
 		TH.LIST ACCOUNTS a 0                          → -ERR syntax error
 		TH.TIER LIST                                  → []`,
-	"a purge of accounts": `
-		TH.ACCOUNT SET acme                           → OK
-		TH.ACCOUNT SET acme2                          → OK
-		TH.ACCOUNT SET acme/k calls 1                 → OK
-		TH.GRANT acme paid 7                          → 1
-		TH.PURGE ACCOUNTS acme/ 0                     → ["0" 3]
-		TH.ACCOUNT LIST acme 0                        → ["0" ["acme2"]]`,
 }
 
 func TestAccounts(t *testing.T) {
 	for name, script := range accountScripts {
 		t.Run(name, func(t *testing.T) {
-			backend := submittest.New(submittest.Options{Now: stoppedClock})
-			onFakeClock(t, Config{Backend: backend, Browser: backend}, func(_ *testing.T, _ *Server, dial func() *wire) {
-				dial().play("TH.DEADLINE 0 → OK" + script) // since that clock stands before the process began
-			})
+			_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: stoppedClock})})
+			dial(t, addr).play(script)
 		})
 	}
 }
@@ -144,4 +135,19 @@ func TestAShedRequestCountsForItsCustomersTenant(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAPurgeTakesAccountsWithTheirLevelsAndPayments(t *testing.T) {
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: stoppedClock})})
+	w, removed := dial(t, addr), 0
+	w.play("TH.ACCOUNT SET acme → OK\nTH.ACCOUNT SET acme2 → OK\nTH.ACCOUNT SET acme/k calls 1 → OK\nTH.GRANT acme paid 7 → 1")
+	for cursor, more := "0", true; more; more = cursor != "0" {
+		var count int
+		w.send("TH.PURGE ACCOUNTS acme/ " + cursor)
+		must(fmt.Sscanf(w.reply(), "[%q %d]", &cursor, &count))
+		removed += count
+	}
+	if w.play(`TH.ACCOUNT LIST acme 0 → ["0" ["acme2"]]`); removed != 3 {
+		t.Errorf("%d were removed", removed)
+	}
 }
