@@ -32,6 +32,7 @@ The bound counts more than that: 360 bytes and its name for a level, 64 and its 
 ## Speed: the aim is missed
 
 The aim was 1 µs of the executor for a command. `BenchmarkReplay/accounts` takes about 2 µs by the thread's clock, on a machine with two or three times as many busy threads as cores. `holds` took 0.85 µs beside it.
+Five replicas peaked at 222,000 commands a second, against an aim of 800,000, with the executor full at 4.6 µs a command. That was before calls became receipts in place, and before the CRCs.
 Callgrind counts 13,000 instructions a command, down from 16,800. No function has over 6% of the time:
 
 | | of the time |

@@ -82,6 +82,8 @@ type replayEnv struct {
 
 type neverCalled struct{ shared.Env }
 
+func (replayEnv) Worked(shared.Worker) time.Duration { return 0 }
+
 // salvageSettings stand in for the replica's own, which are unknown.
 func salvageSettings(folder disk.Folder, l label.Label, folderBytes int64, log *slog.Logger) (shared.Settings, error) {
 	// These bounds hold any likely state, and cost only address space.
