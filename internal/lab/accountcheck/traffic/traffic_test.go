@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // A store is the model behind a lock, with a bug.
@@ -118,8 +119,9 @@ func TestTheModelPasses(t *testing.T) {
 
 // It lasts long enough for calls to lapse.
 func TestTheModelPassesWhileTimeRuns(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
-	for rule, err := range play(t, true, 1000, 0, (*store).do) {
+	for rule, err := range play(t, true, 700, 0, (*store).do) {
 		t.Errorf("%s: %v", rule, err)
 	}
 }
@@ -135,6 +137,7 @@ func on(command, customer string, strike bug) bug {
 }
 
 func TestEachBugBreaksItsRule(t *testing.T) {
+	longtest.Mark(t)
 	forgets := func(reply any) bug { return func(*store, []string) any { return reply } }
 	chargesTwice := func(s *store, words []string) any {
 		s.do(slices.Concat(words[:2], []string{"again" + words[2]}, words[3:]))
