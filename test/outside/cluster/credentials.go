@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck/traffic"
 	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
 
@@ -103,8 +104,13 @@ descriptors:
 
 func (c *Cluster) writeRules() {
 	check(os.Mkdir(c.Path("rules"), 0o700))
-	c.WriteRules("")
+	if c.WriteRules(""); c.HasRulesForAccounts() {
+		replaceFile(c.Path("rules/accounts.yaml"), traffic.EnvoyRules)
+	}
 }
+
+// HasRulesForAccounts is false among two releases, since the older would refuse them.
+func (c *Cluster) HasRulesForAccounts() bool { return c.OtherRelease == "" }
 
 // WriteRules replaces the edges' rules with the usual ones, followed by some more descriptors.
 func (c *Cluster) WriteRules(more string) { replaceFile(c.Path("rules/shop.yaml"), rules+more) }

@@ -117,23 +117,31 @@ func (f *fronts) askEnvoyService(e talk.Endpoint, hits int, entries ...string) (
 
 // askEnvoysRule also says by the name of which rule the verdict was given.
 func (f *fronts) askEnvoysRule(e talk.Endpoint, hits int, entries ...string) (reply, complaint, rule string) {
-	descriptor := &descriptors.RateLimitDescriptor{}
-	for entry := range slices.Chunk(entries, 2) {
-		descriptor.Entries = append(descriptor.Entries, &descriptors.RateLimitDescriptor_Entry{Key: entry[0], Value: entry[1]})
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), e.Patience)
-	defer cancel()
-	if e.User != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+e.User+":"+e.Secret)
-	}
-	var trailer metadata.MD
-	request := &ratelimit.RateLimitRequest{Domain: "shop", HitsAddend: uint32(hits), Descriptors: []*descriptors.RateLimitDescriptor{descriptor}}
-	response, err := ratelimit.NewRateLimitServiceClient(f.channels[e.Process]).ShouldRateLimit(ctx, request, grpc.Trailer(&trailer))
+	request := &ratelimit.RateLimitRequest{Domain: "shop", HitsAddend: uint32(hits), Descriptors: []*descriptors.RateLimitDescriptor{descriptorOf(entries)}}
+	response, trailer, err := f.shouldRateLimit(e, request)
 	if statuses := response.GetStatuses(); len(statuses) > 0 {
 		rule = statuses[0].GetCurrentLimit().GetName()
 	}
 	reply, complaint = replyOfEnvoyService(response, trailer, err)
 	return reply, complaint, rule
+}
+
+func descriptorOf(entries []string) *descriptors.RateLimitDescriptor {
+	descriptor := &descriptors.RateLimitDescriptor{}
+	for entry := range slices.Chunk(entries, 2) {
+		descriptor.Entries = append(descriptor.Entries, &descriptors.RateLimitDescriptor_Entry{Key: entry[0], Value: entry[1]})
+	}
+	return descriptor
+}
+
+func (f *fronts) shouldRateLimit(e talk.Endpoint, request *ratelimit.RateLimitRequest) (response *ratelimit.RateLimitResponse, trailer metadata.MD, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), e.Patience)
+	defer cancel()
+	if e.User != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+e.User+":"+e.Secret)
+	}
+	response, err = ratelimit.NewRateLimitServiceClient(f.channels[e.Process]).ShouldRateLimit(ctx, request, grpc.Trailer(&trailer))
+	return response, trailer, err
 }
 
 func replyOfEnvoyService(response *ratelimit.RateLimitResponse, trailer metadata.MD, err error) (reply, complaint string) {

@@ -241,6 +241,50 @@ func valuesOf(object any, names ...string) (values []any) {
 	return values
 }
 
+// EnvoyRules are what an edge needs for the port that [Envoy] makes.
+const EnvoyRules = `
+domain: accounts
+descriptors:
+  - {key: rule, value: charge-cost, rate_limit: {algorithm: account, step: charge, meter: cost}}
+  - {key: rule, value: charge-units, rate_limit: {algorithm: account, step: charge, meter: units}}
+  - {key: rule, value: begin-cost, rate_limit: {algorithm: account, step: begin, meter: cost}}
+  - {key: rule, value: begin-tokens, rate_limit: {algorithm: account, step: begin, meter: tokens}}
+  - {key: rule, value: end-cost, rate_limit: {algorithm: account, step: end, meter: cost}}
+  - {key: rule, value: end-tokens, rate_limit: {algorithm: account, step: end, meter: tokens}}
+`
+
+// A Descriptor has names and values in turn.
+type Descriptor struct {
+	Entries []string
+	Hits    uint64
+}
+
+// Envoy makes a port of a function that asks Envoy's service in the domain of [EnvoyRules]. That returns
+// whether the request is admitted, or else the error for which it was not counted.
+func Envoy(at string, ask func([]Descriptor) (admitted bool, failure accountcheck.Error)) Port {
+	return Port{Name: "Envoy " + at, Envoy: true, Send: func(commands ...[]string) []any {
+		r := requestOf(commands[0])
+		var descriptors []Descriptor
+		for meter, n := range r.numbers {
+			entries := []string{"rule", strings.ToLower(r.verb) + "-" + meter}
+			for level := range strings.SplitSeq(r.path, "/") {
+				entries = append(entries, "level", level)
+			}
+			descriptors = append(descriptors, Descriptor{append(entries, "call", r.id), uint64(n)})
+		}
+		switch admitted, failure := ask(descriptors); {
+		case failure != "" && r.verb == "END": // the edge may have kept it
+			return []any{accountcheck.Lost}
+		case failure != "":
+			return []any{failure}
+		case r.verb == "END":
+			return []any{int64(1)}
+		default:
+			return []any{[]any{bit(admitted)}}
+		}
+	}}
+}
+
 // GoClient makes a port of a Go client. It takes the client at its word: only after ErrUnknown can a call have run.
 func GoClient(ctx context.Context, at string, c *client.Client, patience time.Duration) Port {
 	return Port{Name: "Go " + at, Send: func(commands ...[]string) []any {

@@ -20,6 +20,7 @@ type regular struct {
 
 	unset    [][]string // what must be acknowledged before the first request
 	waiting  []*try
+	reports  []*try // the ends that are due through Envoy
 	ids      int
 	payments int
 	reading  bool // the audit needs the readings in order, so there is one at a time
@@ -78,15 +79,19 @@ func (r *regular) set(command []string) errand {
 }
 
 func (r *regular) draw() *try {
+	if rand.N(50) > 0 || r.payments == maxTopUps {
+		return r.drawRequest()
+	}
+	r.payments++
+	return &try{words: words("%s %s p%d %d", pick("TH.GRANT", "TH.GRANT", "TH.REFUND"), r.name, r.payments, 1+rand.N(300)), began: time.Now()}
+}
+
+func (r *regular) drawRequest() *try {
 	r.ids++
 	t, path, cost, tokens := &try{began: time.Now()}, r.name+pick("", "/a", "/a/x", "/b"), 1+rand.N(20), rand.N(20)
-	switch n := rand.N(100); {
-	case n < 2 && r.payments < maxTopUps:
-		r.payments++
-		t.words = words("%s %s p%d %d", pick("TH.GRANT", "TH.GRANT", "TH.REFUND"), r.name, r.ids, 1+rand.N(300))
-	case n < 20:
+	if rand.N(5) == 0 {
 		t.words = words("TH.CHARGE %s ID c%d cost %d units 1", path, r.ids, cost)
-	default:
+	} else {
 		t.words = words("TH.BEGIN %s c%d cost %d tokens %d", path, r.ids, cost, tokens)
 		t.then = words("TH.END %s c%d cost %d tokens %d", path, r.ids, 1+rand.N(cost), rand.N(1+tokens))
 	}
@@ -105,13 +110,36 @@ func (r *regular) send(t *try) errand {
 			r.Check(EndsAreTaken, failIf(op.Reply == errFull, "%v", op))
 			r.Check(Linearizable, failIf(op.Reply == int64(2), "a call that was granted is not open: %v", op))
 		}
-		switch verdict, _ := op.Reply.([]any); {
+		switch {
 		case !isAnswer(op.Reply) && op.Reply != errFull:
 			r.waiting = append(r.waiting, t)
-		case len(verdict) > 0 && verdict[0] == int64(1) && t.then != nil:
+		case isGrant(op.Reply) && t.then != nil:
 			r.waiting, t.then = append(r.waiting, &try{words: t.then, began: t.began}), nil
 		}
 	}}
+}
+
+// nextForEnvoy repeats nothing, since an edge may keep an end for longer than its receipt would last.
+func (r *regular) nextForEnvoy() errand {
+	r.reports = slices.DeleteFunc(r.reports, func(t *try) bool { return time.Since(t.began) > repeatsWithin })
+	var t *try
+	if len(r.reports) > 0 {
+		t, r.reports = r.reports[0], r.reports[1:]
+	} else if len(r.unset) == 0 {
+		t = r.drawRequest()
+	} else {
+		return errand{}
+	}
+	return errand{[][]string{t.words}, func(ops []accountcheck.Op) {
+		if r.audit.Sent(t.words, ops[0].Reply); isGrant(ops[0].Reply) && t.then != nil {
+			r.reports = append(r.reports, &try{words: t.then, began: t.began})
+		}
+	}}
+}
+
+func isGrant(reply any) bool {
+	verdict, _ := reply.([]any)
+	return len(verdict) > 0 && verdict[0] == int64(1)
 }
 
 func failIf(failed bool, format string, args ...any) error {

@@ -30,6 +30,8 @@ type Port struct {
 	Name string
 	// Pipelines says that it takes several commands at once, and keeps their order. Otherwise it gets one.
 	Pipelines bool
+	// Envoy says that it is Envoy's service. It gets only the regulars' calls, and nothing twice.
+	Envoy bool
 	// Send returns a reply for each command, as an [accountcheck.Op] has it. It sends nothing twice.
 	Send func(commands ...[]string) []any
 }
@@ -105,12 +107,17 @@ func (t *Traffic) Step(port Port) {
 	if port.Pipelines {
 		depth = pick(1, 1, 2, 4)
 	}
-	t.run(port, t.next(depth))
+	if e := t.next(depth, port.Envoy); len(e.commands) > 0 {
+		t.run(port, e)
+	}
 }
 
-func (t *Traffic) next(depth int) errand {
+func (t *Traffic) next(depth int, forEnvoy bool) errand {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if forEnvoy {
+		return pick(t.regulars...).nextForEnvoy()
+	}
 	if !t.Steady && t.tiers.isDue() {
 		return t.tiers.change(t.Prefix)
 	}
