@@ -63,8 +63,8 @@ func (r *Result) audit() (a Audit) {
 	switch {
 	case r.Opening == nil || r.Closing == nil:
 		return Audit{Skipped: "it needs the load or count step, and the audit step"}
-	case len(r.Senders) != r.Generators:
-		return Audit{Skipped: fmt.Sprintf("the traffic of only %d generators of %d is here", len(r.Senders), r.Generators)}
+	case r.wholeSenders() != r.Generators:
+		return Audit{Skipped: fmt.Sprintf("the traffic of only %d generators of %d is here", r.wholeSenders(), r.Generators)}
 	}
 	for i := range r.Spec.Streams {
 		s, opening, closing := &r.Spec.Streams[i], &r.Opening[i], &r.Closing[i]

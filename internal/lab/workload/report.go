@@ -91,7 +91,7 @@ func (r *Result) Report() *Report {
 	t := &r.Traffic
 	seconds := float64(t.End-t.Start) / 1e9
 	out := &Report{
-		Workload: r.Spec.Name, RunID: r.RunID, Events: r.Events, Mode: "open loop", Senders: len(r.Senders), Connections: r.Spec.Connections,
+		Workload: r.Spec.Name, RunID: r.RunID, Events: r.Events, Mode: "open loop", Senders: r.wholeSenders(), Connections: r.Spec.Connections,
 		StartUnixMs: t.Start / 1e6, LongestWaitMs: float64(t.LongestWait) / 1e6, Lateness: (&Step{Waits: t.Lateness}).summary(seconds),
 		Unread:   (&Step{Waits: t.Unread}).summary(seconds),
 		Failures: t.Failures, Errors: t.Errors, Unknown: t.Unknown, Retries: t.Retries, Reconnects: t.Reconnects,

@@ -20,8 +20,9 @@ type Result struct {
 	Depth      int    `json:"depth,omitempty"`
 	Echo       bool   `json:"echo,omitempty"`
 
-	// Senders are the generators whose Traffic this is.
+	// Senders are the generators whose Traffic this is, and Starts has when each began. One may have sent several times.
 	Senders []int   `json:"senders,omitempty"`
+	Starts  []int64 `json:"starts,omitempty"`
 	Traffic Traffic `json:"traffic"`
 	// Opening and Closing have a tally for each stream.
 	Opening []Tally  `json:"opening,omitempty"`
@@ -62,12 +63,16 @@ func (r *Result) Merge(o *Result) error {
 	if !r.sameKeys(o) {
 		return fmt.Errorf("it is from run %s of %s, with other keys than run %s of %s", o.RunID, o.Spec.Name, r.RunID, r.Spec.Name)
 	}
-	for _, sender := range o.Senders {
-		if slices.Contains(r.Senders, sender) {
-			return fmt.Errorf("generator %d's traffic is there twice", sender)
+	for i, sender := range o.Senders {
+		start := *grown(&o.Starts, i) // which the files of 0.3 lack
+		for j := range r.Senders {
+			if r.Senders[j] == sender && *grown(&r.Starts, j) == start {
+				return fmt.Errorf("generator %d's traffic is there twice", sender)
+			}
 		}
 	}
-	r.Senders, r.Samples, r.Marks = append(r.Senders, o.Senders...), append(r.Samples, o.Samples...), append(r.Marks, o.Marks...)
+	r.Senders, r.Starts = append(r.Senders, o.Senders...), append(r.Starts, o.Starts...)
+	r.Samples, r.Marks = append(r.Samples, o.Samples...), append(r.Marks, o.Marks...)
 	if r.Events == nil { // each consumer sees them all
 		r.Events = o.Events
 	}
@@ -79,6 +84,19 @@ func (r *Result) Merge(o *Result) error {
 		grown(&r.Closing, i).merge(&o.Closing[i])
 	}
 	return nil
+}
+
+// wholeSenders counts the generators that have sent as often as any other.
+func (r *Result) wholeSenders() (count int) {
+	times, most := map[int]int{}, 0
+	for _, sender := range r.Senders {
+		times[sender]++
+		most = max(most, times[sender])
+	}
+	for _, each := range times {
+		count += int(bit(each == most))
+	}
+	return count
 }
 
 func (r *Result) sameKeys(o *Result) bool {

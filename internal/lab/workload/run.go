@@ -182,7 +182,7 @@ func (r *run) send(ctx context.Context) error {
 	}
 	running.Wait()
 
-	r.result.Samples, r.result.Senders = stopWatching(), []int{r.Generator}
+	r.result.Samples, r.result.Senders, r.result.Starts = stopWatching(), []int{r.Generator}, []int64{r.start}
 	r.result.Events = stopFollowing()
 	for _, w := range workers {
 		r.result.Traffic.merge(&w.traffic)

@@ -295,6 +295,21 @@ func TestGeneratorsMergeIntoOneAudit(t *testing.T) {
 	}
 }
 
+func TestSeveralSendsShareOneAudit(t *testing.T) {
+	c := small("norrland", openFrontEnd(t, submittest.New(submittest.Options{})))
+	c.RunID, c.Spec.Phases[0].Seconds = "shared", 0.1
+	var merged workload.Result
+	for _, c.Steps = range []workload.Steps{workload.StepLoad, workload.StepSend, workload.StepSend, workload.StepAudit} {
+		part := must(workload.Run(t.Context(), c))
+		if err := merged.Merge(part); err != nil || c.Steps == workload.StepSend && merged.Merge(part) == nil {
+			t.Fatalf("a part must merge just once: %v", err)
+		}
+	}
+	if report := merged.Report(); report.Err() != nil || report.Audit.Keys != 700 || report.Senders != 1 {
+		t.Errorf("%d generators, %+v", report.Senders, report.Audit)
+	}
+}
+
 func TestEchoIsNotMistakenForAStore(t *testing.T) {
 	d := &frontEnd{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
 	go workload.ServeEcho(t.Context(), d)
