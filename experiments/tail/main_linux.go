@@ -25,6 +25,7 @@ import (
 var (
 	mostBytes = flag.Int("bytes", 1900, "the length of the report")
 	slow      = flag.Duration("slow", 14*time.Millisecond, "the wait from which a spell counts")
+	mostRuns  = flag.Int("runs", 6, "how many of the pieces of work that took most processor time to list")
 	notable   = flag.Duration("notable", 4*time.Millisecond, "the least stall of a thread that is named")
 )
 
@@ -172,13 +173,14 @@ func (r *run) explain() string {
 		fmt.Fprintf(&b, " %.2s %.1f", c.Name, c.P99Ms)
 	}
 	fmt.Fprintf(&b, " el %d\n", len(r.report.Marks))
-	for _, role := range []string{"L", "T", "X", "S", "C", "E", "U", "G"} {
+	for _, role := range []string{"L", "T", "X", "S", "E", "U", "G"} {
 		b.WriteString(r.describeRole(role))
 	}
+	b.WriteString(r.longestRuns())
 	for _, s := range spells {
 		line := fmt.Sprintf("@%.2f+%d %dms %d %s", float64(s.from-r.start)/1e9, (s.to-s.from)/1e6, s.slowest.Milliseconds(), s.late, r.machine.describe(s.from, s.to))
 		for _, t := range r.tracks {
-			if text := t.worst(s.from, s.to); text != "" && t.role != "C" {
+			if text := t.worst(s.from, s.to); text != "" {
 				line += " " + t.name + ":" + text
 			}
 		}
@@ -221,4 +223,26 @@ func (r *run) describeRole(role string) string {
 		text += fmt.Sprintf(" %d%s%d", counts[cause], cause, longest[cause].Milliseconds())
 	}
 	return text + "\n"
+}
+
+// longestRuns goes by the threads' own clocks, so it means something on a crowded machine too.
+func (r *run) longestRuns() (text string) {
+	type piece struct {
+		name string
+		tape.Record
+	}
+	var pieces []piece
+	for _, t := range r.tracks {
+		for _, record := range t.records {
+			if record.Ran = min(record.Ran, record.Longest); record.Ran > 2*time.Millisecond {
+				pieces = append(pieces, piece{t.name, record})
+			}
+		}
+	}
+	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(b.Ran, a.Ran) })
+	for _, p := range pieces[:min(len(pieces), *mostRuns)] {
+		text += fmt.Sprintf(" %s@%.2f:%.0f%sf%d%s", p.name, float64(p.End-r.start)/1e9, p.Ran.Seconds()*1000,
+			map[bool]string{true: "G"}[p.Collecting], p.Faults, bytes.TrimRight(p.Label[:], "\x00"))
+	}
+	return fmt.Sprint("ran ", len(pieces), text, "\n")
 }
