@@ -176,3 +176,10 @@ func (t *Tape) read(onThread bool) (c counters) {
 	}
 	return c
 }
+
+// Resume follows a time in which no goroutine had the tape.
+func (t *Tape) Resume() {
+	if t != nil {
+		t.thread, t.open, t.closedAt = 0, Record{}, time.Now()
+	}
+}
