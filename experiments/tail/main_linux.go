@@ -176,7 +176,7 @@ func (r *run) explain() string {
 	for _, role := range []string{"L", "T", "X", "S", "E", "U", "G"} {
 		b.WriteString(r.describeRole(role))
 	}
-	b.WriteString(r.longestRuns())
+	b.WriteString(r.describeCores() + r.longestRuns())
 	for _, s := range spells {
 		line := fmt.Sprintf("@%.2f+%d %dms %d %s", float64(s.from-r.start)/1e9, (s.to-s.from)/1e6, s.slowest.Milliseconds(), s.late, r.machine.describe(s.from, s.to))
 		for _, t := range r.tracks {
@@ -245,4 +245,20 @@ func (r *run) longestRuns() (text string) {
 			map[bool]string{true: "G"}[p.Collecting], p.Faults, bytes.TrimRight(p.Label[:], "\x00"))
 	}
 	return fmt.Sprint("ran ", len(pieces), text, "\n")
+}
+
+// describeCores has, for each replica's loop and executor, the core that it had longest, and how busy it was.
+func (r *run) describeCores() (text string) {
+	for _, t := range r.tracks {
+		if t.role != "L" && t.role != "X" {
+			continue
+		}
+		var ran time.Duration
+		var onCore [256]time.Duration
+		for _, record := range t.records {
+			ran, onCore[record.Core] = ran+record.Ran, onCore[record.Core]+record.Span
+		}
+		text += fmt.Sprintf("%s#%d:%d ", t.name, slices.Index(onCore[:], slices.Max(onCore[:])), 100*int64(ran)/(r.end-r.start))
+	}
+	return text + "\n"
 }

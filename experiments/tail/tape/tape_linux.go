@@ -25,8 +25,9 @@ type Record struct {
 	Late, Faults int64
 	// Collecting means that Go's collector was marking, and Pinned that the thread had a core of its own.
 	Collecting, Pinned bool
+	Core               uint8
 	// Label names the longest task.
-	Label [22]byte
+	Label [21]byte
 }
 
 const (
@@ -47,6 +48,7 @@ type Tape struct {
 	longestTask  time.Duration
 
 	thread     int
+	core       uint32
 	schedstats map[int]int
 	before     counters
 }
@@ -103,7 +105,7 @@ func (t *Tape) Begin(due time.Time) {
 // Task notes a part of the piece, which has just ended.
 func (t *Tape) Task(began time.Time, label func() string) {
 	if took := time.Since(began); t != nil && took > max(t.longestTask, time.Millisecond) {
-		t.longestTask, t.open.Label = took, [22]byte{}
+		t.longestTask, t.open.Label = took, [21]byte{}
 		copy(t.open.Label[:], label())
 	}
 }
@@ -132,6 +134,8 @@ func (t *Tape) End(pinned bool) {
 	t.Follow()
 	t.count(true)
 	r.End, r.Pinned, r.Collecting = t.ended.UnixNano(), pinned, r.Collecting || writeBarrier.enabled
+	unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&t.core)), 0, 0)
+	r.Core = uint8(t.core)
 	t.records[0], t.records, t.open, t.closedAt, t.longestTask = *r, t.records[1:], Record{}, t.ended, 0
 }
 

@@ -85,8 +85,10 @@ func place(allowed unix.CPUSet, idle map[int]float64, period time.Duration) (con
 			free, common = append(free, p.claim.core), common.with(+1, u)
 			p.claim.release()
 		case move == claimCore:
-			p.claim = tryClaim(free[len(free)-1])
-			free, common = free[:len(free)-1], common.with(-1, u)
+			if at := bestToClaim(free, interruptedCores()); at >= 0 {
+				p.claim = tryClaim(free[at])
+				free, common = slices.Delete(free, at, at+1), common.with(-1, u)
+			}
 		}
 	}
 	// Processes that are allowed more cores may have claimed most of this one's.

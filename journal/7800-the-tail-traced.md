@@ -1,0 +1,1 @@
+# 7800. The tail, traced
