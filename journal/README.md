@@ -211,6 +211,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7000: [Following the executor into a real replica](7000-following-the-executor.md)
 - 6601: [What a loop waits for](6601-what-a-loop-waits-for.md)
 - 6801: [A core for each thread that clients wait for](6801-a-core-for-each-thread.md)
+- 7800: [The tail, traced](7800-the-tail-traced.md)
 
 ## Edges and connections
 
@@ -404,6 +405,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6800: [Where the time goes, before the rebuild](6800-where-the-time-goes-before-the-rebuild.md)
 - 6803: [The rebuild on separate machines](6803-the-rebuild-on-separate-machines.md)
 - 6802: [Where the time goes, after the rebuild](6802-where-the-time-goes-after-the-rebuild.md)
+- 7801: [The brief's run, made so that it cannot skip a step](7801-the-briefs-run-again.md)
 
 ## Other decisions
 
