@@ -17,7 +17,13 @@ These are three replicas of 9d8fd76d on a 32-core Zen 3 machine, for 10 s with a
 | storing ids and holds, and listing their ends | 18% | 19% | 10% |
 | the sweeper, while ids still grow | 2% | 16% | 4% |
 
-Even SipHash, which waits for nothing, is slower in the replica. So much of that gap is the machine: busy virtual cores share real ones. [experiments/siblings](../experiments/siblings) measures it.
+Even SipHash, which waits for nothing, is slower in the replica. So much of that gap is the machine: busy virtual cores share real ones. [experiments/siblings](../experiments/siblings) measured that once, while the host withheld a fifth of the time:
+
+| busy cores | 1 | 4 | 8 | 12 | 16 | 24 | 32 |
+|---|---|---|---|---|---|---|---|
+| hashes in a microsecond, on the median one | 38 | 35 | 29 | 24 | 20 | 14 | 12 |
+
+No two cores were a fixed pair, so no placing of threads can avoid it. And all 32 did only a fifth more than 16. On such a machine, a second executor would mostly slow the first.
 
 ## The roofline, in instructions
 
@@ -50,6 +56,19 @@ Two builds replayed the same recorded commands at once on one core, each on its 
 
 **The wrong guess was the cells.** In a job of 240 commands, 52% of the keys of `calls` have come before, 50% of `requests`, 28% of `metered` and 10% of `norrland`. Those need no hash, search, check, decoding, seal or entry, so we expected 16%.
 With few keys the instructions did fall by 16%. The time did not: a job's cells and keys take about 200 KB, where a group's fit in the nearest cache, and every record is visited again at the end. The patch is only good enough to measure, since other readers of the table would see old values.
+
+## Accounts
+
+A command on [accounts](7100-accounts-in-the-machine.md) takes 13,800 instructions, about 2,200 for each of its four records. The same kind of pairs, twice each:
+
+| | new time over old |
+|---|---|
+| groups of 12 commands, so that their records fit in the nearest cache | 1.00, 0.99 |
+| 32,768 busy records, for 4,096 | 1.02, 1.03 |
+| no change is listed, which is unsafe | 0.85, 0.80 |
+| no record is checked, and no change in place is sealed or listed, which is unsafe too | 0.84, 0.78 |
+
+So even to give up checkpoints would gain only a fifth.
 
 ## What stands in the way
 
