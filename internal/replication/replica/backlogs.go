@@ -21,8 +21,8 @@ func (b *backlogs) hear(now time.Duration, from int, told frames.Backlog) {
 	b[from].Backlog, b[from].heardAt = told, now
 }
 
-// ofCluster is the longest, but for one that the majority can do without. So one sick
-// machine slows nobody, and the others are all ready to stand in for each other.
+// ofCluster is the longest in the quickest majority, so the others' hiccups slow nobody.
+// If those fall behind for good, that is for the understudy's rule in package paxos.
 func (b *backlogs) ofCluster(now, own time.Duration, voters int) time.Duration {
 	waits := append(make([]time.Duration, 0, paxos.MaxReplicas+1), own)
 	for id := range voters {
@@ -30,8 +30,6 @@ func (b *backlogs) ofCluster(now, own time.Duration, voters int) time.Duration {
 			waits = append(waits, p.Wait)
 		}
 	}
-	if slices.Sort(waits); len(waits) > quorum.Majority(voters) {
-		waits = waits[:len(waits)-1]
-	}
-	return waits[len(waits)-1]
+	slices.Sort(waits)
+	return waits[min(len(waits), quorum.Majority(voters))-1]
 }

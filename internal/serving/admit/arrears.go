@@ -10,7 +10,7 @@ const usualIntervals = 16
 // spell adds to that just what it adds to the age. Callers who ask for more, as with retries, add only to the age.
 type arrears struct {
 	owed time.Duration
-	// usual is the commands that left in a second before the queue stood. It is the mean of so many intervals, for a new user.
+	// usual is the commands that came in a second before the queue stood. It is the mean of so many intervals, for a new user.
 	usual  float64
 	learnt int
 }
@@ -24,15 +24,20 @@ func (a *arrears) follow(w *interval, t *tally, age time.Duration) {
 	// Time in which it asked for less was not lost, and has left no age.
 	a.owed = max(min(a.owed, 2*max(age, standingAge))+lost, 0)
 
-	rate := w.perSecond(t.taken)
-	switch {
+	switch taken := w.perSecond(t.taken); {
 	case w.wasGrowing():
-		a.owed, a.usual = max(a.owed, age), (a.usual+rate)/2
+		a.owed, a.usual = max(a.owed, age), max(a.usual, (a.usual+taken)/2)
 	case w.overtime > 0:
-	case age <= standingAge || a.learnt < usualIntervals:
-		a.learnt = min(a.learnt+1, usualIntervals)
-		a.usual += (rate - a.usual) / float64(a.learnt)
+	case age <= standingAge:
+		a.learn(w.perSecond(max(t.asked-t.dropped, 0)))
+	case a.learnt < usualIntervals:
+		a.learn(taken) // it may have begun with a storm
 	}
+}
+
+func (a *arrears) learn(rate float64) {
+	a.learnt = min(a.learnt+1, usualIntervals)
+	a.usual += (rate - a.usual) / float64(a.learnt)
 }
 
 func (a *arrears) timeFor(commands int) time.Duration {

@@ -30,6 +30,7 @@ type standing struct {
 	// refusedShare is the mean of late.
 	refusedShare float64
 
+	lastAge time.Duration
 	arrears arrears
 	// debt sums the age that is not excused, over the time for which the queue has stood.
 	debt float64
@@ -84,6 +85,9 @@ func (q *Queue) judge(w *interval) {
 
 // age is the mean of the commands that have left, or what those that have just come will reach, if that is more.
 func (s *standing) age(w *interval, queued int) time.Duration {
+	if s.weight+s.sent == 0 && queued > 0 {
+		return s.lastAge + w.length()
+	}
 	age := s.ages / time.Duration(max(s.weight, 1))
 	if s.weight == 0 || s.weight < s.sent {
 		return age // what waits may be patient
@@ -95,6 +99,7 @@ func (s *standing) age(w *interval, queued int) time.Duration {
 func (s *standing) judge(w *interval, config *Config, u *user, heavy bool) {
 	queued := u.queued
 	age, isSuspect := s.age(w, queued), s.overloaded || w.ended < s.watchedUntil
+	s.lastAge = age
 	if s.arrears.follow(w, &s.tally, age); !isSuspect {
 		age -= s.arrears.excuse(config.Deadline)
 	}
