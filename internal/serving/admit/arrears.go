@@ -9,7 +9,8 @@ const usualIntervals = 16
 // the time that its usual load takes to bring as many commands as have left. A stall or a slow
 // spell adds to that just what it adds to the age. Callers who ask for more, as with retries, add only to the age.
 type arrears struct {
-	owed time.Duration
+	// age is what the queue had in the latest interval.
+	owed, age time.Duration
 	// usual is the commands that came in a second before the queue stood. It is the mean of so many intervals, for a new user.
 	usual  float64
 	learnt int
@@ -22,17 +23,18 @@ func (a *arrears) follow(w *interval, t *tally, age time.Duration) {
 		lost = max(lost, w.overtime)
 	}
 	// Time in which it asked for less was not lost, and has left no age.
-	a.owed = max(min(a.owed, 2*max(age, standingAge))+lost, 0)
+	before := min(a.owed, 2*max(age, standingAge))
+	a.owed = max(before+lost, 0)
 
 	switch taken := w.perSecond(t.taken); {
 	case w.wasGrowing():
-		a.owed, a.usual = max(a.owed, age), max(a.usual, (a.usual+taken)/2)
-	case w.overtime > 0:
-	case age <= standingAge:
+		a.owed, a.usual = max(a.owed, min(before+age-a.age, age)), max(a.usual, (a.usual+taken)/2)
+	case age <= standingAge && w.overtime == 0:
 		a.learn(w.perSecond(max(t.asked-t.dropped, 0)))
 	case a.learnt < usualIntervals:
 		a.learn(taken) // it may have begun with a storm
 	}
+	a.age = age
 }
 
 func (a *arrears) learn(rate float64) {

@@ -98,8 +98,10 @@ func (q *Queue) accept(now time.Duration, s *Source, commands submit.Pack, terms
 		}
 	}
 	q.offered, q.refused = q.offered+uint64(count+terms.Refused), q.refused+uint64(terms.Refused)
-	s.user.standing.asked, s.user.standing.dropped = s.user.standing.asked+count+terms.Refused, s.user.standing.dropped+terms.Refused
-	s.patient = terms.Patient && terms.Timeout == 0
+	if s.patient = terms.Patient && terms.Timeout == 0; !s.patient {
+		t := &s.user.standing.tally
+		t.asked, t.dropped = t.asked+count+terms.Refused, t.dropped+terms.Refused
+	}
 	return q.enqueue(now, s, commands, count, terms)
 }
 

@@ -30,7 +30,6 @@ type standing struct {
 	// refusedShare is the mean of late.
 	refusedShare float64
 
-	lastAge time.Duration
 	arrears arrears
 	// debt sums the age that is not excused, over the time for which the queue has stood.
 	debt float64
@@ -52,7 +51,7 @@ type tally struct {
 	weight, missed, sent int
 	// grace is what the latest command may always wait.
 	grace time.Duration
-	// These count commands: those that came, were sent on, and were refused or given up.
+	// These count hurried commands: those that came, were sent on, and were refused or given up.
 	asked, taken, dropped int
 }
 
@@ -86,7 +85,7 @@ func (q *Queue) judge(w *interval) {
 // age is the mean of the commands that have left, or what those that have just come will reach, if that is more.
 func (s *standing) age(w *interval, queued int) time.Duration {
 	if s.weight+s.sent == 0 && queued > 0 {
-		return s.lastAge + w.length()
+		return s.arrears.age + w.length()
 	}
 	age := s.ages / time.Duration(max(s.weight, 1))
 	if s.weight == 0 || s.weight < s.sent {
@@ -99,7 +98,6 @@ func (s *standing) age(w *interval, queued int) time.Duration {
 func (s *standing) judge(w *interval, config *Config, u *user, heavy bool) {
 	queued := u.queued
 	age, isSuspect := s.age(w, queued), s.overloaded || w.ended < s.watchedUntil
-	s.lastAge = age
 	if s.arrears.follow(w, &s.tally, age); !isSuspect {
 		age -= s.arrears.excuse(config.Deadline)
 	}
