@@ -153,7 +153,7 @@ func TestOneSlowReplicaSlowsNobody(t *testing.T) {
 	}
 }
 
-// A command takes four delays of 35 ms, and one more each way for its edge.
+// A command takes up to four delays of 35 ms, and one more each way for its edge.
 func TestADistantClusterIsKeptBusyAndItsQueueShort(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

@@ -280,6 +280,9 @@ func (n *Node) State() State {
 // Base returns the number of extensions applied.
 func (n *Node) Base() uint64 { return n.base.length }
 
+// ChosenThrough is what Base will be once the owner has learned all that a majority is known to have accepted.
+func (n *Node) ChosenThrough() uint64 { return max(n.base.length, n.learner.chosenThrough()) }
+
 func assert(ok bool, format string, values ...any) {
 	if !ok {
 		panic("paxos: " + fmt.Sprintf(format, values...))

@@ -1,10 +1,8 @@
 package localcopy
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
@@ -54,16 +52,7 @@ type applier struct {
 	sweeping bool
 	// weighing means that it is about to compare the keys with the bounds.
 	weighing bool
-	// heldSince, unless zero, is since when the executor has lacked the room to take all that is chosen.
-	heldSince time.Duration
-}
-
-// Backlog is how long chosen commands now wait until they have been applied.
-func (a *applier) Backlog() time.Duration {
-	if a.heldSince == 0 {
-		return a.executor.Wait()
-	}
-	return a.executor.Wait() + a.shared.Now - a.heldSince
+	heldUp   holdUp
 }
 
 // Learn gives the executor what the protocol has chosen, by either path, and reports whether there may be more.
@@ -85,12 +74,12 @@ func (a *applier) LearnOrdered() (more bool) {
 	for settled := 0; settled < learnCommands; {
 		a.room.TellProtocol()
 		if !a.room.mayApply(false) {
-			a.heldSince = cmp.Or(a.heldSince, a.shared.Now)
+			a.heldUp.note(a.shared.Now, a.paxos.Base(), a.paxos.ChosenThrough())
 			return false
 		}
 		learned, ok := a.paxos.LearnOrdered()
 		if !ok {
-			a.heldSince = 0
+			a.heldUp = holdUp{}
 			return false
 		}
 		a.applyIfItFits(learned)
