@@ -68,7 +68,7 @@ func (c *credit) free() int {
 }
 
 // time is the formula. In one round trip it takes the window halfway to where the queue would be
-// as long as is aimed at, or doubles it if there is next to none.
+// as long as is aimed at, or doubles it if there has been next to none for a while.
 func (c *credit) time(trip, queued time.Duration) {
 	cost := c.untimed
 	if c.untimed = 0; queued == Untold {
@@ -80,7 +80,9 @@ func (c *credit) time(trip, queued time.Duration) {
 	// The second term is larger in a smaller window, so that processes which compete come to equal parts.
 	step := float64(aim-queued)/float64(c.heardPath+max(aim, queued))/2 + 1/(4*math.Sqrt(c.window))
 	if queued < aim/4 {
-		step, c.current.unqueued = 1, c.current.unqueued+cost
+		if c.current.unqueued += cost; c.previous.hadRoom() {
+			step = 1
+		}
 	}
 	most := max(c.window, 2*float64(max(c.current.peak, c.previous.peak))) // one that is not used has proved nothing
 	c.window = max(leastCredit, min(c.window+step*float64(cost), most))

@@ -26,5 +26,8 @@ func (w *interval) perSecond(count int) float64 { return float64(count) / max(w.
 
 func (w *interval) rate() float64 { return w.perSecond(w.answered) }
 
+// hadRoom reports that most commands met next to no queue.
+func (w *interval) hadRoom() bool { return 2*w.unqueued >= w.answered }
+
 // wasGrowing reports that commands waited only for the credit to grow, since the cluster had room for them.
-func (w *interval) wasGrowing() bool { return w.limited && 2*w.unqueued > w.answered }
+func (w *interval) wasGrowing() bool { return w.limited && w.hadRoom() }
