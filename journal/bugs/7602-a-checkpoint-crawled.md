@@ -20,3 +20,6 @@ That run did not reach ten seconds, and the round's logs do not show its steps. 
 **Our first guess** was that a step at low priority held up the urgent ones. But that priority still gets a tenth of a core.
 
 **Test.** `checkpoint.TestAnAwaitedMergeDoesNotCrawlThroughItsTurns`, with a planted bug.
+
+**That mend hurried on a slow disk too.** At 25 MiB a second, p99 in an awaited checkpoint went from 1.74 to 3.81 ms, and `sim.TestP99StaysWithinTwiceTheUsualDuringACheckpoint` failed.
+Crowded cores slow all of the log's syncs alike, and a slow disk slows those that meet a write of the state. So the work now hurries only while those take under 1.5 times as long as the others, and that p99 is 3.09 ms.

@@ -397,8 +397,9 @@ func (k *Manager) starves(p pace, doneBytes int64) bool {
 
 // crawls reports such work that has not made even half of the least pace. On crowded cores a small step takes as
 // long as a large one, and few fit in a turn. So it then waits for no turn, and takes steps of the usual size.
+// On a slow disk it must crawl, or commands would pay.
 func (k *Manager) crawls(p *pace, doneBytes int64) bool {
-	return k.starves(*p, doneBytes) && 2*doneBytes < k.leastBytesIn(k.now-p.at.real)
+	return k.starves(*p, doneBytes) && 2*doneBytes < k.leastBytesIn(k.now-p.at.real) && !k.stride.holdsUpTheLog()
 }
 
 // advanceDelta aims to be done when the next cut is three quarters due. It gives way to a merge

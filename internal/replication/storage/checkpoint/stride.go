@@ -19,8 +19,8 @@ const (
 type stride struct {
 	// shortenedBytes is by how much steps are less than usual.
 	shortenedBytes int64
-	// calm is the mean of the longer sync in the pairs that met none.
-	calm time.Duration
+	// calm is the mean of the longer sync in the pairs that met none, and met in the others.
+	calm, met time.Duration
 	// calmPairs counts those since the last that met one.
 	calmPairs int
 	// first is the first sync of an open pair, or zero.
@@ -66,6 +66,8 @@ func (s *stride) noteCalm(longer time.Duration) {
 }
 
 func (s *stride) judge(longer time.Duration) {
+	s.met = cmp.Or(s.met, longer)
+	s.met += (min(longer, 4*s.met) - s.met) / 32
 	switch s.calmPairs = 0; {
 	case s.calm == 0:
 	case longer > 2*s.calm:
@@ -74,6 +76,9 @@ func (s *stride) judge(longer time.Duration) {
 		s.set(s.bytes() + s.bytes()/16)
 	}
 }
+
+// holdsUpTheLog tells a slow disk from crowded cores, which slow all syncs alike.
+func (s *stride) holdsUpTheLog() bool { return s.calm > 0 && s.met > s.calm*3/2 }
 
 func (s *stride) set(bytes int64) {
 	s.shortenedBytes = usualStepBytes - min(max(bytes, leastStepBytes), usualStepBytes)
