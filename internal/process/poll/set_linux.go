@@ -28,6 +28,7 @@ type set struct {
 
 	// These belong to the thread that has it.
 	line    line
+	batch   batch
 	serving []*task // the spare half of due
 	// lookedAt is when the last look began that took every event.
 	lookedAt time.Duration
@@ -132,7 +133,9 @@ func (s *set) hasten(t *task) {
 
 func (s *set) rouse() { s.owner.Load().rouse() }
 
-func (s *set) hasWork() bool { return s.isDue.Load() || !s.line.isEmpty() || len(s.serving) > 0 }
+func (s *set) hasWork() bool { return s.isDue.Load() || s.isBehind() || len(s.serving) > 0 }
+
+func (s *set) isBehind() bool { return !s.line.isEmpty() || !s.batch.isEmpty() }
 
 // look holds the lock while it asks, or
 // a number could get a new owner meanwhile, who would be closed for the last one's reset.
@@ -225,11 +228,14 @@ func (s *set) takeDue() {
 
 // runLine runs connections until some time, and at least one. On the loop they are overdue then, and elsewhere each has a slice.
 func (s *set) runLine(where place, until time.Duration) {
-	if s.line.isEmpty() {
+	if !s.isBehind() {
 		return
 	}
-	for at, more := now(), true; more; more = at < until && !s.line.isEmpty() {
-		t, overdueAt := s.line.take(at), at+slice
+	at := now()
+	for more := true; more; more = at < until && s.isBehind() {
+		var t *task
+		t, at = s.batch.next(&s.line, at)
+		overdueAt := at + slice
 		if where == onLoop {
 			overdueAt = max(until, at+light)
 		}
@@ -243,6 +249,7 @@ func (s *set) runLine(where place, until time.Duration) {
 		s.line.charge(user, ended-at)
 		at = ended
 	}
+	s.batch.finish(&s.line, at)
 }
 
 func (s *set) hangUp() {

@@ -78,8 +78,14 @@ type task struct {
 	isNew bool
 	// writesOnly is for the next run, which leaves new input unread.
 	writesOnly bool
-	// cost is the mean time of its last few runs.
-	cost time.Duration
+	// cost is the mean time of its last few runs. spentApart is that of its batches' system calls since the last.
+	cost, spentApart time.Duration
+	// ahead has been read for the server by a batch, which does so after a read that was little.
+	ahead                    []byte
+	aheadWasFull, readLittle bool
+	// isHolding means that a batch has yet to release its output. Conn.writing guards held, which is that output.
+	isHolding bool
+	held      []byte
 	// These describe the run that is under way.
 	place     place
 	overdueAt time.Duration
@@ -177,6 +183,7 @@ func (t *task) run(where place, began, overdueAt time.Duration) (ended time.Dura
 		}
 	} else if t.stirred.Swap(false) || !t.isReading {
 		t.place, t.overdueAt, t.hasRead = where, overdueAt, false
+		t.releaseOutput()
 		if alive := t.resume(); !alive {
 			t.setReadDeadline(time.Time{})
 			t.set.forget(t)
@@ -184,7 +191,9 @@ func (t *task) run(where place, began, overdueAt time.Duration) (ended time.Dura
 		}
 	}
 	ended = now()
-	t.weigh(ended - began)
+	t.keepAhead()
+	t.weigh(ended - began + t.spentApart)
+	t.spentApart = 0
 	return ended, !t.state.CompareAndSwap(running, idle)
 }
 
@@ -231,7 +240,7 @@ func (t *task) aside(f func()) {
 	f()
 }
 
-func (t *task) hasNews() bool { return t.readable.Load() || t.ended.Load() }
+func (t *task) hasNews() bool { return len(t.ahead) > 0 || t.readable.Load() || t.ended.Load() }
 
 func (t *task) isAway() bool { return !t.set.owner.Load().isLoop() }
 
@@ -269,6 +278,9 @@ func (t *task) read(p []byte) (int, error) {
 		if deadline := t.deadline.Load(); deadline != 0 && now() >= time.Duration(deadline) {
 			return 0, os.ErrDeadlineExceeded
 		}
+		if len(t.ahead) > 0 {
+			return t.takeAhead(p), nil
+		}
 		if t.hasRead && (t.readable.Load() || t.ended.Load()) && now() > t.overdueAt {
 			t.giveWay()
 			continue
@@ -291,6 +303,7 @@ func (t *task) read(p []byte) (int, error) {
 			return 0, io.EOF
 		default:
 			t.inflow.count(n)
+			t.readLittle = n < min(len(p), shortBytes)
 			t.took(n == len(p))
 			return n, nil
 		}
@@ -386,6 +399,13 @@ func (t *task) took(full bool) {
 }
 
 func (t *task) write(p []byte) error {
+	if isHeld, err := t.hold(p); isHeld || err != nil {
+		return err
+	}
+	return t.sendOrQueue(p)
+}
+
+func (t *task) sendOrQueue(p []byte) error {
 	if len(t.conn.queue) == 0 {
 		n, err := t.send(p)
 		if err != nil {

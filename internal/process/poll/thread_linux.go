@@ -149,12 +149,7 @@ func (t *thread) lineUp(at time.Duration) (cost time.Duration) {
 }
 
 func (t *thread) isBehind() bool {
-	for _, s := range t.sets {
-		if !s.line.isEmpty() {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t.sets, (*set).isBehind)
 }
 
 // sleep goes to the kernel, because Go's timers can be a millisecond late.
