@@ -67,31 +67,6 @@ func TestAReadThatBeganAheadKeepsItsEarliestDate(t *testing.T) {
 	}
 }
 
-func TestHeldOutputKeepsItsPlaceThoughTheSocketIsFull(t *testing.T) {
-	for _, then := range []int{0, 1, 2 * shortBytes} {
-		task, client := paired(t)
-		var want, got []byte
-		for n := 1; n > 0; {
-			n = must(task.send(make([]byte, 1024)))
-			want = append(want, make([]byte, n)...)
-		}
-		task.holdOutput(make([]byte, 0, shortBytes))
-		for _, piece := range [][]byte{[]byte("held"), randomBytes(then)} {
-			must(task.conn.Write(piece))
-			want = append(want, piece...)
-		}
-		if task.releaseOutput(); task.conn.Unsent() != len("held")+then {
-			t.Fatalf("%d bytes are unsent, of %d", task.conn.Unsent(), len("held")+then)
-		}
-		for buffer := make([]byte, 1<<16); len(got) < len(want); task.flush() {
-			got = append(got, buffer[:must(unix.Read(client, buffer))]...)
-		}
-		if !bytes.Equal(got, want) || task.conn.Unsent() != 0 {
-			t.Errorf("with %d bytes more, the output is changed, or %d are left", then, task.conn.Unsent())
-		}
-	}
-}
-
 // echoWhenWoken answers as package resp does, and ends with its input.
 func echoWhenWoken(c *Conn) {
 	var owed []byte

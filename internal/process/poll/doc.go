@@ -19,7 +19,7 @@
 // Clients are dealt out to a few sets, each with an epoll of its own. When more is ready than one thread
 // should do, whole sets leave for as few extra threads as keep up, and the loop goes on with the backend.
 // They come back when it has time. Such a thread with very many connections lets its replies gather too.
-// Within a set users take turns, and replies go before requests. Connections run in batches, which keep the system calls apart from the rest.
+// Within a set users take turns, and replies go before requests. Connections run in batches, whose reads are made together.
 // The backend's own links leave only under heavy traffic.
 //
 // All this needs Linux and a TCP socket. Any other connection has the same

@@ -231,8 +231,7 @@ func (s *set) runLine(where place, until time.Duration) {
 	if !s.isBehind() {
 		return
 	}
-	at := now()
-	for more := true; more; more = at < until && s.isBehind() {
+	for at, more := now(), true; more; more = at < until && s.isBehind() {
 		var t *task
 		t, at = s.batch.next(&s.line, at)
 		overdueAt := at + slice
@@ -249,7 +248,6 @@ func (s *set) runLine(where place, until time.Duration) {
 		s.line.charge(user, ended-at)
 		at = ended
 	}
-	s.batch.finish(&s.line, at)
 }
 
 func (s *set) hangUp() {

@@ -78,14 +78,11 @@ type task struct {
 	isNew bool
 	// writesOnly is for the next run, which leaves new input unread.
 	writesOnly bool
-	// cost is the mean time of its last few runs. spentApart is that of its batches' system calls since the last.
-	cost, spentApart time.Duration
+	// cost is the mean time of its last few runs. spentAhead is that of a batch's read for the next.
+	cost, spentAhead time.Duration
 	// ahead has been read for the server by a batch, which does so after a read that was little.
 	ahead                    []byte
 	aheadWasFull, readLittle bool
-	// isHolding means that a batch has yet to release its output. Conn.writing guards held, which is that output.
-	isHolding bool
-	held      []byte
 	// These describe the run that is under way.
 	place     place
 	overdueAt time.Duration
@@ -183,7 +180,6 @@ func (t *task) run(where place, began, overdueAt time.Duration) (ended time.Dura
 		}
 	} else if t.stirred.Swap(false) || !t.isReading {
 		t.place, t.overdueAt, t.hasRead = where, overdueAt, false
-		t.releaseOutput()
 		if alive := t.resume(); !alive {
 			t.setReadDeadline(time.Time{})
 			t.set.forget(t)
@@ -192,8 +188,8 @@ func (t *task) run(where place, began, overdueAt time.Duration) (ended time.Dura
 	}
 	ended = now()
 	t.keepAhead()
-	t.weigh(ended - began + t.spentApart)
-	t.spentApart = 0
+	t.weigh(ended - began + t.spentAhead)
+	t.spentAhead = 0
 	return ended, !t.state.CompareAndSwap(running, idle)
 }
 
@@ -399,13 +395,6 @@ func (t *task) took(full bool) {
 }
 
 func (t *task) write(p []byte) error {
-	if isHeld, err := t.hold(p); isHeld || err != nil {
-		return err
-	}
-	return t.sendOrQueue(p)
-}
-
-func (t *task) sendOrQueue(p []byte) error {
 	if len(t.conn.queue) == 0 {
 		n, err := t.send(p)
 		if err != nil {
