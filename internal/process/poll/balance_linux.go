@@ -43,7 +43,7 @@ func (m *meter) read(at time.Duration) (share percent, isKnown bool) {
 func (e *epoll) balance(t *thread, at, cost time.Duration) (goesOn bool) {
 	share, isKnown := t.meter.read(at)
 	if isKnown {
-		t.wasFull = share > fullShare
+		t.wasFull, t.wasBusy = share > fullShare, share > busyShare
 	}
 	isFull := t.wasFull && (isKnown || cost > 0) || cost > longestLine
 	if !isKnown && !isFull {
@@ -70,11 +70,14 @@ func (e *epoll) balance(t *thread, at, cost time.Duration) (goesOn bool) {
 	return true
 }
 
-// relieve leaves the loop no clients, and any other thread half of its sets.
+// relieve leaves a thread half of its sets. The loop keeps none of its clients unless they are a crowd, for which it works in rounds anyway.
 func (e *epoll) relieve(t *thread) {
 	kept := (len(t.sets) + 1) / 2
 	if t.isLoop() {
 		kept = max(slices.Index(t.sets, e.forLinks), 0) + 1
+		if t.hasCrowd() {
+			kept += (len(t.sets) - kept) / 2
+		}
 	}
 	e.handOver(t, kept, len(t.sets))
 }

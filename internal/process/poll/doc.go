@@ -18,7 +18,7 @@
 //
 // Clients are dealt out to a few sets, each with an epoll of its own. When more is ready than one thread
 // should do, whole sets leave for as few extra threads as keep up, and the loop goes on with the backend.
-// They come back when it has time. Such a thread with very many connections lets its replies gather too.
+// They come back when it has time. A busy thread with very many connections lets its replies gather too. An edge's loop is then one such thread among the others, and keeps a part of the clients.
 // Within a set users take turns, and replies go before requests. Connections run in batches, whose reads are made together.
 // The backend's own links leave only under heavy traffic.
 //

@@ -44,6 +44,8 @@ type system interface {
 	await(limit time.Duration)
 	// serve runs them.
 	serve()
+	// endRound lets work gather, if there is a crowd.
+	endRound()
 	quicken()
 	lengthenRest(time.Duration)
 	ring()
@@ -126,6 +128,7 @@ func (l *Loop) run() {
 			due = now() + min(wait, idleSleep)
 			l.system.serve()
 		}
+		l.system.endRound()
 	}
 }
 

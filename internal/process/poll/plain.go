@@ -143,6 +143,8 @@ type portable struct {
 
 func newPortable() system { return portable{make(chan struct{}, 1), time.NewTimer(idleSleep)} }
 
+func (portable) endRound() {}
+
 func (portable) adopt(socket net.Conn, _ bool) *Conn { return Plain(socket) }
 func (portable) lengthenRest(time.Duration)          {}
 func (portable) serve()                              {}

@@ -112,6 +112,13 @@ func (e *epoll) serve() {
 	}
 }
 
+func (e *epoll) endRound() {
+	if t := &e.home; t.wasBusy && t.hasCrowd() && !slices.ContainsFunc(t.sets, (*set).hasWork) {
+		t.doze(t.roundBegan + gather - now())
+		t.roundBegan = now()
+	}
+}
+
 // ring is never answered by a read: each write is an edge, and the count has 64 bits.
 func (e *epoll) ring() { e.home.ring() }
 

@@ -11,12 +11,13 @@ import (
 )
 
 // An extra thread that has more connections than crowded, and has just found busyRound of work, hears nothing until gather
-// is over. Woken for each lot of replies, it would answer half a millisecond sooner. But those wake-ups
+// is over. Nor does an edge's loop with as many, if it has lately been busy for busyShare. Woken for each lot of replies, it would answer half a millisecond sooner. But those wake-ups
 // made twice as many requests late, once lone requests had nearly filled the machine (journal/6601).
 const (
-	crowded   = 128
-	busyRound = 6 * firstCost
-	gather    = time.Millisecond
+	crowded           = 128
+	busyRound         = 6 * firstCost
+	gather            = time.Millisecond
+	busyShare percent = 15
 )
 
 // thread serves the sets that it owns. It is the loop's, or an extra one that runs only while it has some.
@@ -40,9 +41,11 @@ type thread struct {
 	// lookedAt is when its last look began, and heardAt when the last one ended that had the clients in it.
 	lookedAt, heardAt time.Duration
 	meter             meter
-	// wasFull is as of the meter's last period.
-	wasFull bool
-	breath  breath
+	// wasFull and wasBusy are as of the meter's last period.
+	wasFull, wasBusy bool
+	// roundBegan is when the loop last ended a doze.
+	roundBegan time.Duration
+	breath     breath
 }
 
 func (t *thread) isLoop() bool { return t == &t.system.home }
@@ -180,15 +183,18 @@ func (t *thread) connections() (count int) {
 	return count
 }
 
+// hasCrowd is never so of a loop whose backend paces itself, since that must hear its peers at once.
+func (t *thread) hasCrowd() bool { return t.pacer.pace != quickPace && t.connections() > crowded }
+
 // run is an extra thread. It ends when another has time for its sets.
 func (t *thread) run() {
-	pin := scheduling.NewPin()
-	defer pin.Remove()
+	var pin optionalPin
+	defer pin.follow(false)
 	t.system.extrasRunning.Add(1)
 	defer t.system.extrasRunning.Add(-1)
 	t.meter, t.pacer, t.wasFull = meter{began: now()}, pacer{pace: clientPace}, false
 	for !t.system.loop.stopping.Load() {
-		pin.Follow()
+		pin.follow(!t.hasCrowd())
 		t.sleeping.Store(true)
 		t.await(idleSleep)
 		t.sleeping.Store(false)
@@ -202,8 +208,25 @@ func (t *thread) run() {
 		}
 		if t.isBehind() {
 			t.breath.take(breathWhenBusy)
-		} else if cost >= busyRound && t.connections() > crowded {
+		} else if cost >= busyRound && t.hasCrowd() {
 			t.doze(began + gather - now())
 		}
+	}
+}
+
+// optionalPin is for an extra thread. Those that serve a crowd ask for no core: they are many and half
+// idle, and their claims left the machine's other threads too few (journal/7700).
+type optionalPin struct{ pin *scheduling.Pin }
+
+func (p *optionalPin) follow(isWanted bool) {
+	switch {
+	case isWanted && p.pin == nil:
+		p.pin = scheduling.NewPin()
+		p.pin.Follow()
+	case isWanted:
+		p.pin.Follow()
+	case p.pin != nil:
+		p.pin.Remove()
+		p.pin = nil
 	}
 }
