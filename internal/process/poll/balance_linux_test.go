@@ -60,3 +60,34 @@ func TestAThreadThatNeverSleepsIsFullOnlyIfItsPassesAreLong(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnEdgesLoopKeepsAPartOfACrowd(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	for _, isReplica := range []bool{false, true} {
+		l := new(Loop)
+		e := newSystem(l).(*epoll)
+		l.system = e
+		l.stopping.Store(true) // so the test plays each thread
+		defer e.release()
+		for _, s := range e.sets {
+			s.count.Store(1)
+		}
+		for _, s := range e.forClients {
+			s.count.Store(crowded)
+		}
+		wanted := []int{3, 1, 0}
+		if isReplica {
+			e.quicken()
+			wanted = []int{0}
+		}
+		for _, want := range wanted {
+			e.home.listSets()
+			e.home.meter = meter{}
+			e.balance(&e.home, meterPeriod, firstCost)
+			e.extras.Wait()
+			if kept := len(e.home.sets) - (len(e.sets) - len(e.forClients)); kept != want {
+				t.Errorf("a full loop has kept %d sets of clients, and not %d; it is a replica's: %t", kept, want, isReplica)
+			}
+		}
+	}
+}

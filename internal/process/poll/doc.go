@@ -14,11 +14,12 @@
 //
 // A busy loop looks at its clients once in each pace, on average, and takes whatever has gathered.
 // A quiet one looks at once, so a lone request loses nothing. The backend's links and wake-ups are heard
-// at all times, so no reply waits for that pace. A replica paces its batches instead: see [Loop.Quicken].
+// meanwhile, so no reply waits for that pace. A replica paces its batches instead: see [Loop.Quicken].
 //
 // Clients are dealt out to a few sets, each with an epoll of its own. When more is ready than one thread
 // should do, whole sets leave for as few extra threads as keep up, and the loop goes on with the backend.
-// They come back when it has time. A busy thread with very many connections lets its replies gather too. An edge's loop is then one such thread among the others, and keeps a part of the clients.
+// They come back when it has time. A busy thread with very many connections lets its replies gather too.
+// So does an edge's loop, which then keeps a part of the clients.
 // Within a set users take turns, and replies go before requests. Connections run in batches, whose reads are made together.
 // The backend's own links leave only under heavy traffic.
 //
