@@ -64,7 +64,7 @@ Rounds cost a request up to a millisecond, so only a busy loop with over 128 con
 - **Waiting for a core, on a machine that is 70% busy.** The replicas wait for four to five cores while they run on seven. Two thirds of the late requests were in time inside the edges, and so late in a socket or a generator.
 - **The remaining claims cost a factor of three here,** and [gain a hundred](6801-a-core-for-each-thread.md) for pipelines. A core is given back only when the common ones are under 8% idle. Giving it back at about 20% may serve both.
   That run hung as its second cluster started, probably on ports that the first still held, so the rule is unchanged.
-- On separate machines the generators and the delivery of packets would not be on these cores. That is 10 or 11 of the 23 that are busy.
+- On separate machines the generators and the delivery of packets would not be on these cores. That is about 9 of the 22 that are busy.
 
 ## Wrong guesses
 

@@ -239,6 +239,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6600: [Straight into the pack](6600-straight-into-the-pack.md)
 - 6602: [Five interfaces, small and large](6602-five-interfaces-small-and-large.md)
 - 6502: [What an edge does when one replica fails at 70% of the peak](6502-faults-at-seventy-percent.md)
+- 7700: [A crowd is served in rounds](7700-a-crowd-in-rounds.md)
 
 ## Envoy
 
@@ -278,6 +279,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6701: [All processes measure the baseline together](6701-the-baseline-is-measured-together.md)
 - 6702: [Patience is declared](6702-patience-is-declared.md)
 - 7500: [The queue is measured, and not inferred](7500-the-queue-is-measured.md)
+- 7701: [Storms over HTTP and gRPC: a sleeping loop kept the processor](7701-a-sleeping-loop-kept-the-processor.md)
 
 ## Hostile clients
 
