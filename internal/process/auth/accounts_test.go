@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 func TestAUserOfOneLevelHasNoOther(t *testing.T) {
@@ -25,5 +26,19 @@ func TestAUserOfOneLevelHasNoOther(t *testing.T) {
 	charge := (&account.Command{Op: account.OpCharge, Path: []byte("acme/lab/k")}).Append(nil)
 	if n := testing.AllocsPerRun(10, func() { lab.Allow(charge) }); n > 0 {
 		t.Errorf("a check allocates %v times", n)
+	}
+}
+
+func TestTheAdminOfOneLevelMayPurgeThatAndNoOther(t *testing.T) {
+	lab := &User{name: "lab"}
+	lab.rights.Store(&rights{role: Admin, prefixes: []string{"acme/lab/"}})
+	for name, allowed := range map[string]bool{
+		"acme/lab/": true, "acme/lab/k/": true, "acme/lab//cid": true, "acme/lab/k//ci//d/": true,
+		"acme/": false, "acme/lab2/": false, "acme//plab/": false, "acme//clab/": false,
+	} {
+		removal := command.Listing{Of: command.AccountIDs}.Removal(command.AppendBulk(command.AppendArray(nil, 1), []byte(name)))
+		if err := lab.Allow(removal); (err == nil) != allowed {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -77,7 +77,7 @@ func AuditCommand(trail *audit.Log, c audit.Caller, cmd command.Command) {
 		name, arguments := decoded.Describe()
 		trail.Admin(c, name, arguments)
 	case op.Kind == command.KindAccount && op.Verb() == command.VerbPurge:
-		trail.Admin(c, "th.purge", "of the account "+string(op.Key))
+		trail.Admin(c, "th.purge", "of the account "+string(op.AppendAccountName(nil)))
 	case op.IsOnTier():
 		name, _ := command.TierOf(op.Key)
 		trail.Admin(c, "th.tier", "SET "+string(name)+", as a copy of another group's")

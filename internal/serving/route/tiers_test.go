@@ -103,3 +103,14 @@ func TestNoGroupGetsATierWhileOneIsBelowFormat10(t *testing.T) {
 		t.Errorf("group 0 has the tiers %s", tiers)
 	}
 }
+
+// An ERR would tell a gateway to drop the usage.
+func TestAnEndThatNeedsATierWhichItsGroupHasMissedCanBeSentAgain(t *testing.T) {
+	w, customers := newTiered(t)
+	w.groups[0].store.Do(w.translate("TH.TIER SET key")) // as after UNKNOWN
+	w.await(w.say("TH.TIER SET pro members key"), "OK")
+	end := "TH.END " + customers[1] + "/k call cost 1"
+	w.await(w.say(end), command.TierMissing.String())
+	w.await(w.say("TH.TIER SET key"), "OK")
+	w.await(w.say(end), "2")
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -394,5 +395,31 @@ func TestAReserveInADeepPipelineDoesNotOutwaitItsRetry(t *testing.T) {
 	}
 	if isSent(true) {
 		t.Error("it was sent after seven seconds")
+	}
+}
+
+func onAccount(t *testing.T, words ...string) command.Command {
+	c, err := accounttest.Parse(words...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c.Append(nil)
+}
+
+// It could otherwise be dated after the end of its receipt, and be charged twice.
+func TestATryOnAnAccountFromBeforeTheTimeWasKnownIsNotSent(t *testing.T) {
+	s := &script{T: t, Client: New(Config{Replicas: 1}), frozen: map[int]bool{}, answers: map[uint64]command.Reply{}}
+	s.wait(100 * ms)
+	end, withoutID := s.submit(onAccount(t, "th.end", "acme", "call")), onAccount(t, "th.charge", "acme")
+	s.submit(withoutID)
+	s.wait(ms)
+	s.leap = time.Minute
+	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(s.now + s.leap), Ready: true})
+	s.flush()
+	if !s.answers[end].IsHeldUp() {
+		t.Fatalf("the end was not refused: %q", s.answers[end])
+	}
+	if _, sent, _ := s.takeOne().command.Numbering(); string(sent) != string(withoutID) {
+		t.Errorf("it sent %v", sent)
 	}
 }

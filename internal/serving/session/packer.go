@@ -160,6 +160,9 @@ func (p *packer) writeRun(cost, bytes int) (taken int) {
 // refusalOf returns why a command must not be sent at all, or nil.
 func (p *packer) refusalOf(cmd command.Command, t traits) command.Reply {
 	h := &p.hand
+	if t.marks&hasID != 0 && p.clock.cameBeforeTheTime(cmd, h.ArrivedAt) {
+		return command.HeldUp
+	}
 	if !t.mayReserve {
 		return nil
 	}
@@ -170,7 +173,7 @@ func (p *packer) refusalOf(cmd command.Command, t traits) command.Reply {
 		h.date, h.isLate = p.clock.dateOfReserve(h.now, h.Run, cmd)
 		h.pack = nil
 	}
-	if h.isLate && cmd.MayReserve() || p.clock.cameBeforeTheTime(cmd, h.ArrivedAt) {
+	if h.isLate && cmd.MayReserve() {
 		return command.HeldUp
 	}
 	return nil

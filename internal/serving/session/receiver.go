@@ -198,6 +198,8 @@ func codeOf(reply command.Reply) command.Code {
 		return 0
 	case reply.BreaksRule():
 		return command.CodeNoPerm // one replica's rule, which another may not have yet
+	case bytes.Equal(reply, command.TierMissing):
+		return command.CodeErr
 	case reply.IsHurried(), reply.IsGroupDown():
 		return command.CodeOOM // one tenant's or one group's trouble, and no sign that the replica is shedding
 	case reply.IsHeldUp(), reply.IsWithdrawn(), reply.IsChainBroken(), reply.IsPlansInDoubt():

@@ -45,7 +45,8 @@ const (
 // MaxReplyBytes bounds the reply of any command but those that only read.
 const MaxReplyBytes = 96
 
-var errHeldUp = errors.New("held up")
+// These have replies of their own.
+var errHeldUp, errTierMissing = errors.New("held up"), errors.New("a tier is missing")
 
 // Run appends a request's reply. One that gets an error has changed nothing.
 func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome) {
@@ -56,6 +57,8 @@ func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome
 		return reply, m.outcome
 	case errors.Is(err, errHeldUp):
 		return append(dst, command.HeldUp...), NoVerdict
+	case errors.Is(err, errTierMissing):
+		return append(dst, command.TierMissing...), NoVerdict
 	}
 	return AppendError(dst, err), NoVerdict
 }

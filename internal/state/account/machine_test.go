@@ -48,14 +48,14 @@ func TestThereAreAtMostAThousandTiers(t *testing.T) {
 	}
 }
 
-// A restore can bring back a customer without its tier. That must not lift its limits.
+// A group may lack a tier that another one names. That must not lift its limits.
 func TestAnAccountWhoseTierIsMissingIsNotServed(t *testing.T) {
 	s := accounttest.New()
 	do(s, 0, "th.tier set free requests/day 0")
 	do(s, 0, "th.account set acme tier free")
 	delete(s.Tiers, "free")
 	s, _ = s.Reloaded()
-	if reply := do(s, 0, "th.charge acme"); reply.Code() != command.CodeErr {
+	if reply := do(s, 0, "th.charge acme"); !bytes.Equal(reply, command.TierMissing) || len(reply) > account.MaxReplyBytes {
 		t.Errorf("got %v", reply)
 	}
 }

@@ -57,6 +57,10 @@ var ErrFormat10 = errors.New(NeedsFormat10.String())
 // IsBelowFormat10 recognises that, also in the text that another process has sent.
 func IsBelowFormat10(err error) bool { return err != nil && err.Error() == ErrFormat10.Error() }
 
+// TierMissing is the reply for an account whose tier has yet to be copied to its group. Unlike
+// other replies with TRYAGAIN it is an outcome, and those behind it in a session may have run.
+var TierMissing = AppendError(nil, CodeTryAgain, "the groups have different tiers, and this one lacks the account's; the command did not run")
+
 // Verb is for a valid op of KindAccount.
 func (op *Op) Verb() AccountVerb { return AccountVerb(op.N &^ AccountHasID) }
 
@@ -71,6 +75,16 @@ func (op *Op) AccountArguments() []byte {
 		return op.Hold[1+int(op.Hold[0]) : len(op.Hold)-arrivalBytes]
 	}
 	return op.Hold[1+int(op.Hold[0]):]
+}
+
+// purgeOfAccount removes the record of that name. Its path is all that lies before two slashes, and rights go by that.
+func purgeOfAccount(name []byte) Command {
+	customerBytes, pathBytes := bytes.IndexByte(name, '/')+1, len(name)
+	if at := bytes.Index(name, []byte("//")); at >= 0 {
+		pathBytes = at + 1
+	}
+	rest := append([]byte{byte(pathBytes - customerBytes)}, name[customerBytes:]...)
+	return Op{Kind: KindAccount, Key: name[:customerBytes], Hold: rest, N: int64(VerbPurge)}.Append(nil)
 }
 
 func (op *Op) validateAccount() error {
@@ -95,6 +109,9 @@ func lastVerb(account []byte) AccountVerb {
 
 // AccountAccess is Op.Access for a valid command of KindAccount, numbered or not, and decodes nothing.
 func AccountAccess(c Command) Access { return lastVerb(c).access() }
+
+// ShowsAccount reports a valid TH.ACCOUNT GET, whose reply can be a hundred times as long as it is.
+func (c Command) ShowsAccount() bool { return c.Kind() == KindAccount && lastVerb(c) == VerbGet }
 
 func accountHasID(account []byte) bool { return account[len(account)-1]/2&AccountHasID != 0 }
 

@@ -65,7 +65,7 @@ type slotRoom struct {
 	// setAside is in units of maxReplyBytes.
 	setAside uint16
 	unpaid   bool
-	// viaRunner means that the command may reach a runner, and showsValue that its reply may then be long.
+	// viaRunner means that the command may reach a runner, and showsValue that its reply may then be long. TH.ACCOUNT GET counts as both.
 	viaRunner, showsValue bool
 	// careful means that it had room of its own before it went anywhere, if it needs any.
 	careful bool

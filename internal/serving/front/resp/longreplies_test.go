@@ -11,8 +11,10 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
@@ -231,6 +233,51 @@ func TestShortCommandsCannotPileUpLongReplies(t *testing.T) {
 		}
 		if held := s.Stats().BufferBytes; held > 3*bufferBytes {
 			t.Fatalf("the buffers hold %d bytes", held)
+		}
+	}
+}
+
+func TestReportsOfAccountsComeInOrderWithinAnyBudget(t *testing.T) {
+	onAccount := func(format string, args ...any) command.Command {
+		c, err := accounttest.Parse(strings.Fields(fmt.Sprintf(format, args...))...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c.Append(nil)
+	}
+	const customers, rounds = 400, 2
+	for _, kind := range []order.Backend{{OrdersWrites: true}, {KeepsOrder: true}} {
+		for _, budgetBytes := range []int{0, 20_000} {
+			moment := time.Now()
+			options := submittest.Options{Now: func() time.Time { return moment }}
+			backend, reference := submittest.New(options), submittest.New(options)
+			p := &pipeline{sawError: func(command.Command, command.Reply) {}}
+			budget := &fixedBudget{p, budgetBytes}
+			p.budget, p.gate.Backend = budget, kind
+			var want, got []byte
+			for i := range customers * rounds {
+				for _, line := range []string{"th.account set c%d", "th.account get c%d", "th.charge c%d tokens 1"} {
+					want = appendReply(want, reference.Do(onAccount(line, i%customers)), false)
+					p.add(onAccount(line, i%customers), false, dates{})
+				}
+			}
+			for p.depth() > 0 {
+				ready, _ := p.takeReady()
+				if len(ready) == 0 && len(p.out) == 0 {
+					t.Fatalf("%d commands are stuck", p.depth())
+				} else if len(ready) == 0 { // the client reads only when it must
+					got, p.out = append(got, p.out...), p.out[:0]
+				}
+				for tag, cmd, rest, ok := slices.Clone(ready).Next(); ok; tag, cmd, rest, ok = rest.Next() {
+					p.complete(tag, backend.Do(cmd))
+				}
+				if held := budget.held(); held > len(want)/4 {
+					t.Fatalf("with %+v the replies hold %d bytes of %d", kind, held, len(want))
+				}
+			}
+			if !bytes.Equal(append(got, p.out...), want) {
+				t.Errorf("with %+v and %d bytes the replies differ", kind, budgetBytes)
+			}
 		}
 	}
 }

@@ -44,6 +44,8 @@ func (p *pipeline) add(cmd command.Command, resp3 bool, came dates) (held bool) 
 	s.resp3, s.dates, s.roams = resp3, came, p.goesRoaming(tag)
 	if cmd.MayNeedRunner() {
 		s.room.viaRunner, s.room.showsValue = true, script.MayShowValue(cmd)
+	} else if cmd.ShowsAccount() {
+		s.room.viaRunner, s.room.showsValue = true, true
 	}
 	if p.backlog > 0 || tag < p.carefulUntil || !p.mayEnter(tag, s) {
 		s.waited = true
