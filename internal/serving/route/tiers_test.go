@@ -110,7 +110,7 @@ func TestAnEndThatNeedsATierWhichItsGroupHasMissedCanBeSentAgain(t *testing.T) {
 	w.groups[0].store.Do(w.translate("TH.TIER SET key")) // as after UNKNOWN
 	w.await(w.say("TH.TIER SET pro members key"), "OK")
 	end := "TH.END " + customers[1] + "/k call cost 1"
-	w.await(w.say(end), command.TierMissing.String())
+	w.await(w.say(end), `TRYAGAIN this group has yet to get the tier "key"`)
 	w.await(w.say("TH.TIER SET key"), "OK")
 	w.await(w.say(end), "2")
 }

@@ -198,7 +198,7 @@ func codeOf(reply command.Reply) command.Code {
 		return 0
 	case reply.BreaksRule():
 		return command.CodeNoPerm // one replica's rule, which another may not have yet
-	case bytes.Equal(reply, command.TierMissing):
+	case reply.IsTierMissing():
 		return command.CodeErr
 	case reply.IsHurried(), reply.IsGroupDown():
 		return command.CodeOOM // one tenant's or one group's trouble, and no sign that the replica is shedding

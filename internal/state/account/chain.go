@@ -99,7 +99,7 @@ func (ch *chain) tierOf(l, parent *level, missing *error) *tier {
 	if t := ch.tiers.find(name); t != nil {
 		return t
 	}
-	*missing = errTierMissing
+	*missing = fmt.Errorf("%w%q", errTierMissing, name)
 	return noTier
 }
 

@@ -45,8 +45,8 @@ const (
 // MaxReplyBytes bounds the reply of any command but those that only read.
 const MaxReplyBytes = 96
 
-// These have replies of their own.
-var errHeldUp, errTierMissing = errors.New("held up"), errors.New("a tier is missing")
+// These two get TRYAGAIN.
+var errHeldUp, errTierMissing = errors.New("held up"), errors.New(command.TextTierMissing)
 
 // Run appends a request's reply. One that gets an error has changed nothing.
 func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome) {
@@ -58,16 +58,18 @@ func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome
 	case errors.Is(err, errHeldUp):
 		return append(dst, command.HeldUp...), NoVerdict
 	case errors.Is(err, errTierMissing):
-		return append(dst, command.TierMissing...), NoVerdict
+		return appendError(dst, command.CodeTryAgain, err), NoVerdict
 	}
 	return AppendError(dst, err), NoVerdict
 }
 
 // AppendError keeps within MaxReplyBytes.
-func AppendError(dst []byte, err error) command.Reply {
+func AppendError(dst []byte, err error) command.Reply { return appendError(dst, command.CodeErr, err) }
+
+func appendError(dst []byte, code command.Code, err error) command.Reply {
 	const headBytes = 3
 	text := err.Error()
-	return command.AppendError(dst, command.CodeErr, text[:min(len(text), MaxReplyBytes-headBytes)])
+	return command.AppendError(dst, code, text[:min(len(text), MaxReplyBytes-headBytes)])
 }
 
 func (m *Machine) run(dst []byte, r *Request, now int64) (command.Reply, error) {

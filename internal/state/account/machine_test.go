@@ -55,7 +55,7 @@ func TestAnAccountWhoseTierIsMissingIsNotServed(t *testing.T) {
 	do(s, 0, "th.account set acme tier free")
 	delete(s.Tiers, "free")
 	s, _ = s.Reloaded()
-	if reply := do(s, 0, "th.charge acme"); !bytes.Equal(reply, command.TierMissing) || len(reply) > account.MaxReplyBytes {
+	if reply := do(s, 0, "th.charge acme"); !reply.IsTierMissing() {
 		t.Errorf("got %v", reply)
 	}
 }

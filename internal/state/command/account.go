@@ -57,9 +57,14 @@ var ErrFormat10 = errors.New(NeedsFormat10.String())
 // IsBelowFormat10 recognises that, also in the text that another process has sent.
 func IsBelowFormat10(err error) bool { return err != nil && err.Error() == ErrFormat10.Error() }
 
-// TierMissing is the reply for an account whose tier has yet to be copied to its group. Unlike
-// other replies with TRYAGAIN it is an outcome, and those behind it in a session may have run.
-var TierMissing = AppendError(nil, CodeTryAgain, "the groups have different tiers, and this one lacks the account's; the command did not run")
+// TextTierMissing begins the TRYAGAIN of an account whose tier has yet to be copied to its group. The tier's name follows.
+const TextTierMissing = "this group has yet to get the tier "
+
+// IsTierMissing reports that reply. Unlike others with TRYAGAIN it is an outcome, and those behind it in a session may have run.
+func (r Reply) IsTierMissing() bool {
+	v, _, _ := r.Next()
+	return r.Code() == CodeTryAgain && bytes.HasPrefix(v.Bytes, []byte(TextTierMissing))
+}
 
 // Verb is for a valid op of KindAccount.
 func (op *Op) Verb() AccountVerb { return AccountVerb(op.N &^ AccountHasID) }
