@@ -140,6 +140,24 @@ func TestAQuickReplicaKeepsToThePaceOfTheOthers(t *testing.T) {
 	}
 }
 
+// The gateways are at replica 1, and the others have time to spare. So they do if the load is reads, which they skip.
+func TestAStormAtTheSlowestReplicaEnds(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	s := slowShape()
+	s.commandCost = 70 * us
+	d := newFrontEndOf(t, s, 1, false)
+	d.machines[1].commandCost = time.Second / fleetCapacity
+	g, start := d.newGateways(16, gateways{giveUp: 25 * ms}), d.now
+	g.offer(0, 2800*ms, fleetCapacity*0.6)
+	g.offer(500*ms, 1800*ms, fleetCapacity*2.4)
+	d.runFor(2900 * ms)
+	_, _, during := g.outcome(start+800*ms, start+1800*ms, g.giveUp)
+	if sent, _, prompt := g.outcome(start+2400*ms, start+2800*ms, g.giveUp); during < fleetCapacity*8/10 || prompt < sent {
+		t.Errorf("%d a second were answered in time; afterwards %d of %d", during, prompt, sent)
+	}
+}
+
 func TestOneSlowReplicaSlowsNobody(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()

@@ -21,8 +21,12 @@ func (b *backlogs) hear(now time.Duration, from int, told frames.Backlog) {
 	b[from].Backlog, b[from].heardAt = told, now
 }
 
+// ownHiccup is how much longer than the majority's a replica's own backlog may be, before it sends less.
+const ownHiccup = 5 * time.Millisecond
+
 // ofCluster is the longest in the quickest majority, so the others' hiccups slow nobody.
 // If those fall behind for good, that is for the understudy's rule in package paxos.
+// But this replica's commands wait for its own, which alone has their reads in it. So that counts, beyond a hiccup.
 func (b *backlogs) ofCluster(now, own time.Duration, voters int) time.Duration {
 	waits := append(make([]time.Duration, 0, paxos.MaxReplicas+1), own)
 	for id := range voters {
@@ -31,5 +35,5 @@ func (b *backlogs) ofCluster(now, own time.Duration, voters int) time.Duration {
 		}
 	}
 	slices.Sort(waits)
-	return waits[min(len(waits), quorum.Majority(voters))-1]
+	return max(own-ownHiccup, waits[min(len(waits), quorum.Majority(voters))-1])
 }
