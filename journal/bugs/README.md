@@ -702,6 +702,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 6962: [A distant cluster got no credit](6962-a-distant-cluster-got-no-credit.md)
 - 7600: [A hundred refusals in a second](7600-a-hundred-refusals-in-a-second.md)
 - 7602: [A checkpoint that was asked for crawled](7602-a-checkpoint-crawled.md)
-- 7900: [Accounts missed four rules that keys have](7900-accounts-missed-four-rules-that-keys-have.md)
+- 7900: [Accounts missed five rules that keys have](7900-accounts-missed-five-rules-that-keys-have.md)
 
 <!-- End of the generated part. -->

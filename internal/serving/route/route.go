@@ -292,9 +292,6 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 		return
 	}
 	replies := answer.Replies
-	if g.isBelowFormat10() {
-		replies = explainFormat(replies)
-	}
 	if len(r.inUse) > 1 {
 		replies = s.confineWithdrawn(blameGroup(replies))
 	}
@@ -305,20 +302,14 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 
 // blameGroup rewords the refusals that would tell a Go client to leave this edge, which still serves other keys.
 func blameGroup(replies submit.Pack) submit.Pack {
-	isOutage := func(reply []byte) bool {
-		code := command.Reply(reply).Code()
-		return code == command.CodeClusterDown || code == command.CodeLoading
+	isOutage := func(reply command.Reply) bool {
+		return reply.Code() == command.CodeClusterDown || reply.Code() == command.CodeLoading
 	}
-	return reword(replies, isOutage, command.GroupDown)
-}
-
-// reword replaces some replies. It copies nothing if there are none such.
-func reword(replies submit.Pack, matches func(reply []byte) bool, better command.Reply) submit.Pack {
 	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
-		if matches(reply) {
+		if isOutage(reply) {
 			return replies.Rewritten(func(_ uint64, reply []byte) []byte {
-				if matches(reply) {
-					return better
+				if isOutage(reply) {
+					return command.GroupDown
 				}
 				return reply
 			})

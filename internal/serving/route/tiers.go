@@ -1,13 +1,11 @@
 package route
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -65,17 +63,3 @@ func (r *Router) levelEach(now time.Duration, l levelling, names []string, lacki
 }
 
 func (g *Group) isBelowFormat10() bool { return g.plans.told && g.plans.format < format.Ten }
-
-// A replica of version 0.3 has these replies for an account and a tier. What has been validated here can get them only for being too new.
-var (
-	replyUnknownKind = command.AppendError(nil, command.CodeErr, "malformed command")
-	replyUnknownName = command.AppendError(nil, command.CodeErr, "a plan's name must be 1 to 64 bytes long, without '@'")
-)
-
-// explainFormat gives those the words of this release.
-func explainFormat(replies submit.Pack) submit.Pack {
-	isCryptic := func(reply []byte) bool {
-		return bytes.Equal(reply, replyUnknownKind) || bytes.Equal(reply, replyUnknownName)
-	}
-	return reword(replies, isCryptic, command.NeedsFormat10)
-}

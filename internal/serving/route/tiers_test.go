@@ -93,7 +93,7 @@ func TestNoGroupGetsATierWhileOneIsBelowFormat10(t *testing.T) {
 	w.groups[0].format, w.groups[1].format, w.groups[2].format = format.Ten, format.Nine, format.Ten
 	w.groups[1].refuses = func(cmd command.Command) command.Reply {
 		if op, _ := cmd.Op(); op.NeedsFormat10() {
-			return replyUnknownKind
+			return command.AppendError(nil, command.CodeErr, "malformed command")
 		}
 		return nil
 	}

@@ -85,3 +85,35 @@ func TestAStoresNameAloneChoosesNoCopyOfIt(t *testing.T) {
 		t.Error("it uses the first copy that answers")
 	}
 }
+
+func TestAnEdgeThatKnowsNoAccountsDecidesNothing(t *testing.T) {
+	ran := command.AppendInt(nil, 1)
+	for _, c := range []struct {
+		name string
+		// hedged has the second copy leave before any reply.
+		hedged        bool
+		first, second command.Reply
+		want          command.Reply
+	}{
+		{"another is asked", false, replyUnknownKind, ran, ran},
+		{"all are old", false, replyUnknownKind, replyUnknownKind, command.NeedsFormat10},
+		{"the other copy runs", true, replyUnknownKind, ran, ran},
+	} {
+		s := unlinked(t, 2)
+		s.connectToEdges(6, 0, 1)
+		s.wait(ms)
+		tag := s.submit(onAccount(t, "th.charge", "acme", "cost", "1"))
+		first := s.takeOne()
+		var second wired
+		if c.hedged {
+			second = s.waitForOne()
+		}
+		s.reply(first, c.first)
+		if s.wantNoAnswer(tag); !c.hedged {
+			second = s.takeOne()
+		}
+		if s.reply(second, c.second); string(s.answers[tag]) != string(c.want) || first.replica == second.replica {
+			t.Errorf("%s: edges %d and %d give %q", c.name, first.replica, second.replica, s.answers[tag])
+		}
+	}
+}

@@ -27,6 +27,9 @@ type heard struct {
 }
 
 func (st *settler) settle(now time.Duration, cmd *stray, h heard) {
+	if h.code == command.CodeErr && isTooNew(cmd.body, h.reply) {
+		h.reply, h.code = command.NeedsFormat10, codeOf(command.NeedsFormat10)
+	}
 	switch {
 	case h.code == command.CodeAborted && h.reply.IsWrongGroup():
 		st.handBack(now, cmd, h.reply)
@@ -38,6 +41,22 @@ func (st *settler) settle(now time.Duration, cmd *stray, h heard) {
 		}
 		st.refuse(now, cmd, h)
 	}
+}
+
+// A server of version 0.3 has these replies for an account and a tier.
+var (
+	replyUnknownKind = command.AppendError(nil, command.CodeErr, "malformed command")
+	replyUnknownName = command.AppendError(nil, command.CodeErr, "a plan's name must be 1 to 64 bytes long, without '@'")
+)
+
+// isTooNew reports such a reply. It is no outcome, since another copy may run by way of a newer edge.
+func isTooNew(cmd command.Command, reply command.Reply) bool {
+	if bytes.Equal(reply, replyUnknownKind) || bytes.Equal(reply, replyUnknownName) {
+		for op := range cmd.Ops() {
+			return op.NeedsFormat10()
+		}
+	}
+	return false
 }
 
 func (st *settler) succeed(now time.Duration, cmd *stray, reply command.Reply) {
@@ -89,6 +108,8 @@ func (st *settler) refuse(now time.Duration, cmd *stray, h heard) {
 	case reply.IsForeignSession() && cmd.isGuests() && !cmd.session.account.isLodging:
 		st.disowned(now, cmd)
 	case reply.IsGroupDown() && cmd.open == 0 && st.retrier.offerElsewhere(now, cmd): // another edge may reach the group
+		cmd.noteRefusal(reply)
+	case bytes.Equal(reply, command.NeedsFormat10) && cmd.open == 0 && st.retrier.offerElsewhere(now, cmd): // or be newer
 		cmd.noteRefusal(reply)
 	case isVerdict(h.code):
 		st.hearVerdict(now, cmd, h.from, reply)

@@ -49,7 +49,7 @@ const (
 )
 
 // NeedsFormat10 is a proposer's refusal of an account or a tier.
-var NeedsFormat10 = AppendError(nil, CodeErr, "accounts and tiers need format 10: upgrade every replica, and activate it")
+var NeedsFormat10 = AppendError(nil, CodeErr, "accounts and tiers need format 10: upgrade every replica and edge, and activate it")
 
 // ErrFormat10 is the same for a listing.
 var ErrFormat10 = errors.New(NeedsFormat10.String())
