@@ -18,6 +18,7 @@ type probe struct {
 	process               int
 	sent, done            time.Duration
 	count, bucket, window string // the replies
+	complaint             string // the whole text of count, if that is an error
 }
 
 const (
@@ -60,8 +61,11 @@ func (ps *Probes) ExpectNoErrors(s Stretch) { ps.calms = append(ps.calms, s) }
 
 func (ld *Load) probe(conn *talk.Conn) {
 	p := probe{process: conn.Process, sent: ledger.Now()}
-	replies, _ := conn.Pipeline(talk.Commands(probeCommands, "probe")...)
-	p.count, p.bucket, p.window = replies[0], replies[1], replies[2]
+	conn.Send(talk.Commands(probeCommands, "probe")...)
+	if p.count = conn.Read(); talk.IsError(p.count) {
+		p.complaint = conn.Text
+	}
+	p.bucket, p.window = conn.Read(), conn.Read()
 	ld.Probes.mu.Lock()
 	p.done = ledger.Now()
 	ld.Probes.all = append(ld.Probes.all, p)
