@@ -99,6 +99,7 @@ export class Call {
   }
 
   async #hold(amounts: Exact, doubt: Doubt): Promise<void> {
+    if (!this.#admits) await this.#shared.ends.awaitDebts(this.path);
     const sentAt = performance.now();
     try {
       this.grant = grantOf(await this.#shared.edges.ask(this.#beginWords(amounts), doubt));

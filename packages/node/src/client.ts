@@ -39,6 +39,7 @@ export class Tallyhouse {
   async charge(path: string, amounts: Amounts = {}, options: { id?: string; onOutage?: OnOutage } = {}): Promise<Grant> {
     const isAdmittedInOutage = this.#admits(options);
     const end: End = { path, id: options.id ?? randomUUID(), amounts: checked(amounts), doubt: {}, openUntil: -Infinity };
+    if (!isAdmittedInOutage) await this.#shared.ends.awaitDebts(path);
     try {
       return grantOf(await this.#edges.ask(["TH.CHARGE", path, "ID", end.id, ...amountWords(end.amounts), "LEFT"], end.doubt, true));
     } catch (error) {

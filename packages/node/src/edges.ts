@@ -64,7 +64,7 @@ export class Edges {
     for (let pause = firstPauseMs, edgesDown = 0; ; pause = Math.min(2 * pause, longestPauseMs)) {
       if (this.isClosed) throw new TallyhouseError("the client is closed");
       try {
-        return await this.try(words, doubt);
+        return await this.try(words, doubt, needsReceipt);
       } catch (miss) {
         if (!(miss instanceof Miss)) throw miss;
         if (miss.code === "CLUSTERDOWN") edgesDown++; // that edge has waited already
@@ -76,8 +76,8 @@ export class Edges {
   }
 
   /** Takes half of the timeout at most, so that another edge gets a chance. */
-  async try(words: string[], doubt: Doubt = {}): Promise<unknown> {
-    if (!words.every((word) => typeof word === "string")) throw new TypeError("a path, a name and an id must be strings");
+  async try(words: string[], doubt: Doubt = {}, needsReceipt = false): Promise<unknown> {
+    if (!words.every(isText)) throw new TypeError("a path, a name and an id must be well-formed strings");
     const edge = this.#next;
     if (!this.#connections[edge]?.client.isOpen) this.#connections[edge] = open(this.urls[edge]!, this.settings);
     const { client, connected } = this.#connections[edge];
@@ -89,11 +89,14 @@ export class Edges {
     try {
       if (!client.isReady) await Promise.race([connected, late]);
       if (!client.isReady) throw new Error("the connection has closed");
+      if (needsReceipt && !this.hasReceiptIfRun(doubt)) throw new Miss("an earlier try may have run, and its receipt may be gone");
       sentAt = performance.now();
       return exact(await Promise.race([client.sendCommand(words, { typeMapping }), late]));
     } catch (error) {
+      if (error instanceof Miss) throw error;
       const message = error instanceof Error ? error.message : String(error);
-      const code = error instanceof ErrorReply ? message.split(/[ :]/, 1)[0] : undefined;
+      const isOfCommand = error instanceof ErrorReply && !message.startsWith("ERR max number of clients");
+      const code = isOfCommand ? message.split(/[ :]/, 1)[0] : undefined;
       if (code === undefined && client.isOpen) client.destroy();
       if (code === undefined || code === "UNKNOWN") doubt.since ??= sentAt;
       else if (!["TRYAGAIN", "LOADING", "CLUSTERDOWN"].includes(code)) throw new Rejected(code === "WRONGPASS" ? "NOAUTH" : code, message);
@@ -109,6 +112,11 @@ export class Edges {
       if (connection?.client.isOpen) connection.client.destroy();
     }
   }
+}
+
+/** All lone surrogates are sent as the same bytes, so two ids could pass for one. */
+function isText(word: unknown): boolean {
+  return typeof word === "string" && !/\p{Surrogate}/u.test(word);
 }
 
 function exact(reply: unknown): unknown {

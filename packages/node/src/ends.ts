@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Doubt, type Edges, Miss, firstPauseMs, longestPauseMs } from "./edges.js";
-import { type Exact, Rejected, amountWords } from "./values.js";
+import { type Exact, Rejected, Unavailable, amountWords } from "./values.js";
 
 const maxWaiting = 100_000;
 
@@ -17,10 +17,13 @@ export interface End {
 }
 
 const charges = (end: End) => Object.values(end.amounts).some((n) => n > 0n);
+const customerOf = (path: string) => String(path).split("/", 1)[0]!;
 
 export class Ends {
   readonly #edges: Edges;
   readonly #waiting = new Set<End>();
+  /** Each customer's waiting ends that charge, and until when all of them are surely held. */
+  readonly #debts = new Map<string, { ends: number; heldUntil: number }>();
   /** The first tries, and the loop that sends the rest. */
   readonly #work = new Set<Promise<void>>();
   #isSending = false;
@@ -46,7 +49,25 @@ export class Ends {
     // In an outage each refused call may leave an end that charges nothing.
     if (this.#waiting.size >= (charges(end) ? maxWaiting : maxWaiting / 10)) return this.lose(end, "too many ends wait");
     this.#waiting.add(end);
+    this.#countDebt(end, 1);
     if (!this.#isSending) void this.#track(this.#sendWaiting());
+  }
+
+  /** Usage that waits here may have lost its hold, and the store would then grant the same money again. */
+  async awaitDebts(path: string): Promise<void> {
+    const deadline = performance.now() + this.#edges.settings.timeoutMs;
+    while ((this.#debts.get(customerOf(path))?.heldUntil ?? Infinity) < performance.now()) {
+      if (performance.now() > deadline) throw new Unavailable("the store has yet to take this customer's earlier usage", false);
+      await sleep(5 * firstPauseMs);
+    }
+  }
+
+  #countDebt(end: End, change: 1 | -1): void {
+    if (!charges(end)) return;
+    const customer = customerOf(end.path);
+    const { ends, heldUntil } = this.#debts.get(customer) ?? { ends: 0, heldUntil: Infinity };
+    if (ends + change > 0) this.#debts.set(customer, { ends: ends + change, heldUntil: Math.min(heldUntil, end.openUntil) });
+    else this.#debts.delete(customer);
   }
 
   lose(end: End, cause: string): void {
@@ -79,6 +100,7 @@ export class Ends {
     }
     for (const end of this.#waiting) this.lose(end, "the client stopped before the store took it");
     this.#waiting.clear();
+    this.#debts.clear();
     this.#isSending = false;
   }
 
@@ -88,10 +110,13 @@ export class Ends {
     let hasSent = false;
     for (const end of Array.from(this.#waiting)) {
       if (performance.now() > this.#deadline) break;
-      const customer = end.path.split("/", 1)[0]!;
+      const customer = customerOf(end.path);
       const isDone = (answers.get(customer) ?? (await this.#answers(end.path))) && (await this.#try(end));
       answers.set(customer, isDone);
-      if (isDone) this.#waiting.delete(end);
+      if (isDone) {
+        this.#waiting.delete(end);
+        this.#countDebt(end, -1);
+      }
       hasSent ||= isDone;
     }
     return hasSent;
@@ -110,7 +135,7 @@ export class Ends {
   async #try(end: End): Promise<boolean> {
     const ifOpen = this.#edges.hasReceiptIfRun(end.doubt) ? [] : ["IFOPEN"];
     try {
-      const reply = await this.#edges.try(["TH.END", end.path, end.id, ...ifOpen, ...amountWords(end.amounts)], end.doubt);
+      const reply = await this.#edges.try(["TH.END", end.path, end.id, ...ifOpen, ...amountWords(end.amounts)], end.doubt, ifOpen.length === 0);
       if (ifOpen.length > 0 && reply === 0n && performance.now() > end.openUntil) {
         this.lose(end, "an earlier try may have charged it, and its call is no longer open");
       }

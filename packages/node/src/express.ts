@@ -26,7 +26,7 @@ export function metered<Request extends IncomingMessage>(
     if (wanted === undefined) return true;
     const { path, onOutage, ...amounts } = wanted;
     const call = await th.begin(path, amounts, { onOutage });
-    if (res.closed || res.writableEnded) {
+    if (res.closed || res.writableEnded || req.socket.destroyed) {
       call.waive(); // no handler will run
       await call.end();
       return false;
@@ -48,9 +48,20 @@ export function metered<Request extends IncomingMessage>(
   };
 }
 
+/** A response that waits behind a pipelined one has no socket yet, and is never told that its caller has hung up. */
+function whenClosed(res: Response, then: () => void): void {
+  const closed = () => {
+    res.off("close", closed);
+    socket?.off("close", closed);
+    then();
+  };
+  const socket = res.socket ? undefined : res.req.socket.setMaxListeners(0).once("close", closed);
+  res.once("close", closed);
+}
+
 function endWithResponse(call: Call, res: Response, graceMs: number): void {
   const endSoon = () => setImmediate(() => void call.end()); // a handler may report just after it has ended the response
-  res.once("close", () => {
+  whenClosed(res, () => {
     if (res.writableEnded) {
       if (res.statusCode >= 400 && !call.hasReported) call.waive();
       endSoon();

@@ -79,6 +79,40 @@ test("bad input is no outage", async (t) => {
   await assert.rejects(th.charge("nobody"), { name: "Refused", limit: "unknown", retryAfterMs: undefined });
 });
 
+test("ids that would be sent as the same bytes are refused", async (t) => {
+  const { th, acme } = await setUp(t);
+  await assert.rejects(th.charge(acme, { cost: 1 }, { id: "\ud800" }), TypeError);
+  await th.charge(acme, { cost: 1 }, { id: "\u{1f600}" });
+});
+
+test("an end waits for an edge that has too many connections", async (t) => {
+  const { th, acme, proxy, lost, spent } = await setUp(t);
+  await th.call(acme, { cost: 100 }, () => ([proxy.isFull, proxy.seen.length] = [true, 0]));
+  await until(() => proxy.seen.length > 3 || lost.length > 0);
+  proxy.isFull = false;
+  await until(() => th.waiting === 0);
+  assert.deepEqual([await spent(), lost], [[100, 0], []]);
+});
+
+test("money that only looks free is not spent again", async (t) => {
+  const { client, acme, proxy, spent, expect } = await setUp(t, { lease: 1000 });
+  const th = client({ leaseMs: 1000 });
+  await th.call(acme, { cost: 1000 }, () => (proxy.isClosed = true));
+  await expect(0);
+  proxy.isClosed = false;
+  await assert.rejects(th.begin(acme, { cost: 1000 }), Refused);
+  assert.deepEqual(await spent(), [1000, 0]);
+});
+
+test("a repeat that has waited for its connection is not sent", async (t) => {
+  const { client, acme, proxy } = await setUp(t);
+  const th = client({ keepMs: 30_000 });
+  await th.account(acme);
+  proxy.faults.set("TH.CHARGE", "lose reply").set("HELLO", "delay");
+  await assert.rejects(th.charge(acme, { cost: 1 }), Unavailable);
+  assert.equal(proxy.seen.filter((sent) => sent.includes("TH.CHARGE")).length, 1);
+});
+
 test("a spender calls over TLS, and a denial is no outage", async (t) => {
   const { client } = await setUp(t);
   const socket = { tls: true as const, ca: readFileSync(process.env.TALLYHOUSE_CA!) };

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect } from "node:net";
 import { type TestContext, test } from "node:test";
 
 import express, { type Request } from "express";
@@ -32,13 +32,14 @@ async function serve(t: TestContext, graceMs = 600_000) {
   const server = app.listen(0, "127.0.0.1");
   await once(server, "listening");
   t.after(() => server.close().closeAllConnections());
-  const get = (path: string, signal?: AbortSignal) => fetch(`http://127.0.0.1:${(server.address() as AddressInfo).port}${path}`, { signal });
+  const { port } = server.address() as AddressInfo;
+  const get = (path: string, signal?: AbortSignal) => fetch(`http://127.0.0.1:${port}${path}`, { signal });
   const hangUp = async (path: string) => {
     const closed = once(events, "closed");
     await (await get(path)).body!.cancel();
     await closed;
   };
-  return { ...fixture, events, get, hangUp };
+  return { ...fixture, events, port, get, hangUp };
 }
 
 test("a stream is held until it ends", async (t) => {
@@ -60,6 +61,15 @@ test("a caller who hangs up pays what was reported, or else the estimate", async
   await expect(400);
   await hangUp("/counting");
   await expect(403);
+});
+
+test("a caller who hangs up on pipelined requests pays for each", async (t) => {
+  const { port, events, expect } = await serve(t, 10);
+  const caller = connect(port, "127.0.0.1");
+  caller.write("GET /stream HTTP/1.1\r\nHost: test\r\n\r\n".repeat(2));
+  await until(() => events.listenerCount("finish") === 2);
+  caller.destroy();
+  await expect(800);
 });
 
 test("a handler that outlasts its caller keeps the hold, and reports", async (t) => {

@@ -28,13 +28,14 @@ export async function inOutage(work: () => Promise<void>): Promise<void> {
   }
 }
 
-type Fault = "lose reply" | "lose reply and close" | "hold";
+type Fault = "lose reply" | "lose reply and close" | "hold" | "delay";
 
 /** Stands before the edge. A fault strikes the next command that has its word. */
 export class Proxy {
   readonly faults = new Map<string, Fault>();
   readonly seen: string[] = [];
   isClosed = false;
+  isFull = false;
   /** Sends the command that is held, and waits for its reply. */
   deliver?: () => Promise<unknown>;
   readonly #server = createServer((near) => this.#carry(near)).unref();
@@ -53,10 +54,17 @@ export class Proxy {
     near.on("data", (request: Buffer) => {
       if (this.isClosed) return void near.destroy();
       this.seen.push(request.toString());
+      if (this.isFull) return void near.end("-ERR max number of clients reached\r\n");
       const word = Array.from(this.faults.keys()).find((one) => request.includes(one));
       if (word) {
         fault = this.faults.get(word);
         this.faults.delete(word);
+      }
+      if (fault === "delay") {
+        // For longer than the shortest receipt can be relied on.
+        fault = undefined;
+        near.pause();
+        return void sleep(3100).then(() => (far.write(request), near.resume()));
       }
       if (fault !== "hold") return void far.write(request);
       this.deliver ??= () => (far.write(request), once(far, "data").finally(() => far.destroy()));

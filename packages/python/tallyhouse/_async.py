@@ -105,6 +105,7 @@ class AsyncTallyhouse:
         try:
             async with asyncio.timeout(self._try_timeout):
                 connection = await pool.get_connection()  # type: ignore[no-untyped-call]
+                send.require_in_time()
                 await connection.send_command(*send.words)
                 return await connection.read_response()
         except BaseException as error:

@@ -31,6 +31,7 @@ from ._values import (
     checked,
     grant_of,
     option_words,
+    text,
     whole,
 )
 
@@ -39,6 +40,7 @@ log = logging.getLogger("tallyhouse")
 # A try can run this many seconds after it was sent: 22 in a partition, and 5 inside the store.
 LATEST_TRY = 27.0
 FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
+NEVER = float("inf")
 MAX_WAITING = 100_000
 
 OnOutage = Literal["refuse", "admit"]
@@ -58,6 +60,13 @@ class Settings(TypedDict, total=False):
 class Send(NamedTuple):
     edge: int
     words: Words
+    # After this it could charge twice.
+    by: float
+
+    def require_in_time(self) -> None:
+        """A client calls this once it has its connection, for which it may have waited."""
+        if monotonic() > self.by:
+            raise Miss("an earlier try may have run, and its receipt may be gone")
 
 
 T = TypeVar("T")
@@ -78,7 +87,7 @@ def failure_of(error: Exception, was_sent: bool) -> Exception:
         return Rejected("NOAUTH", str(error))
     first_word = str(error).partition(" ")[0]
     code = (getattr(error, "status_code", None) or first_word).rstrip(":")
-    if code in ("TRYAGAIN", "LOADING", "CLUSTERDOWN"):
+    if code in ("TRYAGAIN", "LOADING", "CLUSTERDOWN") or str(error).startswith("max number of clients"):
         return Miss(str(error), code=code)
     if isinstance(error, exceptions.ResponseError) and code != "UNKNOWN":
         return Rejected(code, str(error).removeprefix(code + " "))
@@ -100,10 +109,36 @@ class End:
     # Until then its call is open, unless a try has ended it.
     open_until: float = 0.0
 
+    @property
+    def charges(self) -> bool:
+        return any(self.amounts.values())
+
     def give_up(self, cause: object) -> Lost | None:
-        if not any(self.amounts.values()):
+        if not self.charges:
             return None  # the hold lapses by itself
         return Lost(self.path, self.id, cast(Amounts, self.amounts), self.doubt.since is not None, str(cause))
+
+
+def customer_of(path: str) -> str:
+    return path.partition("/")[0]
+
+
+class Debts:
+    """Counts each customer's waiting ends that charge, and knows until when all of them are surely held."""
+
+    def __init__(self) -> None:
+        self._of: dict[str, tuple[int, float]] = {}
+
+    def count(self, end: End, change: int) -> None:
+        if end.charges:
+            customer = customer_of(end.path)
+            ends, held_until = self._of.get(customer, (0, NEVER))
+            self._of[customer] = ends + change, min(held_until, end.open_until)
+            if ends + change <= 0:
+                del self._of[customer]
+
+    def may_be_unheld(self, path: str) -> bool:
+        return self._of.get(customer_of(path), (0, NEVER))[1] < monotonic()
 
 
 def log_lost(lost: Lost) -> None:
@@ -114,7 +149,7 @@ class BaseCall:
     """What a call can do without the store."""
 
     def __init__(self, path: str, amounts: Amounts, on_outage: OnOutage) -> None:
-        self.path = path
+        self.path = text("path", path)
         self.id = secrets.token_urlsafe(12)
         self.grant = Grant()
         self._on_outage = on_outage
@@ -174,6 +209,7 @@ class Core:
         self._lock = threading.Lock()
         self._open: set[BaseCall] = set()
         self._waiting: deque[End] = deque()
+        self._debts = Debts()
         self._is_renewing = self._is_sending = False
 
     def _leave_parents_work(self) -> None:
@@ -189,10 +225,10 @@ class Core:
     def waiting(self) -> int:
         return len(self._waiting)
 
-    def _try(self, words: Words, doubt: Doubt) -> Flow[Any]:
+    def _try(self, words: Words, doubt: Doubt, needs_receipt: bool = False) -> Flow[Any]:
         edge, sent_at, may_have_run = self._edge, monotonic(), True
         try:
-            reply = yield Send(edge, words)
+            reply = yield Send(edge, words, self._last_repeat(doubt) if needs_receipt else NEVER)
             may_have_run = False
             return reply
         except Rejected:
@@ -206,32 +242,44 @@ class Core:
             if may_have_run and doubt.since is None:
                 doubt.since = sent_at
 
-    def _has_receipt_if_run(self, doubt: Doubt) -> bool:
-        """Whether a try that is sent now would surely find the receipt of an earlier one."""
-        return doubt.since is None or monotonic() - doubt.since < self.keep - LATEST_TRY
+    def _last_repeat(self, doubt: Doubt) -> float:
+        """A try that is sent by then will surely find the receipt of an earlier one."""
+        return NEVER if doubt.since is None else doubt.since + self.keep - LATEST_TRY
+
+    def _await_debts(self, path: str) -> Flow[None]:
+        """Usage that waits here may have lost its hold, and the store would then grant the same money again."""
+        self._leave_parents_work()
+        deadline = monotonic() + self.timeout
+        while self._debts.may_be_unheld(path):
+            if monotonic() > deadline:
+                raise Unavailable("the store has yet to take this customer's earlier usage")
+            yield 5 * FIRST_PAUSE
 
     def ask(self, *words: str | int, doubt: Doubt | None = None, needs_receipt: bool = False) -> Flow[Any]:
         if self._is_closed:
             raise TallyhouseError("the client is closed")
+        words = tuple(word if isinstance(word, int) else text("a path, a name or an id", word) for word in words)
         doubt, deadline, pause, edges_down = doubt or Doubt(), monotonic() + self.timeout, FIRST_PAUSE, 0
         while True:
             try:
-                return (yield from self._try(words, doubt))
+                return (yield from self._try(words, doubt, needs_receipt))
             except Miss as miss:
                 cause = miss
             edges_down += cause.code == "CLUSTERDOWN"  # that edge has waited already
             if edges_down < len(self.urls) and monotonic() + pause < deadline:
                 yield random.uniform(pause / 2, pause)
                 pause = min(2 * pause, LONGEST_PAUSE)
-                if not needs_receipt or self._has_receipt_if_run(doubt):
+                if not needs_receipt or monotonic() < self._last_repeat(doubt):
                     continue
             raise Unavailable(str(cause), doubt.since is not None) from cause
 
     def charge(self, path: str, id: str | None, on_outage: OnOutage | None, amounts: Amounts) -> Flow[Grant]:
         admits = self.policy(on_outage) == "admit"
-        end = End(path, secrets.token_urlsafe(12) if id is None else id, checked(amounts), Doubt())
+        end = End(text("path", path), secrets.token_urlsafe(12) if id is None else id, checked(amounts), Doubt())
         words = ("TH.CHARGE", path, "ID", end.id, *amount_words(end.amounts), "LEFT")
         try:
+            if not admits:
+                yield from self._await_debts(path)
             return grant_of((yield from self.ask(*words, doubt=end.doubt, needs_receipt=True)))
         except Unavailable:
             if not admits:
@@ -263,6 +311,8 @@ class Core:
         yield from self._hold(call, call._held | raised, Doubt())
 
     def _hold(self, call: BaseCall, amounts: dict[str, int], doubt: Doubt) -> Flow[None]:
+        if call._on_outage != "admit":
+            yield from self._await_debts(call.path)
         sent_at = monotonic()
         try:
             call.grant = grant_of((yield from self.ask(*call._begin_words(amounts), doubt=doubt)))
@@ -322,9 +372,10 @@ class Core:
 
     def _send_end(self, end: End) -> Flow[bool]:
         """Returns False if it is to be sent again."""
-        if_open = () if self._has_receipt_if_run(end.doubt) else ("IFOPEN",)
+        if_open = () if monotonic() < self._last_repeat(end.doubt) else ("IFOPEN",)
+        words = ("TH.END", end.path, end.id, *if_open, *amount_words(end.amounts))
         try:
-            reply = yield from self._try(("TH.END", end.path, end.id, *if_open, *amount_words(end.amounts)), end.doubt)
+            reply = yield from self._try(words, end.doubt, needs_receipt=not if_open)
         except Miss:
             return False
         except Rejected as error:
@@ -340,11 +391,12 @@ class Core:
         self._leave_parents_work()
         with self._lock:
             # In an outage each refused call may leave an end that charges nothing.
-            room = MAX_WAITING if any(end.amounts.values()) else MAX_WAITING // 10
+            room = MAX_WAITING if end.charges else MAX_WAITING // 10
             is_kept = not self._is_closed and len(self._waiting) < room
             starts = is_kept and not self._is_sending
             if is_kept:
                 self._waiting.append(end)
+                self._debts.count(end, 1)
                 self._is_sending = True
         if not is_kept:
             self._lose(end, "the client is closed" if self._is_closed else "too many ends wait")
@@ -367,7 +419,7 @@ class Core:
                 self._abandon()
             raise
 
-    def _send_round(self, deadline: float = float("inf")) -> Flow[bool]:
+    def _send_round(self, deadline: float = NEVER) -> Flow[bool]:
         """Looks first whether each customer's group answers, so that an end stays one that surely has not run."""
         answers: dict[str, bool] = {}
         has_sent = False
@@ -375,13 +427,13 @@ class Core:
             if monotonic() > deadline:
                 break
             end = self._waiting[0]  # which stays there, so that it is counted and can be abandoned
-            customer = end.path.partition("/")[0]
+            customer = customer_of(end.path)
             if customer not in answers:
                 answers[customer] = yield from self._answers(end.path)
             answers[customer] = answers[customer] and (yield from self._send_end(end))
             with self._lock:
                 if answers[customer]:
-                    self._waiting.popleft()
+                    self._debts.count(self._waiting.popleft(), -1)
                     has_sent = True
                 else:
                     self._waiting.rotate(-1)
@@ -424,7 +476,7 @@ class Core:
 
     def _abandon(self) -> None:
         with self._lock:
-            left, self._waiting = self._waiting, deque()
+            left, self._waiting, self._debts = self._waiting, deque(), Debts()
         for end in left:
             self._lose(end, "the client stopped before the store took it")
 

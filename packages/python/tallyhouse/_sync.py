@@ -113,6 +113,7 @@ class Tallyhouse:
         connection: Any = None
         try:
             connection = pool.get_connection()
+            send.require_in_time()
             connection.send_command(*send.words)
             return connection.read_response()
         except BaseException as error:

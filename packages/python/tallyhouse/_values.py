@@ -143,6 +143,14 @@ def whole(name: str, n: int) -> int:
     return int(n)
 
 
+def text(name: str, value: str) -> str:
+    """Raises now what would pass for an outage, or would stop the sender of ends."""
+    if not isinstance(value, str):
+        raise TypeError(f"{name} must be a str, not {value!r}")
+    value.encode(errors="surrogateescape")
+    return value
+
+
 def checked(amounts: Mapping[str, Any]) -> dict[str, int]:
     """Raises now what the store would say only when the call ends."""
     for meter, n in amounts.items():

@@ -55,7 +55,7 @@ def outage() -> Iterator[None]:
         opener.open(switch + "/up").close()
 
 
-Fault = Literal["lose reply", "lose reply and close", "hold"]
+Fault = Literal["lose reply", "lose reply and close", "hold", "delay"]
 
 
 class Proxy:
@@ -65,7 +65,7 @@ class Proxy:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"redis://127.0.0.1:{self.listener.getsockname()[1]}"
         self.faults: dict[bytes, Fault] = {}
-        self.is_closed = False
+        self.is_closed = self.is_full = False
         self.seen: list[bytes] = []
         self.holding, self.release, self.delivered = threading.Event(), threading.Event(), threading.Event()
         threading.Thread(target=self._accept, daemon=True).start()
@@ -92,7 +92,14 @@ class Proxy:
             replies.start()
             while fault is None and not self.is_closed and (request := near.recv(65536)) and not self.is_closed:
                 self.seen.append(request)
+                if self.is_full:
+                    near.sendall(b"-ERR max number of clients reached for this user\r\n")
+                    near.shutdown(socket.SHUT_WR)
+                    break
                 fault = next((self.faults.pop(word) for word in list(self.faults) if word in request), None)
+                if fault == "delay":  # for longer than the shortest receipt can be relied on
+                    time.sleep(3.1)
+                    fault = None
                 if fault == "hold":
                     self.holding.set()
                     self.release.wait()

@@ -5,7 +5,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from typing import Unpack
+from typing import Any, Unpack
 
 from harness import PATIENCE, URL, Proxy, account, customer, outage, spent, until
 
@@ -82,6 +82,44 @@ class Plain(unittest.TestCase):
         with self.assertRaises(Refused) as refusal:
             th.charge("nobody")
         self.assertEqual((refusal.exception.limit, refusal.exception.retry_after_ms), ("unknown", None))
+
+    def test_a_path_that_is_no_text_is_neither_admitted_nor_kept(self) -> None:
+        th = self.client(on_outage="admit", timeout=1)
+        wrong: Any
+        for wrong in None, b"acme", 7, "\ud800":
+            self.assertRaises((TypeError, ValueError), th.call, wrong, cost=1)
+            self.assertRaises((TypeError, ValueError), th.charge, wrong, cost=1)
+        wrong = None
+        self.assertRaises(TypeError, th.grant, "acme", wrong, 1)
+
+    def test_an_end_waits_for_an_edge_that_has_too_many_connections(self) -> None:
+        proxy, acme = Proxy(), customer()
+        th = self.client(proxy.url)
+        with th.call(acme, cost=100):
+            proxy.is_full, proxy.seen = True, []
+        until(lambda: len(proxy.seen) > 3 or self.lost)
+        proxy.is_full = False
+        until(lambda: th.waiting == 0)
+        self.assertEqual((spent(acme), self.lost), ((100, 0), []))
+
+    def test_money_that_only_looks_free_is_not_spent_again(self) -> None:
+        proxy, acme = Proxy(), customer({"lease": 1000})
+        th = self.client(proxy.url, lease=1)
+        with th.call(acme, cost=1000):
+            proxy.is_closed = True
+        until(lambda: spent(acme) == (0, 0))
+        proxy.faults, proxy.is_closed = {b"TH.END": "delay"}, False
+        with self.assertRaises(Refused), th.call(acme, cost=1000):
+            pass
+        self.assertEqual(spent(acme), (1000, 0))
+
+    def test_a_repeat_that_has_waited_for_its_connection_is_not_sent(self) -> None:
+        proxy, acme = Proxy(), customer()
+        th = self.client(proxy.url, keep=30)
+        th.account(acme)
+        proxy.faults = {b"TH.CHARGE": "lose reply", b"HELLO": "delay"}
+        self.assertRaises(Unavailable, th.charge, acme, cost=1)
+        self.assertEqual(sum(b"TH.CHARGE" in sent for sent in proxy.seen), 1)
 
     def test_a_spender_calls_over_tls_and_a_denial_is_no_outage(self) -> None:
         def guarded(credential: str) -> Tallyhouse:
