@@ -250,11 +250,16 @@ func TestStatementsAreDifferencesThatReconcile(t *testing.T) {
 		{"", "old 3 13 36 279; old 4 14 50 370", []string{"old/", "--after", ends[2], "--until", ends[4]}},
 		{"", "old 5 15 65 460", []string{"old/", "--after", ends[4]}},
 		{"only totals", "old 2  23 187", []string{"old/", "--after", ends[0], "--until", ends[2]}},
+		{"such as old, have no row", "", []string{"old/", "--after", ends[0], "--until", ends[1]}},
 	} {
 		export := d.run(step.complaint, append([]string{"statements"}, step.args...)...)
 		if got := columns(t, export, "customer", "number", "cost", "total_cost", "closing_balance"); got != step.rows {
 			t.Errorf("%v gives %s", step.args, got)
 		}
+	}
+	// This machine's clock may be ahead of the store's.
+	if _, err := (Export{Until: time.Now().AddDate(0, 2, 0)}).Write(t.Context(), d.store, io.Discard); !strings.Contains(fmt.Sprint(err), "has yet to end") {
+		t.Errorf("an export that is ahead of the store gives %v", err)
 	}
 	d.run("has not come yet", "statements", "--until", "2999-01-01")
 	d.run("write a time as", "statements", "--after", "01/02/2027")
@@ -269,6 +274,19 @@ func TestANameStaysTextInASpreadsheet(t *testing.T) {
 	for _, name := range []string{"=A1", "+1", "-x", "@SUM(1)", "\t=1", "\r=1", "'a", "007", "1e5", "1-2", "1.10", "123456789012345678"} {
 		if asText(name) != "'"+name {
 			t.Errorf("%q becomes %q", name, asText(name))
+		}
+	}
+}
+
+func TestAnExportKnowsWhenAllItsStatementsAreGone(t *testing.T) {
+	day := func(n int) time.Time { return time.Date(2027, 3, n, 0, 0, 0, 0, time.UTC) }
+	for _, c := range []struct {
+		after, until, number int
+		want                 bool
+	}{{1, 9, 7, true}, {1, 10, 7, true}, {1, 9, 1, false}, {10, 11, 7, false}, {1, 12, 7, false}} {
+		oldest := client.Statement{Number: int64(c.number), Start: day(10), End: day(12)}
+		if (Export{After: day(c.after), Until: day(c.until)}).isForgotten([]client.Statement{oldest}) != c.want {
+			t.Errorf("%+v", c)
 		}
 	}
 }

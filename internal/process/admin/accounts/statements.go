@@ -47,7 +47,7 @@ var figures = []struct {
 const readsAtOnce = 64
 
 // Write writes a row for each statement, by customer and number. It counts the rows that have only totals, because the
-// statement before them is no longer kept.
+// statement before them is no longer kept. It fails if a period of the export's may have no row.
 func (e Export) Write(ctx context.Context, store client.Accounts, w io.Writer) (onlyTotals int, err error) {
 	paths, err := Paths(ctx, store, e.Prefix, client.Customers())
 	if err != nil {
@@ -56,25 +56,43 @@ func (e Export) Write(ctx context.Context, store client.Accounts, w io.Writer) (
 	out := csv.NewWriter(w)
 	defer out.Flush()
 	out.Write(header())
+	var lacking []string
 	for some := range slices.Chunk(paths, readsAtOnce) {
 		customers, err := getAll(ctx, store, some)
 		if err != nil {
 			return onlyTotals, err
 		}
 		for i, c := range customers {
-			rows, lacking := e.rows(some[i], c)
-			if onlyTotals += lacking; out.WriteAll(rows) != nil {
+			if c == nil {
+				continue
+			}
+			if !c.End.After(e.Until) {
+				return onlyTotals, fmt.Errorf("the export is incomplete: by the store's clock, a period of %s has yet to end before --until; export again", Printable(some[i]))
+			}
+			if e.isForgotten(c.Statements) {
+				lacking = append(lacking, some[i])
+			}
+			rows, bare := e.rows(some[i], c.Statements)
+			if onlyTotals += bare; out.WriteAll(rows) != nil {
 				return onlyTotals, out.Error()
 			}
 		}
 	}
-	out.Flush()
+	if out.Flush(); out.Error() == nil && len(lacking) > 0 {
+		return onlyTotals, fmt.Errorf("%d customers, such as %s, have no row, and any statements of that time are gone: export without --until, and subtract the totals that you last invoiced",
+			len(lacking), Printable(lacking[0]))
+	}
 	return onlyTotals, out.Error()
 }
 
-// getAll returns each customer's statements. One that has been deleted since it was listed has none.
-func getAll(ctx context.Context, store client.Accounts, paths []string) ([][]client.Statement, error) {
-	all := make([][]client.Statement, len(paths))
+// isForgotten reports whether a statement that is no longer kept may belong in the export, and no row would show that.
+func (e Export) isForgotten(kept []client.Statement) bool {
+	return len(kept) > 0 && kept[0].Number > 1 && kept[0].Start.After(e.After) && !e.Until.IsZero() && kept[0].End.After(e.Until)
+}
+
+// getAll has nil for a customer that has been deleted since it was listed.
+func getAll(ctx context.Context, store client.Accounts, paths []string) ([]*client.Customer, error) {
+	all := make([]*client.Customer, len(paths))
 	reading, ctx := errgroup.WithContext(ctx)
 	for i, path := range paths {
 		reading.Go(func() error {
@@ -82,7 +100,7 @@ func getAll(ctx context.Context, store client.Accounts, paths []string) ([][]cli
 			if err != nil {
 				return fmt.Errorf("the export is incomplete: %s: %w", Printable(path), err)
 			} else if found {
-				all[i] = a.Customer.Statements
+				all[i] = a.Customer
 			}
 			return nil
 		})
