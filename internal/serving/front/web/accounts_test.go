@@ -58,6 +58,8 @@ func TestBadInputToAccountsIsNamedAndChangesNothing(t *testing.T) {
 		`POST /v1/charge {"path":"a","requests":1}`:                      `is not a field`,
 		`POST /v1/charge {"path":"a","cost":1.5}`:                        `64-bit integer`,
 		`POST /v1/charge {"path":"a","cost":-1}`:                         `cost must be`,
+		`POST /v1/charge {"path":"a","cost":5,"cost":0}`:                 `given twice`,
+		`POST /v1/account?path=a {"calls":1,"calls":2}`:                  `given twice`,
 		`POST /v1/charge {"path":"a/"}`:                                  `a path has`,
 		`POST /v1/charge {"path":"a/\ud83d"}`:                            `valid Unicode`,
 		`POST /v1/begin {"path":"a"}`:                                    `\"id\" is required`,

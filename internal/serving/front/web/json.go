@@ -32,6 +32,15 @@ func (args *arguments) UnmarshalJSON(valid []byte) error {
 	return nil
 }
 
+// countFields takes a valid object.
+func countFields(valid []byte) (fields int) {
+	for rest := skipSeparators(skipSeparators(valid)[1:]); rest[0] != '}'; fields++ {
+		_, rest = cutValue(rest)
+		_, rest = cutValue(rest)
+	}
+	return fields
+}
+
 // objectsIn takes a value of valid JSON, or nothing. It reports false unless that is a list of objects, or null.
 func objectsIn(valid []byte) (list []arguments, ok bool) {
 	if len(valid) == 0 || valid[0] != '[' {
