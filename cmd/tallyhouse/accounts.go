@@ -80,7 +80,7 @@ func setAccountCommand() *cobra.Command {
 	return onAccounts(&cobra.Command{
 		Use:     "set PATH [OPTION VALUE ..]",
 		Short:   "Make an account, or change the options named; the value - removes one",
-		Example: "  tallyhouse accounts set acme tier pro tokens/minute 500000 suspended -",
+		Example: "  tallyhouse accounts set acme tier pro tokens/minute 500000 from 2027-03-15 suspended -",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args)%2 != 1 {
 				return errors.New("give a path, and then each option and its value, with spaces between them")
@@ -89,7 +89,7 @@ func setAccountCommand() *cobra.Command {
 				if _, repeated := terms[rest[0]]; repeated {
 					return fmt.Errorf("%s is given twice", rest[0])
 				}
-				terms[rest[0]] = rest[1]
+				terms[rest[0]] = accounts.OptionValue(rest[0], rest[1])
 			}
 			return nil
 		},

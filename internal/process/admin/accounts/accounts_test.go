@@ -127,7 +127,10 @@ func TestSupportSetsShowsAndListsAccounts(t *testing.T) {
 	d.run("no tier", "set", "acme", "tier", "pro")
 	d.expect("", "set", "acme", "allowance", "5000", "calls", "3")
 	d.expect("", "set", "acme", "calls", "-")
-	d.expect("", "set", "acme2")
+	d.expect("", "set", "acme2", "from", "2027-03-15")
+	if out := d.run("", "show", "acme2"); !strings.Contains(out, "from 1805068800000\n") {
+		t.Error(out)
+	}
 	for _, n := range []int64{4500, 600} {
 		_, err := d.store.Charge(t.Context(), "acme/\x1b[2J", client.Amounts{Cost: n})
 		must(t, err)

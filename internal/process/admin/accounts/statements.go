@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -188,6 +189,14 @@ func NewExport(prefix, after, until string) (Export, error) {
 	default:
 		return e, nil
 	}
+}
+
+// OptionValue lets a person give the option "from" as a date. Any other value stays as it is.
+func OptionValue(name, value string) string {
+	if t, err := parseTime(value); strings.EqualFold(name, "from") && err == nil && value != "" {
+		return strconv.FormatInt(t.UnixMilli(), 10)
+	}
+	return value
 }
 
 func parseTime(text string) (time.Time, error) {
