@@ -68,6 +68,7 @@ sim-strict:
 # Most hold a full store of real size, and take two seconds of processor time each.
 sim-hostile:
 	go run ./internal/lab/sim/simulate -hostile -seeds 1200 $(ARGS)
+	go run ./internal/lab/sim/simulate -hostile -accounts -seeds 100 $(ARGS)
 
 # 1,000 more with full stores, power cuts, and disks that are lost for good, in about ten minutes.
 sim-losses:
@@ -134,6 +135,7 @@ faults-threads:
 # the default bounds; and clocks that go back. Failing syncs need strace.
 faults-hostile:
 	$(FAULTS) -kind mixed -hold 500ms -rate 6000 -seed 40000 -rounds 6 $(ARGS)
+	$(FAULTS) -kind calls -rate 6000 -seed 45000 -rounds 3 $(ARGS)
 	$(FAULTS) -kind roomy -rate 6000 -seed 50000 -rounds 1 -volumes=false $(ARGS)
 	$(FAULTS) -kind clocks -repeat 2 -rate 6000 -seed 60000 -rounds 6 $(ARGS)
 

@@ -31,7 +31,7 @@ var (
 	rate     = flag.Float64("rate", 50_000, "commands a second to each cluster")
 	hold     = flag.Duration("hold", time.Second, "about how long a fault lasts")
 	only     = flag.String("only", "", "play only the scenarios that match this `regexp`")
-	kind     = flag.String("kind", "faults", "the scenarios to draw from: faults, hostile, mixed (both), roomy, large, clocks, shares, starts, storms, upgrade or upkeep")
+	kind     = flag.String("kind", "faults", "the scenarios to draw from: faults, hostile, mixed (both), calls, roomy, large, clocks, shares, starts, storms, upgrade or upkeep")
 	repeat   = flag.Int("repeat", 1, "times to play each scenario in a round")
 
 	// Each of the next four brings more of the store under the faults. They are off so that the plain rounds keep their rate;
@@ -161,6 +161,8 @@ func ofKind(t *testing.T, faults []Scenario) []Scenario {
 		return UpkeepScenarios()
 	case "clocks":
 		return ClockScenarios()
+	case "calls":
+		return CallScenarios()
 	case "roomy":
 		return RoomyScenarios()
 	case "hostile":

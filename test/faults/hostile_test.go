@@ -23,6 +23,10 @@ func TestHostile(t *testing.T) {
 		"a hostile command ran", "the store was full after an attack", "EXPIRE took effect", "DEL took effect", "MULTI took effect")
 }
 
+func TestAFloodOfCalls(t *testing.T) {
+	playShort(t, Config{Scenarios: CallScenarios(), Hostile: true}, "a hostile command ran", "a hostile command got OOM")
+}
+
 func TestClocksGoBack(t *testing.T) {
 	playShort(t, Config{Scenarios: ClockScenarios(), Hostile: true, Timeless: true}, "DEL took effect", "MULTI took effect")
 }

@@ -27,6 +27,11 @@ func HostileScenarios() (playable []Scenario, skipped []string) {
 	return append(playable, Scenario{"failing syncs", inFullStore(failingSyncs)}), nil
 }
 
+// CallScenarios attack accounts. The levels that they leave last for hours, so these need a round of their own.
+func CallScenarios() []Scenario {
+	return []Scenario{{hostile.OnAccounts.Name, inFullStore(func(r *round) { besiege(r, hostile.OnAccounts) })}}
+}
+
 // RoomyScenarios give the replicas their default bounds, under which one client can
 // store far more than any frame or chunk may hold. The bounds stay raised, so these
 // need a round of their own.

@@ -78,6 +78,7 @@ type attacker struct {
 func besiege(r *round, attack hostile.Attack) {
 	r.fault("hostile clients: "+attack.Name, "")
 	r.makeRoom(spareBatches)
+	r.runNative(r.admin, r.processes[0], attack.Setup)
 	var attackers []attacker
 	for _, p := range r.processes {
 		for _, u := range []user{readerUser, spenderUser} {

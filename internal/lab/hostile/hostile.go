@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -37,6 +38,8 @@ type Attack struct {
 	Commands int
 	// Fills means that the attack itself is to take the last of the room.
 	Fills bool
+	// Setup is for an admin to run before it, while there is room.
+	Setup []command.Command
 
 	prepare func(*Client) []command.Command
 	next    func(*Client) command.Command
@@ -61,6 +64,8 @@ type Client struct {
 	sent, share int
 	sessions    []command.SessionID
 	traps       []trap
+	// call is the latest that it has begun on an account.
+	call account.Command
 }
 
 // NewClient returns one of so many clients that make the attack together.

@@ -39,7 +39,7 @@ var ordeals = listOrdeals()
 
 func listOrdeals() (all []ordeal) {
 	for _, attack := range hostile.Attacks {
-		all = append(all, ordeal{name: attack.Name, play: func(s *storm) { s.besiege(attack) }})
+		all = append(all, siegeBy(attack))
 	}
 	return append(all,
 		ordeal{name: "thin links", play: (*storm).catchUpThinly},
@@ -49,11 +49,20 @@ func listOrdeals() (all []ordeal) {
 	)
 }
 
+func siegeBy(attack hostile.Attack) ordeal {
+	return ordeal{name: attack.Name, play: func(s *storm) { s.besiege(attack) }}
+}
+
 // RunHostile is Run with hostile clients, thin links, changing bounds or failing
 // syncs, which seeds take in turn. The polite clients also send EXPIRE, DEL and
 // MULTI, and none of their commands on a key that exists may get OOM.
 func RunHostile(seed uint64, trace io.Writer) Result {
 	return ordeals[seed%uint64(len(ordeals))].run(seed, rand.New(rand.NewPCG(seed, 1)), trace)
+}
+
+// RunHostileAccounts is RunHostile with the attack on accounts in every seed.
+func RunHostileAccounts(seed uint64, trace io.Writer) Result {
+	return siegeBy(hostile.OnAccounts).run(seed, rand.New(rand.NewPCG(seed, 1)), trace)
 }
 
 func (o ordeal) run(seed uint64, rng *rand.Rand, trace io.Writer) Result {

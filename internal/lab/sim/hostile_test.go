@@ -37,6 +37,20 @@ func TestHostileSeeds(t *testing.T) {
 	}
 }
 
+func TestAFloodOfCalls(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	result := RunHostileAccounts(1, nil)
+	for _, err := range result.Failures {
+		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -hostile -accounts -trace -seed N", err)
+	}
+	for _, path := range []string{"ran a hostile command", "gave a hostile command OOM", "installed a snapshot"} {
+		if result.Reached[path] == 0 {
+			t.Errorf("no replica %s, so this proves nothing about that", path)
+		}
+	}
+}
+
 func pathsOf(o ordeal) []string {
 	switch o.name {
 	case "ordinary faults":

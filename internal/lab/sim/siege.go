@@ -28,6 +28,9 @@ const (
 // attack leaves behind must reach an empty replica.
 func (s *storm) besiege(attack hostile.Attack) {
 	s.runRaw(hostile.Foothold())
+	for _, cmd := range attack.Setup {
+		s.runRaw(cmd)
+	}
 	b := s.newBallast()
 	b.fill()
 	b.remove(spareBatches)

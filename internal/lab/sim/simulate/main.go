@@ -35,7 +35,7 @@ func main() {
 	followers := flag.Bool("followers", false, "run the seeds in which the cluster has followers")
 	members := flag.Bool("members", false, "run the seeds in which the voters are changed, by operators and by spares")
 	splits := flag.Bool("splits", false, "run the seeds in which the cluster is split")
-	accounts := flag.Bool("accounts", false, "send commands on accounts, through storms, a full store, changes of voters and splits")
+	accounts := flag.Bool("accounts", false, "send commands on accounts, through storms, a full store, changes of voters and splits; with -hostile, a flood of calls")
 	plans := flag.Bool("plans", false, "run the seeds in which admins change plans and forget ids during splits")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	old := flag.Bool("old", false, "run plain seeds that all begin in an earlier format")
@@ -54,7 +54,9 @@ func main() {
 
 	run := sim.Run
 	if *hostile {
-		run = sim.RunHostile
+		if run = sim.RunHostile; *accounts {
+			run = sim.RunHostileAccounts
+		}
 		debug.SetGCPercent(100) // and these hold full stores
 	} else if *strict {
 		run = sim.RunStrict
