@@ -45,6 +45,7 @@ func (ld *Load) trials() []trial {
 		{"forged-descriptor", 200 * time.Millisecond, forgedDescriptor},
 		{"envoy-limit", 500 * time.Millisecond, envoyLimit},
 		{"edited-rule", 200 * time.Millisecond, new(editedRule).try},
+		{"streams", 100 * time.Millisecond, new(streams).try},
 		{"new-key-in-a-full-room", 20 * time.Millisecond, newKeyInAFullRoom},
 		{"huge-sum", 500 * time.Millisecond, hugeSum},
 		{"metered-call", 10 * time.Millisecond, meteredCall},

@@ -251,6 +251,7 @@ descriptors:
   - {key: rule, value: begin-tokens, rate_limit: {algorithm: account, step: begin, meter: tokens}}
   - {key: rule, value: end-cost, rate_limit: {algorithm: account, step: end, meter: cost}}
   - {key: rule, value: end-tokens, rate_limit: {algorithm: account, step: end, meter: tokens}}
+  - {key: rule, value: estimate-cost, rate_limit: {algorithm: account, step: end_if_open, meter: cost}}
 `
 
 // A Descriptor has names and values in turn.
