@@ -51,7 +51,8 @@ func (c *Call) ID() string { return c.id }
 // Hold opens the call with an estimate, or raises it to a higher one. A raise that is refused leaves the holds as they were.
 // It is safe to repeat. The holds last at least the customer's "lease", by default a minute, from the last Hold that was granted.
 //
-// After an error the caller decides whether to serve the request. If it does, End charges what it has [Call.Used].
+// After an error the caller decides whether to serve the request. If it does, End charges only what it has [Call.Used], so it should
+// report the estimate at once.
 func (c *Call) Hold(ctx context.Context, estimate Amounts) (Admission, error) {
 	if c.state >= callEnding {
 		return Admission{}, &Error{Kind: ErrInvalid, cause: errCallEnding}

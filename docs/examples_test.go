@@ -19,11 +19,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 )
 
-// A transcript is a page's console blocks: a script for bash, and a pattern for
+// A transcript is a page's console and Python blocks: a script for bash, and a pattern for
 // each line that it must print.
 type transcript struct {
 	script string
 	lines  []*regexp.Regexp
+	// opened is the redis-cli that gets the commands after >.
+	opened string
 }
 
 // asAtATerminal makes the programs print what a person would see.
@@ -39,21 +41,32 @@ var (
 	number      = regexp.MustCompile(`\d+`)
 )
 
-func newTranscript(blocks []string) (s transcript) {
-	s.script = asAtATerminal
+func newTranscript(blocks []block) (s transcript) {
+	s.script, s.opened = asAtATerminal, "redis-cli -p 7379"
+	for _, b := range blocks {
+		switch b.language {
+		case "console":
+			s.addConsole(b.text)
+		case "python":
+			s.script += "$PYTHON <<'END'\n" + b.text + "END\n"
+		}
+	}
+	return s
+}
+
+func (s *transcript) addConsole(text string) {
 	typed := "" // commands after >, which share a connection until the next $
-	opened := "redis-cli -p 7379"
 	flush := func() {
 		if typed != "" {
-			s.script += opened + " <<'END'\n" + typed + "END\n"
+			s.script += s.opened + " <<'END'\n" + typed + "END\n"
 		}
 		typed = ""
 	}
-	for line := range strings.Lines(strings.Join(blocks, "")) {
+	for line := range strings.Lines(text) {
 		switch {
 		case opensPrompt.MatchString(line):
 			flush()
-			opened = strings.TrimSpace(line[len("$ "):])
+			s.opened = strings.TrimSpace(line[len("$ "):])
 		case strings.HasPrefix(line, "$ "):
 			flush()
 			s.script += line[len("$ "):]
@@ -68,7 +81,6 @@ func newTranscript(blocks []string) (s transcript) {
 		}
 	}
 	flush()
-	return s
 }
 
 // slowReply is the line that redis-cli adds when a reply took over half a second.
@@ -77,9 +89,17 @@ var slowReply = regexp.MustCompile(`(?m)^\(\d+\.\d+s\)\n`)
 // run runs the script in dir.
 func (s transcript) run(t *testing.T, edge *local.Process, dir string) {
 	_, port, _ := net.SplitHostPort(edge.Addr)
-	script := strings.NewReplacer("-p 7379", "-p "+port, "localhost:8379", edge.HTTP).Replace(s.script)
+	script := strings.NewReplacer("-p 7379", "-p "+port, "127.0.0.1:7379", edge.Addr, "localhost:8379", edge.HTTP).Replace(s.script)
 	script = fmt.Sprintf("cd %q\ntallyhouse() { %q \"$@\"; }\n%s", dir, localtest.Binary(t), script)
-	output, err := exec.CommandContext(localtest.Context(t), "bash", "-e", "-c", script).CombinedOutput()
+	root, err := filepath.Abs("..")
+	must(t, err)
+	must(t, os.Symlink(filepath.Join(root, "examples"), filepath.Join(dir, "examples")))
+	bash := exec.CommandContext(localtest.Context(t), "bash", "-e", "-c", script)
+	bash.Env = append(os.Environ(), "TALLYHOUSE_ADDRS="+edge.Addr, "PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+filepath.Join(root, "packages/python"))
+	if strings.Contains(script, "$PYTHON") {
+		bash.Env = append(bash.Env, "PYTHON="+longtest.Need(t, "../.tools/package-python/bin/python", "make tools"))
+	}
+	output, err := bash.CombinedOutput()
 	lines := strings.Split(strings.TrimSpace(slowReply.ReplaceAllString(string(output), "")), "\n")
 	if err != nil || len(lines) != len(s.lines) {
 		t.Fatalf("got %d lines and the error %v, but the page shows %d lines:\n%s", len(lines), err, len(s.lines), output)
@@ -95,7 +115,7 @@ func TestConsolesPrintWhatThePagesShow(t *testing.T) {
 	for _, program := range []string{"bash", "redis-cli", "curl"} {
 		longtest.Need(t, program, "apt-get install bash redis-tools curl")
 	}
-	for _, p := range usersPages(t) {
+	for _, p := range append(usersPages(t), readPage(t, "testdata/metering-0.3.txt")) {
 		if blocks := p.blocksIn("console"); len(blocks) > 0 {
 			t.Run(p.path, func(t *testing.T) {
 				t.Parallel()
@@ -107,7 +127,7 @@ func TestConsolesPrintWhatThePagesShow(t *testing.T) {
 				}
 				must(t, cluster.Start(localtest.Context(t)))
 				avoidMidnight()
-				newTranscript(blocks).run(t, cluster.Edges[0], dir)
+				newTranscript(p.blocks).run(t, cluster.Edges[0], dir)
 			})
 		}
 	}

@@ -40,7 +40,7 @@ func (p page) blocksIn(language string) (texts []string) {
 }
 
 func pagesUnder(t *testing.T, root string) (pages []page) {
-	notOurs := []string{".git", ".tools", "bin", "out", "data", "node_modules"}
+	notOurs := []string{".git", ".tools", ".venv", "bin", "out", "data", "node_modules"}
 	must(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && slices.Contains(notOurs, entry.Name()) {
 			return filepath.SkipDir

@@ -373,6 +373,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6930: [Floods in both comparisons](6930-floods-in-both-comparisons.md)
 - 6990: [The changed tests, read again](6990-the-changed-tests-read-again.md)
 - 7400: [An order for each customer](7400-an-order-for-each-customer.md)
+- 7920: [Testing the interfaces of accounts](7920-testing-the-interfaces-of-accounts.md)
 
 ## Recorded runs
 

@@ -2,7 +2,7 @@
 # A call holds 1,000 tokens of its account before it starts, and is then charged what it took.
 #
 #   tallyhouse dev --rules rules
-#   redis-cli -p 7379 TH.ACCOUNT SET acme allowance 10000 lease 600000
+#   tallyhouse accounts set acme allowance 10000 lease 600000
 #   python3 -m http.server --bind 127.0.0.1 8001
 #   pip install -r requirements.txt && envoy -c accounts.yaml
 #   curl -i localhost:8000 -H 'Authorization: Bearer eyJhbGciOiJIUzI1NiJ9.eyJvcmciOiJhY21lIiwic3ViIjoiYW5uIn0.VYaG4gVD5eTU2pV7GowUsti8K5NkgkN2-8v7BbJw4TM'

@@ -58,8 +58,8 @@ func (c *Cluster) describe(out io.Writer) {
 	fmt.Fprint(out, strings.NewReplacer("WHERE", where, "PORT", port, "HTTP", edge.HTTP).Replace(`
 Ready. Send commands through WHERE:
 
-  redis-cli -p PORT SET budget:acme 100
-  redis-cli -p PORT TH.DEBIT budget:acme 30
+  redis-cli -p PORT TH.ACCOUNT SET beta allowance 100
+  redis-cli -p PORT TH.CHARGE beta/ann cost 30
   tallyhouse status --http HTTP
 
 Ctrl-C stops all.
