@@ -57,7 +57,7 @@ And with claims, as by default:
 | that, and the loop in rounds | 9.10 | 34 | 3.4% |
 
 Two edges side by side under one generator, on a busy host, at 18,000 a second each, agreed: rounds took 20% off the time for a request, and batches 5 to 10%. Holding the writes back gave under 1% of that, so it went.
-Rounds cost a request up to a millisecond, so only a busy loop with over 128 connections makes them, and never a replica's. The timed build made them at any load; **the code as it is now was not timed on a calm machine.**
+Rounds cost a request up to a millisecond, so only a busy loop with over 128 connections makes them, and never a replica's. The timed build made them at any load; **the code as it is now was not timed on a calm machine.** Side by side with the old loop it took 29 and 28 µs, against 39 and 35.
 
 ## What limits it now
 
