@@ -550,3 +550,15 @@ func TestAUserThatSendsLessThanAnEqualPartIsNeverOverloaded(t *testing.T) {
 		}
 	}
 }
+
+// The host is busy, so they are read late. To refuse them would not make that any sooner.
+func TestAFewCommandsThatAreAlwaysLateAreNoStorm(t *testing.T) {
+	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 1024})
+	var source Source
+	for now := time.Duration(0); now < 2*second; now += 10 * ms {
+		q.Submit(now, &source, packOf(20, "a"), submit.Terms{Age: 100 * ms})
+		if serve(q, now, 20); q.Overloaded() {
+			t.Fatalf("overloaded at %v", now)
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 // The round trip grows for a reason that holding back cannot cure.
@@ -164,5 +166,21 @@ func TestAStormEndsAtReplicasThatReportNothing(t *testing.T) {
 		if before.failed+after.failed > 0 || during.offered-during.failed < peak*85/100 || during.longest > 400*ms {
 			t.Errorf("%v away: before the storm %+v, during it %+v, after it %+v", slowness, before, during, after)
 		}
+	}
+}
+
+// They keep their queues short by refusing, and so report next to none.
+func TestReplicasThatRefuseAreSentLess(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	for tag := range uint64(100) {
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(tag, get("k")), submit.Terms{})
+	}
+	s.wait(ms)
+	sent := s.take()
+	for _, w := range sent {
+		s.Receive(s.now, w.replica, submit.Pack(nil).Append(w.tag, admit.Overloaded))
+	}
+	if limit := s.queue.Limit(); len(sent) == 0 || limit != startingCredit-len(sent) {
+		t.Errorf("after %d refusals, %d may be in flight", len(sent), limit)
 	}
 }
