@@ -24,7 +24,7 @@ func TestHostile(t *testing.T) {
 }
 
 func TestAFloodOfCalls(t *testing.T) {
-	playShort(t, Config{Scenarios: CallScenarios(), Hostile: true}, "a hostile command ran", "a hostile command got OOM")
+	playShort(t, Config{Scenarios: CallScenarios(), Hostile: true}, "a hostile call was granted", "a hostile command got OOM")
 }
 
 func TestClocksGoBack(t *testing.T) {

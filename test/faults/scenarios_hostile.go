@@ -29,7 +29,20 @@ func HostileScenarios() (playable []Scenario, skipped []string) {
 
 // CallScenarios attack accounts. The levels that they leave last for hours, so these need a round of their own.
 func CallScenarios() []Scenario {
-	return []Scenario{{hostile.OnAccounts.Name, inFullStore(func(r *round) { besiege(r, hostile.OnAccounts) })}}
+	return []Scenario{{hostile.OnAccounts.Name, inFullStore(floodWithCalls)}}
+}
+
+// floodWithCalls asks the store how many ran. Those of the clients that read no reply may have taken all the room.
+func floodWithCalls(r *round) {
+	besiege(r, hostile.OnAccounts)
+	var requests int64 // the total, which is the greatest of that name
+	fields := r.read("TH.ACCOUNT", "GET", hostile.Customer)
+	for i, name := range fields[:len(fields)-1] {
+		if name == "requests" {
+			requests = max(requests, number(fields[i+1]))
+		}
+	}
+	r.tally.Reached["a hostile call was granted"] += int(requests)
 }
 
 // RoomyScenarios give the replicas their default bounds, under which one client can

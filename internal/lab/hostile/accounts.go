@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"bytes"
 	"encoding/hex"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
@@ -11,11 +10,12 @@ import (
 // OnAccounts is not among the Attacks, since seeds choose among those by their number.
 var OnAccounts = Attack{Name: "flood of calls", Commands: 2400, Fills: true, Setup: setCustomer(), next: openCalls}
 
-var customer = []byte(Prefix + "customer")
+// Customer is the one that OnAccounts charges.
+const Customer = Prefix + "customer"
 
 // setCustomer has the records of calls outlast an attack, and limits only units.
 func setCustomer() []command.Command {
-	set := account.Command{Op: account.OpSet, Path: customer, Change: new(account.Change)}
+	set := account.Command{Op: account.OpSet, Path: []byte(Customer), Change: new(account.Change)}
 	for _, option := range [][2]string{{"overdraft", "1000000000000000"}, {"lease", "4000"}, {"every", "1000"}, {"units/second", "0"}} {
 		if err := set.Change.Set([]byte(option[0]), []byte(option[1])); err != nil {
 			panic(err)
@@ -43,7 +43,7 @@ func openCalls(c *Client) command.Command {
 }
 
 func (c *Client) longestPath() []byte {
-	path := bytes.Clone(customer)
+	path := []byte(Customer)
 	for range account.MaxLevels - 1 {
 		noise := c.name(len(Prefix) + account.MaxLevelBytes/2)[len(Prefix):]
 		path = hex.AppendEncode(append(path, '/'), noise)
