@@ -19,6 +19,7 @@ import tempfile
 import time
 from collections import Counter
 from dataclasses import dataclass
+from itertools import pairwise
 
 BINARY = os.environ.get("TALLYHOUSE", "bin/tallyhouse")
 RATE = int(os.environ.get("RATE", "350000"))
@@ -172,7 +173,7 @@ def report(result: str, began: float) -> None:
     for burst in sorted(worst, key=lambda b: b[0].at):
         print(explain(burst, events)[:125])
     print(*(f"{a['label'].partition('.')[2]}={a['missed'][0] * 1000 / RATE:.0f}" for a in figures.get("aftermaths", [])))
-    joins = [f"{b[0] - a[0]:.1f}" for a, b in zip(marks, marks[1:], strict=False) if b[1] == "voter"]
+    joins = [f"{b[0] - a[0]:.1f}" for a, b in pairwise(marks) if b[1] == "voter"]
     whole = figures["overall"]
     if any(f.startswith(("outage", "lag")) for f in sys.argv[1:]):
         print("p99", *(f"{s['p99_ms']:.0f}" for s in figures["timeline"]), "rate", *(f"{s['rate'] / 1000:.0f}" for s in figures["timeline"][:16]))
