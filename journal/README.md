@@ -77,6 +77,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6402: [The proposer describes its batch](6402-the-proposer-describes-its-batch.md)
 - 6403: [An understudy](6403-an-understudy.md)
 - 6404: [A coordinator that fails under load](6404-a-coordinator-that-fails-under-load.md)
+- 7601: [Where a fault at the peak is felt](7601-where-a-fault-at-the-peak-is-felt.md)
 
 ## Commands, holds and books
 
