@@ -100,6 +100,15 @@ func TestAlertsPointIntoTheRunbook(t *testing.T) {
 	}
 }
 
+func TestEveryAlertLinksToAPageThatNamesIt(t *testing.T) {
+	for _, alert := range strings.Split(read(t, "monitoring/alerts.yaml"), "- alert: ")[1:] {
+		name, link := strings.Fields(alert)[0], regexp.MustCompile(`runbook: (.*)#`).FindStringSubmatch(alert)
+		if link == nil || !strings.Contains(read(t, "../"+link[1]), "`"+name+"`") {
+			t.Errorf("%s links to no page that says what to do about it", name)
+		}
+	}
+}
+
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, name := range []string{"tallyhouse-replica.service", "tallyhouse-edge.service", "tallyhouse-backup.service"} {
 		path := filepath.Join(t.TempDir(), name)

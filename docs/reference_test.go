@@ -54,7 +54,7 @@ func TestTheReferenceHasEveryCommandOfTheStateMachine(t *testing.T) {
 	}
 }
 
-// commands are in the order of the reference.
+// commands are in the order of the reference. Those from demo on are described among the internals.
 var commands = []string{
 	"serve", "edge", "init", "certs", "status", "members", "split", "activate", "vouch", "backup", "restore", "promote", "export", "import",
 	"accounts", "accounts show", "accounts set", "accounts list", "accounts tiers", "accounts apply", "accounts statements",
@@ -78,12 +78,40 @@ func TestTheFlagsAreTheBinarys(t *testing.T) {
 			t.Errorf("the command %s is not in this test's list", name)
 		}
 	}
-	var want strings.Builder
+	lab := slices.Index(commands, "demo")
+	expectGenerated(t, "reference/flags.md", helpPage(t, commands[:lab]))
+	expectGenerated(t, "internals/bench.md", helpPage(t, commands[lab:]))
+}
+
+var flagLine = regexp.MustCompile(`^ +(?:-\w, )?(--[a-z0-9-]+)`)
+
+// helpPage has the commands' help. Where a flag's line repeats an earlier command's, it only names the flag.
+func helpPage(t *testing.T, commands []string) string {
+	var page strings.Builder
+	described := map[string]bool{}
 	for _, command := range commands {
 		text, _, _ := strings.Cut(help(t, command), "\nGlobal Flags:")
-		fmt.Fprintf(&want, "\n## tallyhouse %s\n\n```text\n%s```\n", command, text)
+		var own strings.Builder
+		var shared []string
+		for line := range strings.Lines(text) {
+			words := strings.Join(strings.Fields(line), " ")
+			switch match := flagLine.FindStringSubmatch(line); {
+			case match == nil:
+				own.WriteString(line)
+			case match[1] == "--help":
+			case described[words]:
+				shared = append(shared, "`"+match[1]+"`")
+			default:
+				described[words] = true
+				own.WriteString(line)
+			}
+		}
+		fmt.Fprintf(&page, "\n## tallyhouse %s\n\n```text\n%s```\n", command, strings.TrimSuffix(own.String(), "\nFlags:\n"))
+		if len(shared) > 0 {
+			fmt.Fprintf(&page, "\nAs above: %s.\n", strings.Join(shared, ", "))
+		}
 	}
-	expectGenerated(t, "reference/flags.md", want.String()+"\n")
+	return page.String() + "\n"
 }
 
 func TestCommandLinesUseFlagsThatExist(t *testing.T) {

@@ -47,6 +47,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No edge is running, so gateways get no answer, and Envoy may admit everything.
+          runbook: docs/operating/runbook.md#no-edge-is-running
 
       - alert: TallyhouseReplicaNotVoting
         expr: up{job="tallyhouse-replica"} unless on (job, instance) tallyhouse_ready == 1
@@ -197,6 +198,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} refuses its new Envoy rules, and would not start with them. Its log names the line."
+          runbook: docs/operating/runbook.md#envoy-is-not-served
 
       - alert: TallyhouseEnvoyShutOut
         expr: sum by (instance) (rate(tallyhouse_envoy_calls_total{answer=~"Unauthenticated|PermissionDenied"}[1m])) / sum by (instance) (rate(tallyhouse_envoy_calls_total[1m])) > 0.1
@@ -204,13 +206,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} fails {{ $value | humanizePercentage }} of Envoy's calls for a wrong secret or a missing right, so Envoy may admit everything. The audit log says who called."
+          runbook: docs/operating/runbook.md#envoy-is-not-served
 
       - alert: TallyhouseUsageLost
         expr: sum by (instance, reason) (increase(tallyhouse_envoy_reports_lost_total[10m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has lost reports of usage ({{ $labels.reason }}). Its log has the keys and amounts."
-          runbook: docs/guides/envoy.md#reports-of-usage
+          runbook: docs/operating/runbook.md#envoy-is-not-served
 
       - alert: TallyhouseUsageWaiting
         expr: tallyhouse_envoy_reports_waiting > 0
@@ -218,13 +221,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} holds reports of usage that the cluster has not taken. A restart would lose them."
-          runbook: docs/guides/envoy.md#reports-of-usage
+          runbook: docs/operating/runbook.md#envoy-is-not-served
 
       - alert: TallyhouseUnknownEnvoyField
         expr: increase(tallyhouse_envoy_unknown_fields_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Envoy sends {{ $labels.instance }} a field that it does not know, and ignores. Its log names the field."
+          runbook: docs/operating/runbook.md#envoy-is-not-served
 
       - alert: TallyhouseEdgeShedding
         expr: sum by (instance) (rate(tallyhouse_edge_commands_failed_total[1m])) / sum by (instance) (rate(tallyhouse_edge_commands_total[1m])) > 0.001

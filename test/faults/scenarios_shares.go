@@ -17,7 +17,7 @@ import (
 
 const (
 	shareBytes = 128 << 10
-	// A tenant's key counts for its name and about 60 bytes: see docs/guides/tenants.md.
+	// A tenant's key counts for its name and about 60 bytes: see docs/operating/sizing.md.
 	leastKeyBytes, mostKeyBytes = floodKeyBytes + 30, floodKeyBytes + 130
 	// mostOfShare is what the documents allow.
 	mostOfShare = shareBytes * 17 / 16

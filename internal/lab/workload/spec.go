@@ -22,7 +22,7 @@ import (
 	"slices"
 )
 
-// Spec is a workload file. docs/reference/bench.md describes the fields.
+// Spec is a workload file. docs/internals/bench.md describes the fields.
 type Spec struct {
 	Name        string   `json:"name"`
 	Why         string   `json:"why,omitempty"`
