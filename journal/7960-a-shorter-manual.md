@@ -1,14 +1,14 @@
 # A shorter manual
 
-The users' pages had 72,000 words, and the goal was 35,000 with no true fact lost. This is about those on operating, moving and limits, which had 42,000.
+The users' pages had 72,000 words, and the goal was 35,000 with no true fact lost. This is about those on operating, moving and limits, which had 43,300 and now have 27,700.
 
 The guess was that most of the excess was repetition. It was not: the pages were already dense, and nearly every sentence had a fact of its own. So there were three ways to shorten them.
 
 | option | what it gave | verdict |
 |---|---|---|
 | Pack the sentences. | Not tried. Earlier packing is what made them hard to read. | No. |
-| Say each thing once, and leave to an error or to `--help` what it already says. | About a sixth of the words. The flags' page alone repeated the lines for logging in at every tool. | Done. |
-| Move the exact rules, which no operator acts on, to the internals. | About as much again. They are still kept, and linked from where the question arises. | Done. |
+| Say each thing once, and leave to an error or to `--help` what it already says. | 8,300 words. The flags' page alone repeated the lines for logging in at every tool. | Done. |
+| Move the exact rules, which no operator acts on, to the internals. | 7,300 words. They are still kept, and linked from where the question arises. | Done. |
 
 Halving would have meant dropping steps for rare recoveries, or the generated flags and metrics. Those are what somebody needs at the worst moment, so they stay.
 
