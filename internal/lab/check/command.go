@@ -76,7 +76,7 @@ const (
 	flagJoint
 	// flagFormat8 marks every action of an op with Format8.
 	flagFormat8
-	// flagFirstRoom marks a firstRoom.
+	// flagFirstRoom marks every action of a firstRoom.
 	flagFirstRoom
 )
 
@@ -155,6 +155,9 @@ func (c *command) inert() bool {
 func (a *action) inert() bool {
 	if a.has(flagJoint) && !a.has(flagUncharged) {
 		return false // even with nothing to charge, it changes its hold
+	}
+	if a.has(flagFirstRoom) {
+		return true
 	}
 	switch a.verb {
 	case verbGet, verbMGet, verbExists, verbType, verbTTL, verbInspect:

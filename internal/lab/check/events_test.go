@@ -47,3 +47,11 @@ func TestAWrongFeedIsCaught(t *testing.T) {
 		}
 	}
 }
+
+// The look for a lost command has no end. Unless it is placed where it first fits, the search comes back for it from the last command.
+func TestALookAtTheFirstKeyChangesNothing(t *testing.T) {
+	look := Op{Args: []string{firstRoom, "a", "8", "THEN", "b"}, Reply: Int(3)}
+	if c, err := parseCommand(&look, parseReply(look.Reply), nil); err != nil || !c.inert() {
+		t.Errorf("it is not inert: %v", err)
+	}
+}

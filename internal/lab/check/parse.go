@@ -109,7 +109,9 @@ func (p *parser) clause(r reply) {
 		c.actions = []action{p.stringAction(name, r)}
 	case firstRoom:
 		c.actions = p.spend(r)
-		c.actions[0].flags |= flagFirstRoom
+		for i := range c.actions {
+			c.actions[i].flags |= flagFirstRoom
+		}
 	case "MGET":
 		for p.more() {
 			c.actions = append(c.actions, action{verb: verbMGet, key: p.key(), reply: r.item(len(c.actions))})
