@@ -29,10 +29,8 @@ func Feed(ops []Op, page string, options Options) error {
 			return fmt.Errorf("%w: nothing explains the event %s, that %s was %s", ErrWrong, e.field("id").text, e.field("key").text, e.field("kind").text)
 		}
 	}
-	if looks := looksAtFirstKeys(feed, causes); len(looks) > 0 {
-		if report := Recording(slices.Concat(ops, looks), options); report.Err() != nil {
-			return fmt.Errorf("with what the events say was left: %w", report.Err())
-		}
+	if err := judgeWhatWasLeft(ops, feed, causes, options); err != nil {
+		return fmt.Errorf("with what the events say was left: %w", err)
 	}
 	if r.field("dropped").n == 1 {
 		return nil
@@ -52,9 +50,26 @@ func Feed(ops []Op, page string, options Options) error {
 	return nil
 }
 
+// judgeWhatWasLeft first takes a lost command to have run by the time of its event, which only leaves orders out.
+// A look that may come at any later time is never due, so the search would find out only at the very end that it has passed it.
+func judgeWhatWasLeft(ops []Op, feed []reply, causes map[string][]cause, options Options) (err error) {
+	byItsTime := func(event *reply) int64 { return (event.field("time_ms").n+1)*1e6 + int64(options.Tolerance) }
+	for _, lostUntil := range []func(*reply) int64{byItsTime, func(*reply) int64 { return never - 1 }} {
+		looks := looksAtFirstKeys(feed, causes, lostUntil)
+		if len(looks) == 0 {
+			return nil
+		}
+		report := Recording(slices.Concat(ops, looks), options)
+		if err = report.Err(); err == nil {
+			return nil
+		}
+	}
+	return err
+}
+
 // looksAtFirstKeys is for the refusals of SPENDs on several keys. No reply shows what their events
 // say the first key had left. So each becomes a look at that key, at the time of a command that may have caused it.
-func looksAtFirstKeys(feed []reply, causes map[string][]cause) (looks []Op) {
+func looksAtFirstKeys(feed []reply, causes map[string][]cause, lostUntil func(event *reply) int64) (looks []Op) {
 	for i := range feed {
 		e := &feed[i]
 		possible := slices.DeleteFunc(slices.Clone(causes[e.field("key").text]), func(c cause) bool { return !c.explains(e) })
@@ -63,7 +78,7 @@ func looksAtFirstKeys(feed []reply, causes map[string][]cause) (looks []Op) {
 		}
 		look := Op{Args: append([]string{firstRoom}, possible[0].spend.words...), Reply: Int(e.field("left").n), Call: never}
 		for _, c := range possible {
-			look.Call, look.Return = min(look.Call, c.op.Call), max(look.Return, c.op.Return, never*bit(c.reply.lost())-1)
+			look.Call, look.Return = min(look.Call, c.op.Call), max(look.Return, c.op.Return, lostUntil(e)*bit(c.reply.lost()))
 		}
 		looks = append(looks, look)
 	}
