@@ -32,7 +32,9 @@ type ordeal struct {
 	name     string
 	// tiny ordeals keep the shape's own bounds, and so cost little.
 	tiny bool
-	play func(*storm)
+	// newest ordeals never begin in an earlier format.
+	newest bool
+	play   func(*storm)
 }
 
 var ordeals = listOrdeals()
@@ -62,7 +64,9 @@ func RunHostile(seed uint64, trace io.Writer) Result {
 
 // RunHostileAccounts is RunHostile with the attack on accounts in every seed.
 func RunHostileAccounts(seed uint64, trace io.Writer) Result {
-	return siegeBy(hostile.OnAccounts).run(seed, rand.New(rand.NewPCG(seed, 1)), trace)
+	o := siegeBy(hostile.OnAccounts)
+	o.newest = true
+	return o.run(seed, rand.New(rand.NewPCG(seed, 1)), trace)
 }
 
 func (o ordeal) run(seed uint64, rng *rand.Rand, trace io.Writer) Result {
@@ -76,7 +80,11 @@ func (o ordeal) run(seed uint64, rng *rand.Rand, trace io.Writer) Result {
 	w.sessionLife = s.sessionHorizon / 2
 	w.deadline = cmp.Or(o.deadline, w.deadline)
 	w.tracef("%s", o.name)
-	return w.runSeed(seed, func() {
+	run := w.runSeed
+	if o.newest {
+		run = w.run
+	}
+	return run(seed, func() {
 		for _, m := range w.machines {
 			m.start()
 		}
