@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 )
@@ -168,6 +169,26 @@ func TestOneSlowReplicaSlowsNobody(t *testing.T) {
 	f.runFor(1100 * ms)
 	if sent, _, good := f.outcome(0, f.now, 20*ms); good < sent*95/100 {
 		t.Errorf("%d of %d were answered in time", good, sent)
+	}
+}
+
+// Its batches reach the others just as they become late. The coordinator must not need its word on each.
+func TestAReplicaAtAnyDistanceSlowsNobody(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	for _, lag := range []time.Duration{timeouts.LateStamp - timeouts.NearlyLate, timeouts.LateStamp} {
+		f := newFleet(t, 1, gateways{})
+		f.machines[4].kill()
+		for id := range f.replicas {
+			f.links[id][1].slow, f.links[1][id].slow = lag, lag
+		}
+		f.runFor(time.Second)
+		frontEnd{f.world, nil, new(admit.Pipes)}.newGateways(1, gateways{}).offer(0, time.Second, 100)
+		f.offer(0, time.Second, 0.1)
+		f.runFor(1200 * ms)
+		if sent, _, good := f.outcome(0, f.now, 20*ms); good < sent*98/100 {
+			t.Errorf("beside a replica that is %v away, %d of %d were answered in time", lag, good, sent)
+		}
 	}
 }
 

@@ -80,9 +80,10 @@ func (b *Batch) outdates() int64 {
 	return b.Stamp - int64(timeouts.LateStamp+time.Duration(b.distance)*time.Millisecond)
 }
 
-// findsLate reports whether this replica must call nothing clean in a batch.
+// findsLate reports whether this replica must call nothing clean in a batch. That begins a little early. If clean
+// votes reached the coordinator when their batch had become late, all commands would wait for the word of a distant proposer.
 func (t *timing) findsLate(b *Batch) bool {
-	return b.Stamp < t.outdated || !t.bearsOut(t.ofVoter(), b.Stamp)
+	return b.Stamp < t.outdated || !t.bearsOut(t.ofVoter()+int64(timeouts.NearlyLate), b.Stamp)
 }
 
 // forgetSettled follows a Join. After a reboot the cluster may go on from an earlier time than any barrier had yet to agree on.
