@@ -703,5 +703,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 7600: [A hundred refusals in a second](7600-a-hundred-refusals-in-a-second.md)
 - 7602: [A checkpoint that was asked for crawled](7602-a-checkpoint-crawled.md)
 - 7900: [Accounts missed five rules that keys have](7900-accounts-missed-five-rules-that-keys-have.md)
+- 7940: [A replica forgot its own backlog](7940-a-replica-forgot-its-own-backlog.md)
+- 7941: [A replica 30 ms away held up all](7941-a-replica-30-ms-away-held-up-all.md)
 
 <!-- End of the generated part. -->
