@@ -13,6 +13,6 @@ In the simulator, gateways at one replica's port gave up after 40 ms and tried t
 
 The third was the first guess. A replica's own figure includes the pack that it is answering, so at these low rates one edge's window seems to travel as one clump, with the executors idle in between. That still shows where no peer's figure can outvote it: in format 9, and with one of three down, such a storm gets 73 to 75% of the capacity in time. The old credit got 82 to 90%.
 
-**Left as it is.** A new edge in front of replicas of 0.3 hears of no queue. A storm then gets 11% of the capacity in time (90% before), though it ends, and a bulk load makes another user wait 28 ms (3 before). An upgrade never has that pair, since replicas go first.
+**Left as it is.** A new edge in front of replicas of 0.3 hears of no queue. A storm then gets 11% of the capacity in time (90% before), though it ends, and a bulk load makes another user wait 28 ms (3 before). An upgrade never has that pair, since replicas go first, and the runbook now rolls edges back first.
 
 The test is `TestAStormAtTheSlowestReplicaEnds`.

@@ -12,3 +12,5 @@
 **The mend.** Voters stop calling a batch clean 10 ms sooner. An unclean vote is always safe, so the model and the formats are unchanged. A batch that is 20 to 30 ms old keeps its stamp and takes the classic path. To give the coordinator 10 ms more instead would have weakened the promise about how early a key can end.
 
 Nine of those runs were repeated after the mend, and none had a whole percent of late requests. The test is `TestAReplicaAtAnyDistanceSlowsNobody`.
+
+Random seeds may now leave a command undecided less often. One planted bug relied on them alone, so it has got a test of its own, `TestAmongThreeAnUndecidedCommandCutsItsProposersLog`.

@@ -200,6 +200,21 @@ func TestAnUndecidedCommandDoesNotCutItsProposersLog(t *testing.T) {
 	s.require(s.placed(rival) && !s.placed(first), "it waits, though two voters met the rival first")
 }
 
+// Among three replicas one vote places a command, so the proposer's log is cut like any other.
+func TestAmongThreeAnUndecidedCommandCutsItsProposersLog(t *testing.T) {
+	s, first, rival := member(t), debitAt(1, noon), debitAt(2, noon)
+	s.cfg.Replicas = 3
+	s.hear(1, &promise{ballot: s.standHigh()})
+	s.at(noon).SetTime(Time{Own: noon})
+	s.hearAlive(1, 2)
+	s.hear(1, first, rival, votesAt(noon, cleanOn(first, 0), uncleanOn(rival)))
+	s.at(later).hearAlive(1)
+	s.require(!s.placed(first) && !s.placed(rival), "it did not wait to hear whether the first was answered")
+	s.hear(1, wordOn(first, true))
+	s.closeStamps(1, 2)
+	s.require(s.placed(rival) && s.timeGiven(first) == noon, "it never placed them")
+}
+
 func TestAFrozenCoordinatorGivesNoTimeThatAMajorityHasPassed(t *testing.T) {
 	s, batch := leading(t).at(noon), debitAt(1, noon)
 	for _, id := range []int{2, 3} {
