@@ -82,13 +82,12 @@ func (p Protocol) MajorityLeaderless() time.Duration { return 10 * p.MajorityAbs
 // barrier, or a beacon that waits behind bulk data on a thin link.
 func (p Protocol) Stuck() time.Duration { return 20 * p.Dead }
 
-// NearlyLate is how long before a batch is late its voters stop calling it clean. It is ample for a vote to reach the coordinator.
-const NearlyLate = 10 * time.Millisecond
-
 // How old a time may be when its command takes effect. These say how early an end can come, so they are promises.
 const (
 	// LateStamp is for a batch's stamp, beyond the round trip between replicas. Clocks that agree differ by less.
 	LateStamp = 30 * time.Millisecond
+	// NearlyLate is how long before that its voters stop calling a batch clean. It is ample for a vote to reach the coordinator.
+	NearlyLate = 10 * time.Millisecond
 	// LateDraft is from the start of a script that uses the time until its commit is proposed. One that has been
 	// held up for longer runs again.
 	LateDraft = 100 * time.Millisecond
