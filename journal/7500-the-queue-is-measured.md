@@ -38,6 +38,27 @@ Each is a planted bug, and a test fails without it.
 | A refusal further on shrinks the window | A replica that refuses keeps its queue at 62 ms, which on a long path is under the aim. The edges' windows grew to 5,000 while it refused. |
 | Doubling only after an interval with no queue | At 70 ms the nested credits of edge and replica swing. Of 10,000 a second, 5,741 were answered within 400 ms, against 6,705. |
 
+## Five replicas and four edges
+
+[beyond](../experiments/storms/beyond) ran df74619c and 58cf69b3 in turn on 32 cores, twice each, for 4 s a step and with a twentieth of the keys. The second has other changes too.
+**The host withheld much of it, in bursts, so these runs settle little, and neither credit reached 85% in time.** An earlier three of each lost over half of their cores, and are left out.
+
+| thousands a second | old | old | new | new |
+|---|---|---|---|---|
+| the host withheld | 4% | 16% | 17% | 11% |
+| peak of `metered` | 417 | 570 | 462 | 530 |
+| three times that: answered; within 20 ms | 511; 244 | 264; 2 | 289; 0 | 477; 172 |
+| 300,000 through stops of 20 to 50 ms: late; refused | 13%; 0 | 38%; 0 | 96%; 0 | 8%; 0 |
+| peak of `calls` | 122 | 96 | 67 | 105 |
+| 1.4 times that: answered; within 20 ms | 131; 19 | 91; 0 | 77; 4 | 100; 56 |
+| its p99, ms | 328 | 688 | 918 | 950 |
+| three times: answered; within 20 ms | 112; 7 | 86; 0 | 111; 87 | 79; 5 |
+
+The credit does what it says: in the better run an edge's commands queued for 5.6 to 9.1 ms. But the path was 10 to 17 ms beyond the peak, and not 3, which leaves no room in 20.
+Two things were not traced. At 1.4 times the peak of `calls`, from idle, some answers took a second; the usual load is probably learnt too high while the credit grows. And at that peak one edge of four had a window of 155 for seconds, so equal parts come too slowly.
+
+Of `make storms`, with 100 ms and eight cores each, the old credit ended three of four: a crowd's, gateways' and the Go client's, but not that of Redis pools. The new one's results were lost to my own tracing, but for the Go client's, which **lasted**: 58, 98, 69, 97 and 98% in time, with the callers themselves 86 ms late. Its load was 98,000 a second, and the old one's 64,000.
+
 ## Wrong guesses
 
 The real runs here are of [beyond](../experiments/storms/beyond), on five cores of a machine with a load of 50 to 180. They are single runs, and say nothing of a calm machine.
