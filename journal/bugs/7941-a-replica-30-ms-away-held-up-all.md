@@ -13,4 +13,4 @@
 
 Nine of those runs were repeated after the mend, and none had a whole percent of late requests. The test is `TestAReplicaAtAnyDistanceSlowsNobody`.
 
-Random seeds may now leave a command undecided less often. One planted bug relied on them alone, so it has got a test of its own, `TestAmongThreeAnUndecidedCommandCutsItsProposersLog`.
+One planted bug about undecided commands relied on random seeds alone. They still find it, and it now has a test too, `TestAmongThreeAnUndecidedCommandCutsItsProposersLog`.
