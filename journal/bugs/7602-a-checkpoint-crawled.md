@@ -22,4 +22,4 @@ That run did not reach ten seconds, and the round's logs do not show its steps. 
 **Test.** `checkpoint.TestAnAwaitedMergeDoesNotCrawlThroughItsTurns`, with a planted bug.
 
 **That mend hurried on a slow disk too.** At 25 MiB a second, p99 in an awaited checkpoint went from 1.74 to 3.81 ms, and `sim.TestP99StaysWithinTwiceTheUsualDuringACheckpoint` failed.
-Crowded cores slow all of the log's syncs alike, and a slow disk slows those that meet a write of the state. So the work now hurries only while those take under 1.5 times as long as the others, and that p99 is 3.09 ms.
+We take it that crowded cores slow all of the log's syncs alike, while a slow disk slows those that meet a write of the state. So the work now hurries only while those take under 1.5 times as long as the others, and that p99 is 3.09 ms. The two clusters above were not timed again.
