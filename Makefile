@@ -170,7 +170,7 @@ REHEARSE ?= skeleton:metered:bin/skeleton:3 held-off:metered:bin/nocleanup:5 mis
 rehearsal: build
 	CGO_ENABLED=0 go build -trimpath -pgo=cmd/tallyhouse/cpu.pgo -tags nocleanup -o bin/nocleanup ./cmd/tallyhouse
 	CGO_ENABLED=0 go -C experiments/skeleton build -o ../../bin/skeleton .
-	SCALE=$${SCALE:-0.02} BOUND=$${BOUND:-512} LOAD=$${LOAD:-8} AUDIT=$${AUDIT:-5} BEFORE=$${BEFORE:-5} DOWN=$${DOWN:-25} INTO=$${INTO:-0} AWAY=$${AWAY:-3} \
+	SCALE=$${SCALE:-0.02} BOUND=$${BOUND:-512} LOAD=$${LOAD:-8} AUDIT=$${AUDIT:-5} SETTLE=$${SETTLE:-4} BEFORE=$${BEFORE:-5} DOWN=$${DOWN:-25} INTO=$${INTO:-0} AWAY=$${AWAY:-3} \
 		SERVE=$${SERVE:---checkpoint-every 16MiB} BENCH=$${BENCH:---rate 20000 --connections 1000} go test ./test/machines -count 1 -v -timeout 0 -runs '$(REHEARSE)' $(ARGS)
 
 # Kills, power cuts and old disks, under the default strict start.
