@@ -245,6 +245,9 @@ func dueOf(rest []*step) *step {
 func (s *search) tryEach(candidates []*step, at position) bool {
 	due := dueOf(at.rest)
 	within := window{latest: (due.Return + int64(s.Tolerance)) / 1e6, busyFrom: (due.Call - int64(s.Tolerance)) / 1e6, skipIdleTime: s.skipIdleTime}
+	if due.Copy != nil { // it may have been taken at any moment of minutes
+		within.busyFrom = within.latest
+	}
 	for _, st := range candidates {
 		// What has changed nothing gains nothing by waiting, once its reply fits.
 		if st.Copy != nil || st.Reply != Lost && changesNothing(st.order, st.Reply) {
