@@ -29,3 +29,8 @@ The first rehearsal was refused by the report, rightly, since no checkpoint had 
 In 6803 the skeleton itself missed a quarter, on five machines for replicas and ten for edges. A quorum hides two slow replicas, but nothing hides a slow edge: each of the ten could make a tenth of the requests late.
 More edges also make more and smaller packs, and the tunnels charge by the packet. The edges and generators need about 17 cores and their tunnels, so five machines of 8 cores are half busy.
 A short run of the skeleton then shows what each host withholds, and the worst machines can be exchanged before the long run begins. That is reasoning, and has not been tried.
+
+## An audit that began too soon
+
+One closed loop of `calls` under this script failed its audit, with counters 1% too low. Each generator began its audit two seconds after the run's end, whether or not the others had closed their holds. That run's logs were not kept.
+With no pause, two runs of two failed in the same direction. With twelve seconds, both were exact. Generators now get ten, and the report refuses a run in which one took longer.
