@@ -212,7 +212,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7000: [Following the executor into a real replica](7000-following-the-executor.md)
 - 6601: [What a loop waits for](6601-what-a-loop-waits-for.md)
 - 6801: [A core for each thread that clients wait for](6801-a-core-for-each-thread.md)
-- 7800: [The tail, traced](7800-the-tail-traced.md)
+- 7800: [The tail, partly traced](7800-the-tail-traced.md)
 
 ## Edges and connections
 
