@@ -164,6 +164,9 @@ type clients struct {
 	conns   []*conn
 	edges   []*edge
 	stopped bool
+	// While they are resting they send nothing. withheld counts the commands that were not sent since too many were open.
+	resting  bool
+	withheld int
 	// command draws the next one.
 	command func() spoken
 	// connect, if set, makes all the connections.
@@ -189,7 +192,11 @@ func newClients(w *world) *clients {
 func (c *clients) burst() {
 	for range 1 + c.rand.IntN(5) {
 		c.after(c.upTo(2*c.delay+c.jitter), func() {
-			if conn, s := c.conn(), c.command(); conn != nil && !c.stopped && !c.crowded(s) {
+			switch conn, s := c.conn(), c.command(); {
+			case conn == nil || c.stopped || c.resting:
+			case c.crowded(s):
+				c.withheld++
+			default:
 				if conn.send(s.args, s.command); conn.direct == nil && c.chance(0.3) {
 					c.pipeline(conn)
 				}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/members"
@@ -82,10 +83,40 @@ func (c *changes) settle() {
 	}
 	loss := c.loss
 	c.loss = 0
-	c.await("not every machine takes its place", func() bool { return !slices.ContainsFunc(c.all, c.isOutOfPlace) })
+	c.awaitPlaces()
 	c.requireAnswers(c.voters())
 	c.loss = loss
 	maps.DeleteFunc(c.circles, func(key uint64, _ []*machine) bool { return key != c.roster.Key() })
+}
+
+// awaitPlaces lets the clients rest only if they have overloaded the voters all along, and nothing is amiss but that
+// followers are behind. Those are no quicker than the voters, so they can make up a lag only then: see the known issues.
+func (c *changes) awaitPlaces() {
+	const restLimit = time.Second
+	allInPlace := func() bool { return !slices.ContainsFunc(c.all, c.isOutOfPlace) }
+	sent, withheld := len(c.requests), 0
+	if c.clients != nil {
+		withheld = c.clients.withheld
+	}
+	if c.runUntil(recoveryLimit, allInPlace) {
+		return
+	}
+	isAmiss := func(m *machine) bool { return c.isOutOfPlace(m) && !c.isFollowerBehind(m) }
+	if c.clients != nil && 10*(c.clients.withheld-withheld) > len(c.requests)-sent && !slices.ContainsFunc(c.all, isAmiss) {
+		c.reach(restedForFollowers)
+		c.clients.resting = true
+		defer func() { c.clients.resting = false }()
+		if c.runUntil(restLimit, allInPlace) {
+			return
+		}
+	}
+	c.failf("not every machine takes its place%s", describeSeats(c.all))
+}
+
+const restedForFollowers = "let followers catch up with overloaded voters"
+
+func (c *changes) isFollowerBehind(m *machine) bool {
+	return m.process != nil && !slices.Contains(c.voters(), m) && m.process.node.NotReady() == health.Behind
 }
 
 func (c *changes) isOutOfPlace(m *machine) bool {
