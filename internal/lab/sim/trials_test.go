@@ -44,7 +44,7 @@ func TestFalseAbstentionsInFormat7(t *testing.T) {
 
 func TestAMinorityOfClocksCannotHurryTime(t *testing.T) {
 	longtest.Mark(t)
-	wantTrialToPass(t, (*world).tryWrongMinority, 40)
+	wantTrialToPass(t, (*world).tryWrongMinority, 160)
 }
 
 func TestALagIsNeverMadeUpByAJump(t *testing.T) {

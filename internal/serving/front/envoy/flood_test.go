@@ -24,6 +24,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
@@ -135,6 +136,7 @@ func TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse(t *testing.T) {
 	for descriptors, want := range map[string]string{
 		"user=ann": "OK", "staff=bob": "OK", "unknown=cy": "OK", "login=di,robot=di": "OK",
 		"login=ann": "OVER_LIMIT", "staff=bob,login=bob": "OVER_LIMIT",
+		"login=ann," + rules.HitsKey + "=2": "OVER_LIMIT", // which the skimmer leaves to the handler
 	} {
 		if got := callAs(conn, "", "shop", strings.Split(descriptors, ",")...); !strings.HasPrefix(got, want) {
 			t.Errorf("a call for %s got %s", descriptors, got)
