@@ -700,6 +700,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 6960: [Distant replicas were waited for](6960-distant-replicas-were-waited-for.md)
 - 6961: [An understudy that was gaining was waited for](6961-an-understudy-that-was-gaining-was-waited-for.md)
 - 6962: [A distant cluster got no credit](6962-a-distant-cluster-got-no-credit.md)
+- 7001: [A simulated run in which followers never became ready](7001-followers-behind-overloaded-voters.md)
 - 7600: [A hundred refusals in a second](7600-a-hundred-refusals-in-a-second.md)
 - 7602: [A checkpoint that was asked for crawled](7602-a-checkpoint-crawled.md)
 - 7900: [Accounts missed five rules that keys have](7900-accounts-missed-five-rules-that-keys-have.md)

@@ -154,6 +154,9 @@ func Campaign(run func(seed uint64, trace io.Writer) Result, first uint64, count
 		})
 	}
 	workers.Wait()
+	if rests := total.Reached[restedForFollowers]; rests > 1+total.Seeds/100 {
+		total.Failures = append(total.Failures, fmt.Errorf("in %d of %d runs the voters were overloaded for good, which should be rare", rests, total.Seeds))
+	}
 	return total
 }
 
@@ -164,9 +167,8 @@ type clients struct {
 	conns   []*conn
 	edges   []*edge
 	stopped bool
-	// While they are resting they send nothing. withheld counts the commands that were not sent since too many were open.
-	resting  bool
-	withheld int
+	// While they are resting they send nothing.
+	resting bool
 	// command draws the next one.
 	command func() spoken
 	// connect, if set, makes all the connections.

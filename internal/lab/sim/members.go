@@ -92,17 +92,18 @@ func (c *changes) settle() {
 // awaitPlaces lets the clients rest only if they have overloaded the voters all along, and nothing is amiss but that
 // followers are behind. Those are no quicker than the voters, so they can make up a lag only then: see the known issues.
 func (c *changes) awaitPlaces() {
-	const restLimit = time.Second
+	const quarters, restLimit = 4, time.Second
 	allInPlace := func() bool { return !slices.ContainsFunc(c.all, c.isOutOfPlace) }
-	sent, withheld := len(c.requests), 0
-	if c.clients != nil {
-		withheld = c.clients.withheld
+	overloaded := c.clients != nil
+	for range quarters {
+		sent, withheld := len(c.requests), c.withheld
+		if c.runUntil(recoveryLimit/quarters, allInPlace) {
+			return
+		}
+		overloaded = overloaded && 10*(c.withheld-withheld) > len(c.requests)-sent
 	}
-	if c.runUntil(recoveryLimit, allInPlace) {
-		return
-	}
-	isAmiss := func(m *machine) bool { return c.isOutOfPlace(m) && !c.isFollowerBehind(m) }
-	if c.clients != nil && 10*(c.clients.withheld-withheld) > len(c.requests)-sent && !slices.ContainsFunc(c.all, isAmiss) {
+	isAmiss := func(m *machine) bool { return c.isOutOfPlace(m) && !c.followsCloseBehind(m) }
+	if overloaded && !slices.ContainsFunc(c.all, isAmiss) {
 		c.reach(restedForFollowers)
 		c.clients.resting = true
 		defer func() { c.clients.resting = false }()
@@ -115,8 +116,15 @@ func (c *changes) awaitPlaces() {
 
 const restedForFollowers = "let followers catch up with overloaded voters"
 
-func (c *changes) isFollowerBehind(m *machine) bool {
-	return m.process != nil && !slices.Contains(c.voters(), m) && m.process.node.NotReady() == health.Behind
+// followsCloseBehind reports a follower that has the state, knows the voters, and lacks only the last of the history.
+func (c *changes) followsCloseBehind(m *machine) bool {
+	const mostSteps = 200
+	p := m.process
+	if p == nil || slices.Contains(c.voters(), m) || p.node.NotReady() != health.Behind {
+		return false
+	}
+	s := p.node.Status().CatchUp
+	return s != nil && s.Stage == "history" && s.Done+mostSteps >= s.Total && p.ties.Voters.Epoch == c.roster.Epoch && p.ties.Planned.Epoch == 0
 }
 
 func (c *changes) isOutOfPlace(m *machine) bool {

@@ -35,9 +35,6 @@ func TestMemberSeeds(t *testing.T) {
 	for _, err := range result.Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -members -trace -seed N", err)
 	}
-	if rests := result.Reached[restedForFollowers]; rests > seeds/100 {
-		t.Errorf("%d times the voters were overloaded for good, which should be rare", rests)
-	}
 	for _, path := range paths {
 		if result.Reached[path] == 0 {
 			t.Errorf("no run %s, so this proves nothing about that", path)

@@ -45,6 +45,8 @@ type world struct {
 	// children has the oracle of each group that a split has founded, by its name. It is nil unless the run has splits.
 	children map[uint64]*oracle
 	requests []*request
+	// withheld counts the commands that clients did not send, since too many were open.
+	withheld int
 	// leap is how far clocks may have taken the cluster's time ahead, and
 	// clockError how far from true time either way. Only clocks.go sets them.
 	leap, clockError time.Duration
