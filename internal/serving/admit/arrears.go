@@ -2,15 +2,24 @@ package admit
 
 import "time"
 
-// usualIntervals make the mean of what is usual.
-const usualIntervals = 16
+const (
+	// usualIntervals make the mean of what is usual.
+	usualIntervals = 16
+	// A stall is forgotten by a fadeShare'th of the time that passes. Its backlog gets
+	// younger faster than that if the load is under 94% of what the cluster can do.
+	fadeShare = 16
+)
 
 // arrears is how old one user's queue would be if it had gone on asking as usual: the time that has passed, less
-// the time that its usual load takes to bring as many commands as have left. A stall or a slow
-// spell adds to that just what it adds to the age. Callers who ask for more, as with retries, add only to the age.
+// the time that its usual load takes to bring as many commands as have left. A stall adds to that just what it
+// adds to the age. Callers who ask for more, as with retries, add only to the age.
+//
+// It is never more than one stall has cost. A cluster that is a little too slow, or that
+// stops again and again, would otherwise be excused for as long as that lasts.
 type arrears struct {
 	// age is what the queue had in the latest interval.
 	owed, age time.Duration
+	stalls    stalls
 	// usual is the commands that came in a second before the queue stood. It is the mean of so many intervals, for a new user.
 	usual  float64
 	learnt int
@@ -22,19 +31,19 @@ func (a *arrears) follow(w *interval, t *tally, age time.Duration) {
 	if w.overtime > 0 {
 		lost = max(lost, w.overtime)
 	}
-	// Time in which it asked for less was not lost, and has left no age.
-	before := min(a.owed, 2*max(age, standingAge))
-	a.owed = max(before+lost, 0)
-
 	switch taken := w.perSecond(t.taken); {
-	case w.wasGrowing():
-		a.owed, a.usual = max(a.owed, min(before+age-a.age, age)), max(a.usual, (a.usual+taken)/2)
+	case w.wasGrowing() && taken > a.usual:
+		// The wait for more credit is a stall, for as long as more credit gets more done.
+		lost, a.usual = max(w.length(), age-a.age), (a.usual+taken)/2
 	case age <= standingAge && w.overtime == 0:
 		a.learn(w.perSecond(max(t.asked-t.dropped, 0)))
 	case a.learnt < usualIntervals:
 		a.learn(taken) // it may have begun with a storm
 	}
-	a.age = age
+	// Time in which it asked for less was not lost, and has left no age.
+	most := 2 * max(age, standingAge)
+	a.stalls.follow(w.length(), lost, most)
+	a.owed, a.age = min(max(min(a.owed, most)+lost, 0), a.stalls.worst), age
 }
 
 func (a *arrears) learn(rate float64) {
@@ -49,4 +58,21 @@ func (a *arrears) timeFor(commands int) time.Duration {
 // excuse is the age that shows no overload. Ages stop growing at the deadline, so that is never quite excused.
 func (a *arrears) excuse(deadline time.Duration) time.Duration {
 	return min(a.owed*5/4, deadline*15/16) // the usual load is only known roughly
+}
+
+// stalls measures spells of which half or more was lost. So a trickle of replies, or one clump, does not end a stall.
+type stalls struct {
+	// The present one has lasted so long, and lost so much of that.
+	lasted, lost time.Duration
+	// worst is the most that one has lost, less what has faded since.
+	worst time.Duration
+}
+
+// follow takes an interval's length, what was lost of it, and the most that can have been lost before.
+func (s *stalls) follow(length, lost, most time.Duration) {
+	s.lasted, s.lost = s.lasted+length, min(s.lost, most)+lost
+	if 2*s.lost < s.lasted {
+		s.lasted, s.lost = 0, 0
+	}
+	s.worst = max(min(s.worst, most)-length/fadeShare, s.lost)
 }

@@ -1,8 +1,11 @@
 package admit
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // trip has a full window answered.
@@ -51,4 +54,25 @@ func TestAStallDoesNotLetTheBacklogIntoTheCluster(t *testing.T) {
 	if c.tend(stall+ms, 1); c.limit() > inTrip(rate, calmSlack) {
 		t.Errorf("%d may be in flight", c.limit())
 	}
+}
+
+func TestAProcessWithASmallWindowSoonGetsItsPart(t *testing.T) {
+	knownbug.Expect(t, "In an overload, one edge can get less than its part for seconds.", `has [12]\d\d in flight`, func() error {
+		const rate, path = 100_000, 14 * ms
+		all := [4]credit{{window: 155}, {window: 700}, {window: 700}, {window: 700}}
+		for clocks := [4]time.Duration{}; clocks[0] < second; {
+			inFlight := 0
+			for i := range all {
+				inFlight += all[i].limit()
+			}
+			queued := max(time.Duration(inFlight)*second/rate-path, 0)
+			for i := range all {
+				all[i].trip(&clocks[i], path+queued, queued)
+			}
+		}
+		if all[1].limit() > 2*all[0].limit() {
+			return fmt.Errorf("after a second it has %d in flight, and each other one %d", all[0].limit(), all[1].limit())
+		}
+		return nil
+	})
 }

@@ -29,6 +29,8 @@ type model struct {
 	speed    func(now time.Duration) float64
 	distance func(now time.Duration) time.Duration
 	pipeline int
+	// told is what the cluster says of a command's wait.
+	told func(queued time.Duration) time.Duration
 	// readRate, if set, is how many commands the front end can pass on in a second.
 	// It then visits the connections in turn, and is busy until readAt.
 	readRate float64
@@ -97,6 +99,7 @@ func newModel(t *testing.T) *model {
 		random: rand.New(rand.NewPCG(1, 2)), pipeline: 1024,
 		speed:    func(time.Duration) float64 { return 1 },
 		distance: func(time.Duration) time.Duration { return 2 * ms },
+		told:     func(queued time.Duration) time.Duration { return queued },
 	}
 	return m
 }
@@ -201,7 +204,7 @@ func (m *model) serve() {
 		m.Fly(-1)
 		m.attempts[f.tag].conn.user.holding.Cost--
 		m.Served(1)
-		m.Timed(m.now-f.sentAt, f.queued)
+		m.Timed(m.now-f.sentAt, m.told(f.queued))
 		m.Reply(&m.attempts[f.tag].conn.Source, f.tag, nil)
 	}
 }
