@@ -280,6 +280,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6701: [All processes measure the baseline together](6701-the-baseline-is-measured-together.md)
 - 6702: [Patience is declared](6702-patience-is-declared.md)
 - 7500: [The queue is measured, and not inferred](7500-the-queue-is-measured.md)
+- 7510: [Only a stall is excused](7510-only-a-stall-is-excused.md)
 - 7701: [Storms over HTTP and gRPC: a sleeping loop kept the processor](7701-a-sleeping-loop-kept-the-processor.md)
 
 ## Hostile clients
