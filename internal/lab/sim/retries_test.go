@@ -164,19 +164,16 @@ func TestAStormAtTheSlowestReplicaEnds(t *testing.T) {
 func TestAStormInABareMajorityKeepsGoodput(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	knownbug.Expect(t, "A slow cluster can leave a quarter of its capacity unused in an overload.", `^(6[5-9]|7\d)% `, func() error {
-		capacity, d := capacityOf(t, true), newFrontEnd(t, 1, true)
-		d.machines[2].kill()
-		d.runFor(time.Second)
-		g, start := d.newGateways(16, gateways{giveUp: 20 * ms}), d.now
-		g.offer(0, 1800*ms, capacity*0.6)
-		g.offer(500*ms, 1800*ms, capacity*2.4)
-		d.runFor(1900 * ms)
-		if _, _, good := g.outcome(start+800*ms, start+1800*ms, g.giveUp); float64(good) < 0.8*capacity {
-			return fmt.Errorf("%.0f%% of the capacity was answered in time", float64(good)*100/capacity)
-		}
-		return nil
-	})
+	capacity, d := capacityOf(t, true), newFrontEnd(t, 1, true)
+	d.machines[2].kill()
+	d.runFor(time.Second)
+	g, start := d.newGateways(16, gateways{giveUp: 20 * ms}), d.now
+	g.offer(0, 1800*ms, capacity*0.6)
+	g.offer(500*ms, 1800*ms, capacity*2.4)
+	d.runFor(1900 * ms)
+	if _, _, good := g.outcome(start+800*ms, start+1800*ms, g.giveUp); float64(good) < 0.8*capacity {
+		t.Errorf("%.0f%% of the capacity was answered in time", float64(good)*100/capacity)
+	}
 }
 
 func TestOneSlowReplicaSlowsNobody(t *testing.T) {

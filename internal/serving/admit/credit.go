@@ -78,7 +78,8 @@ func (c *credit) time(trip, queued time.Duration) {
 	c.queued, c.heardPath = queued, max(trip-queued, 0)
 	aim := aimOn(c.heardPath)
 	// The second term is larger in a smaller window, so that processes which compete come to equal parts.
-	step := float64(aim-queued)/float64(c.heardPath+max(aim, queued))/2 + 1/(4*math.Sqrt(c.window))
+	// It also lets a small window queue for longer, which keeps a slow cluster busy while that goes round in one clump.
+	step := float64(aim-queued)/float64(c.heardPath+max(aim, queued))/2 + 2/math.Sqrt(c.window)
 	if queued < aim/4 {
 		if c.current.unqueued += cost; c.previous.hadRoom() {
 			step = 1

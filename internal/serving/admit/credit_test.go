@@ -1,11 +1,8 @@
 package admit
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // trip has a full window answered.
@@ -57,22 +54,19 @@ func TestAStallDoesNotLetTheBacklogIntoTheCluster(t *testing.T) {
 }
 
 func TestAProcessWithASmallWindowSoonGetsItsPart(t *testing.T) {
-	knownbug.Expect(t, "In an overload, one edge can get less than its part for seconds.", `has [12]\d\d in flight`, func() error {
-		const rate, path = 100_000, 14 * ms
-		all := [4]credit{{window: 155}, {window: 700}, {window: 700}, {window: 700}}
-		for clocks := [4]time.Duration{}; clocks[0] < second; {
-			inFlight := 0
-			for i := range all {
-				inFlight += all[i].limit()
-			}
-			queued := max(time.Duration(inFlight)*second/rate-path, 0)
-			for i := range all {
-				all[i].trip(&clocks[i], path+queued, queued)
-			}
+	const rate, path = 100_000, 14 * ms
+	all := [4]credit{{window: 155}, {window: 700}, {window: 700}, {window: 700}}
+	for clocks := [4]time.Duration{}; clocks[0] < second; {
+		inFlight := 0
+		for i := range all {
+			inFlight += all[i].limit()
 		}
-		if all[1].limit() > 2*all[0].limit() {
-			return fmt.Errorf("after a second it has %d in flight, and each other one %d", all[0].limit(), all[1].limit())
+		queued := max(time.Duration(inFlight)*second/rate-path, 0)
+		for i := range all {
+			all[i].trip(&clocks[i], path+queued, queued)
 		}
-		return nil
-	})
+	}
+	if all[1].limit() > 2*all[0].limit() {
+		t.Errorf("after a second it has %d in flight, and each other one %d", all[0].limit(), all[1].limit())
+	}
 }

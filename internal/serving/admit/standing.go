@@ -20,7 +20,8 @@ const (
 	// retries and keep the queue young, so only its end shows whether its cause has gone.
 	shortestOverload, longestOverload = 500 * time.Millisecond, time.Second
 	// An overload that ends with over a stormShare'th refused is watched for relapseWithin.
-	stormShare, relapseWithin = 10, 200 * time.Millisecond
+	// A load that is a twentieth too much needs that long to make the queue stand again.
+	stormShare, relapseWithin = 50, 400 * time.Millisecond
 )
 
 // standing decides whether one user is overloaded, by the age of its queue. It makes no difference
