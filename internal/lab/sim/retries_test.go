@@ -179,13 +179,15 @@ func TestAStormInABareMajorityKeepsGoodput(t *testing.T) {
 func TestOneSlowReplicaSlowsNobody(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	f := newFleet(t, 0, gateways{})
-	f.machines[4].commandCost = 300 * us
-	f.gateways = append(f.gateways, frontEnd{f.world, nil, new(admit.Pipes)}.newGateways(16, gateways{}))
-	f.offer(0, time.Second, 0.7)
-	f.runFor(1100 * ms)
-	if sent, _, good := f.outcome(0, f.now, 20*ms); good < sent*95/100 {
-		t.Errorf("%d of %d were answered in time", good, sent)
+	for _, load := range []float64{0.7, 0.9} {
+		f := newFleet(t, 0, gateways{})
+		f.machines[4].commandCost = 300 * us
+		f.gateways = append(f.gateways, frontEnd{f.world, nil, new(admit.Pipes)}.newGateways(16, gateways{}))
+		f.offer(0, time.Second, load)
+		f.runFor(1100 * ms)
+		if sent, _, good := f.outcome(0, f.now, 20*ms); good < sent*95/100 {
+			t.Errorf("at a load of %v, %d of %d were answered in time", load, good, sent)
+		}
 	}
 }
 
