@@ -413,6 +413,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6802: [Where the time goes, after the rebuild](6802-where-the-time-goes-after-the-rebuild.md)
 - 7801: [The brief's run, made so that it cannot skip a step](7801-the-briefs-run-again.md)
 - 7802: [The brief's run, on crowded hosts](7802-the-briefs-run-on-crowded-hosts.md)
+- 7820: [Where the time goes, with accounts](7820-where-the-time-goes-with-accounts.md)
 - 7401: [Rounds of the check from outside, with accounts](7401-rounds-of-the-check-from-outside-with-accounts.md)
 
 ## Other decisions
