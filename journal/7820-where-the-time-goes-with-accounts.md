@@ -32,7 +32,7 @@ We first blamed the aim, which grows with the path and might feed a busy edge. T
 | 1 / √window | 524; 86 (1.2%) | 106; 606 | | |
 | **2 / √window,** which afc42886 has | 609, 580; 70, 58 (2.6% of the second) | 131; 385 | 351, 361; 328, 434 | 14, 8.4 |
 
-The p99 of `accounts` at its peak is still seven to ten times its mean wait, so its edges may still be uneven. We did not look again.
+The third row and the second `metered` of the fourth also had a change to what is excused in an overload. The p99 of `accounts` at its peak is still seven to ten times its mean wait, so its edges may still be uneven. We did not look again.
 
 ## At the peak
 
@@ -59,7 +59,7 @@ At 300,000 a second the executor is at about 85% of its peak, so it makes up a d
 
 ## Claims on a busy machine
 
-A crowd is 40,000 connections at 300,000 a second. Each row is one turn. The figures are miss shares in percent, with what the host withheld in brackets.
+A crowd is 40,000 connections at 300,000 a second, with a tenth of the keys. The rules are in [a patch](../experiments/crowd/busy-machine.patch). Each row is one turn. The figures are miss shares in percent, with what the host withheld in brackets.
 
 | | claims as they are | none while the machine is over two thirds busy | given back at 20% idle, and taken at 30% | never any |
 |---|---|---|---|---|
