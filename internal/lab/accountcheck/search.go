@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -83,7 +84,7 @@ type step struct {
 // shortCuts leave orders out, to find a likely one sooner.
 type shortCuts struct {
 	lostInARow int
-	// skipIdleTime tries a lost command only soon after the command before it, or shortly before the next.
+	// skipIdleTime tries a lost command only soon after the command before it, or shortly before the next, and where that one's statements allow.
 	skipIdleTime bool
 }
 
@@ -267,12 +268,30 @@ func (s *search) tryEach(candidates []*step, at position) bool {
 		outcomes, skipped := s.outcomes(s.state(), st, within)
 		s.leftOut = s.leftOut || skipped
 		for i, next := range outcomes {
-			if outcomes[i] = nil; !s.gaveUp && s.place(st, next, at) {
+			if outcomes[i] = nil; s.skipIdleTime && st.Reply == Lost && s.contradictsStatements(next, due) {
+				s.leftOut = true // the customer may be deleted and set again in between
+			} else if !s.gaveUp && s.place(st, next, at) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// contradictsStatements reports that the step which is due has read a statement that the model has written otherwise. Statements
+// never change, so that need not wait until many lost commands have been tried in every order, and in every period.
+func (s *search) contradictsStatements(m *Model, due *step) bool {
+	report, _ := due.Reply.(map[string]any)
+	read, _ := report["statements"].([]any)
+	c := m.customers[s.customer]
+	if c == nil {
+		return false
+	}
+	return slices.ContainsFunc(read, func(statement any) bool {
+		fields, _ := statement.(map[string]any)
+		n, _ := fields["number"].(int64)
+		return n >= 1 && n <= int64(len(c.wallet.statements)) && !reflect.DeepEqual(blurStatement(c.wallet.statements[n-1]), blurStatement(statement))
+	})
 }
 
 // place goes on with one more step, and takes it back if that leads nowhere.

@@ -29,3 +29,33 @@ func TestLostCommandsAreFoundBeforeACopyOfAnyAge(t *testing.T) {
 		t.Errorf("%s: %s", f.Verdict, f.Why)
 	}
 }
+
+// Two replicas failed with eight commands between them, which then ran over three periods, and nobody looked for a while.
+func TestManyLostCommandsAreFoundByTheStatementsTheyLeft(t *testing.T) {
+	t.Parallel()
+	const began, ms = 10 * day, 1e6
+	judge := func(lastCost string) Finding {
+		const set = "TH.ACCOUNT SET acme allowance 500 lease 1000 every 2000"
+		model := NewModel()
+		history := []Op{{Words: strings.Fields(set), Reply: model.Do(began, strings.Fields(set)...), Call: began * ms, Return: began * ms}}
+		for _, lost := range []struct {
+			at   int64
+			line string
+		}{
+			{1600, "TH.CHARGE acme/a cost 11"}, {2100, set + " overdraft 0"}, {2200, "TH.CHARGE acme cost 2"}, {2300, set + " overdraft 400"},
+			{4100, "TH.CHARGE acme/b cost 11 tokens 14 units 1"}, {4100, "TH.CHARGE acme/a cost 4 units 1"}, {4100, "TH.CHARGE acme/a/x cost 9 tokens 14"},
+			{4100, "TH.ACCOUNT DEL acme/a"},
+		} {
+			model.Do(began+lost.at, strings.Fields(strings.Replace(lost.line, "cost 9", lastCost, 1))...)
+			history = append(history, Op{Words: strings.Fields(lost.line), Reply: Lost, Call: (began + 1600 - lost.at/100) * ms, Return: (began + 1700) * ms})
+		}
+		get, end := strings.Fields("TH.ACCOUNT GET acme"), int64(began+50_000)
+		return Judge(append(history, Op{Words: get, Reply: model.Do(end, get...), Call: end * ms, Return: end * ms}), Options{Patience: 5000})
+	}
+	if f := judge("cost 9"); f.Verdict != Held {
+		t.Errorf("%s: %s", f.Verdict, f.Why)
+	}
+	if f := judge("cost 18"); f.Verdict == Held {
+		t.Error("a cost that was charged twice has held")
+	}
+}
