@@ -24,6 +24,13 @@ No round found a loss or a wrong answer. **None logged that states may differ.**
 
 **P199.** The search gave up on a salvaged copy. That may be of any moment of five minutes, so each of six lost commands was tried in over a hundred periods. The copy's totals and statements were those that the live cluster gave at the end, whose history held. The search now skips idle time before a copy too. A history of that shape is held in a second, and the round's own was not judged again.
 
+## Later, on calmer cores
+
+A whole plain round of e40ba062 on eight cores of its own **passed,** with every episode, P36, P42 and P132 included. That was before the last change of the overload rules.
+
+`faults.TestShort` failed once on c0a4044a: the search gave up on a customer with eight lost commands in a row, which had run over three periods. The store was right, since the history held once those were given the times that its statements showed.
+The quicker passes now place a lost command only where the statements that are read next allow. That only leaves orders out. The same history then held, with the same patience, in 26 s, most of it in the pass that allows four in a row. Histories with more may still be left undecided.
+
 ## Beside the rounds
 
 | what | commit | verdict |

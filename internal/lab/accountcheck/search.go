@@ -284,14 +284,24 @@ func (s *search) contradictsStatements(m *Model, due *step) bool {
 	report, _ := due.Reply.(map[string]any)
 	read, _ := report["statements"].([]any)
 	c := m.customers[s.customer]
-	if c == nil {
+	if c == nil || len(read) == 0 {
 		return false
 	}
-	return slices.ContainsFunc(read, func(statement any) bool {
+	w := &c.wallet
+	open := int64(len(w.statements)) + 1 // the number that the present period will get, if it has changed
+	for _, statement := range read {
 		fields, _ := statement.(map[string]any)
-		n, _ := fields["number"].(int64)
-		return n >= 1 && n <= int64(len(c.wallet.statements)) && !reflect.DeepEqual(blurStatement(c.wallet.statements[n-1]), blurStatement(statement))
-	})
+		switch n, _ := fields["number"].(int64); {
+		case n >= 1 && n < open && !reflect.DeepEqual(blurStatement(w.statements[n-1]), blurStatement(statement)):
+			return true
+		case n == open && w.changed:
+			totals, _ := fields["totals"].(map[string]any)
+			end, _ := fields["end"].(int64)
+			requests, _ := totals["requests"].(int64)
+			return end > w.end || end < w.start || requests < w.totals["requests"]
+		}
+	}
+	return false
 }
 
 // place goes on with one more step, and takes it back if that leads nowhere.
