@@ -68,17 +68,17 @@ func (r realLog) open(dir string) (write func([]byte), close func()) {
 	write = func(group []byte) {
 		check(l.Write(end, group))
 		end = wal.After(end, len(group))
-		l.Release(end)
+		l.Space.Release(end)
 	}
 	catchUp := func() {
-		for r.prepare && l.WantsPrepare() {
-			check(l.Prepare())
+		for r.prepare && l.Space.WantsPrepare() {
+			check(l.Space.Prepare())
 		}
 	}
 	catchUp()
 	if r.reuse {
-		l.Keep(ringBytes)
-		for large := noise(256 << 10); l.Bytes() < ringBytes; catchUp() {
+		l.Space.Keep(ringBytes)
+		for large := noise(256 << 10); l.Space.Bytes() < ringBytes; catchUp() {
 			write(large)
 		}
 	}

@@ -28,7 +28,7 @@ func wrappedLog(t *testing.T) (log *wal.Log, last, end wal.Position) {
 	check(t, err)
 	end, err = log.Replay(0, func(wal.Position, []byte) error { return nil })
 	for group := paxos.Founding(); end < 16<<10; last, end = end, wal.After(end, len(group)) {
-		log.Release(end)
+		log.Space.Release(end)
 		err = errors.Join(err, log.Write(end, group))
 	}
 	check(t, err)

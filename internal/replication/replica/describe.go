@@ -68,7 +68,7 @@ func describeStorage(n *Node, s *Status) {
 	k := n.local.Saved.Manager.Status()
 	s.CheckpointActive, s.MergeBacklogBytes, s.MergeBacklog, s.ChangesBytes = k.Active, k.BacklogBytes, k.BacklogShare, k.ChangesBytes
 	s.ScrubAgeSeconds, s.ScrubPeriodSeconds = k.ScrubAge.Seconds(), n.shared.ScrubPeriod.Seconds()
-	s.DiskBytes, s.UnsavedLogBytes, s.StateWrittenBytes = n.local.Log.Wal.Bytes()+n.local.Saved.Store.DiskBytes(), n.local.Log.UnsavedBytes(), n.local.Saved.Store.WrittenBytes()
+	s.DiskBytes, s.UnsavedLogBytes, s.StateWrittenBytes = n.local.Log.Wal.Space.Bytes()+n.local.Saved.Store.DiskBytes(), n.local.Log.UnsavedBytes(), n.local.Saved.Store.WrittenBytes()
 }
 
 func LoadingStatus(s *shared.Settings, id int, voters roster.Roster) Status {

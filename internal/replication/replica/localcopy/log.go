@@ -148,7 +148,7 @@ func (w *Log) extendIndex(survey *catchup.Survey) { w.index = survey.Extend(w.in
 // fits reports whether the log can take the records gathered so far, and more.
 func (w *Log) fits(moreBytes int) bool {
 	const sealBytes = 512 // at most, what sealing adds
-	return wal.After(w.End, w.paxos.UnsealedBytes()+moreBytes+sealBytes) <= w.Wal.Limit()
+	return wal.After(w.End, w.paxos.UnsealedBytes()+moreBytes+sealBytes) <= w.Wal.Space.Limit()
 }
 
 // UnsavedBytes is how much of the log the saved state lacks.
@@ -160,15 +160,15 @@ func (w *Log) Full() bool { return w.UnsavedBytes() >= w.shared.Bounds.MaxUnsave
 
 // pressed reports that the log is short of room, or beyond a bound that has been lowered.
 func (w *Log) pressed() bool {
-	return w.UnsavedBytes() >= w.shared.Bounds.MaxUnsavedLogBytes()/10*7 || w.Wal.Bytes() > w.shared.Bounds.LogBytes
+	return w.UnsavedBytes() >= w.shared.Bounds.MaxUnsavedLogBytes()/10*7 || w.Wal.Space.Bytes() > w.shared.Bounds.LogBytes
 }
 
 // PrepareSpare keeps written files ahead of the log, because syncing a file
 // that grows takes several times longer.
 func (w *Log) PrepareSpare() {
-	if !w.preparing && w.Wal.WantsPrepare() {
+	if !w.preparing && w.Wal.Space.WantsPrepare() {
 		w.preparing = true
-		w.shared.Background(shared.SpareWorker, w.Wal.Prepare, func() { w.preparing = false })
+		w.shared.Background(shared.SpareWorker, w.Wal.Space.Prepare, func() { w.preparing = false })
 	}
 }
 
@@ -195,6 +195,6 @@ func (w *Log) startAt(position wal.Position) { w.Start = position }
 // room is needed, which gives a replica that is catching up the longest life that the bound allows.
 func (w *Log) release(keptBytes int64) {
 	shared.Assert(w.Start <= w.durable, "the saved state relies on the log at %d, which is durable only up to %d", w.Start, w.durable)
-	w.Wal.Release(w.Start)
-	w.Wal.Keep(keptBytes)
+	w.Wal.Space.Release(w.Start)
+	w.Wal.Space.Keep(keptBytes)
 }

@@ -29,7 +29,7 @@ const AlwaysReplayableBytes = bounds.MinDiskBytes / bounds.ChangesInDisk / 2
 
 // checkLogAtStart fails if a crash has left more unsettled batches than the log could restate, which it must to free anything.
 func (c *Copy) checkLogAtStart() error {
-	if c.restatementCrowdsLog() && c.Log.Wal.Bytes() > c.shared.Bounds.LogBytes {
+	if c.restatementCrowdsLog() && c.Log.Wal.Space.Bytes() > c.shared.Bounds.LogBytes {
 		c.shared.Trace.Print("refused a log at its start")
 		return errDiskLowered
 	}

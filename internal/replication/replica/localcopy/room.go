@@ -32,7 +32,7 @@ func (r *Room) capacity() paxos.Capacity {
 	}
 	c := paxos.Capacity{
 		GroupBytes: r.shared.Bounds.GroupBytes(r.shared.Protocol.Replicas),
-		LogBytes:   wal.LargestGroup(r.log.End, r.log.Wal.Limit()) - int(r.shared.Bounds.LogBytes/32),
+		LogBytes:   wal.LargestGroup(r.log.End, r.log.Wal.Space.Limit()) - int(r.shared.Bounds.LogBytes/32),
 		Replacing:  r.shared.Standing != shared.Whole,
 	}
 	switch {

@@ -22,7 +22,7 @@ func usedLog() *model {
 	for _, size := range []int{0, 600, 5, 90} {
 		check(m.write(noise(m.rng, size)))
 	}
-	check(m.log.Prepare())
+	check(m.log.Space.Prepare())
 	m.disk.Kill()
 	return m
 }

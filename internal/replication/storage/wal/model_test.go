@@ -100,7 +100,7 @@ func (m *model) open() error {
 }
 
 func (m *model) write(body []byte) error {
-	fits := After(m.end, len(body)) <= m.log.Limit()
+	fits := After(m.end, len(body)) <= m.log.Space.Limit()
 	err := m.log.Write(m.end, body)
 	switch {
 	case fits == errors.Is(err, ErrFull):
@@ -121,7 +121,7 @@ func (m *model) release(groups int) {
 	if len(m.entries) > 0 {
 		m.from = m.entries[0].at
 	}
-	m.log.Release(m.from)
+	m.log.Space.Release(m.from)
 }
 
 func (m *model) read() error {
@@ -138,7 +138,7 @@ func (m *model) read() error {
 }
 
 func (m *model) step() error {
-	limit := m.log.Limit()
+	limit := m.log.Space.Limit()
 	if limit < m.limit || int64(limit-m.from) < m.options.MaxBytes-2*max(m.options.FileBytes, largestFileBytes) {
 		return fmt.Errorf("the limit went from %d to %d, with %d released", m.limit, limit, m.from)
 	}
@@ -147,9 +147,9 @@ func (m *model) step() error {
 	case 0, 1:
 		m.release(m.rng.IntN(len(m.entries) + 1))
 	case 2, 3:
-		return m.log.Prepare()
+		return m.log.Space.Prepare()
 	case 4:
-		m.log.Keep(m.rng.Int64N(m.options.MaxBytes))
+		m.log.Space.Keep(m.rng.Int64N(m.options.MaxBytes))
 		return errors.Join(m.read(), m.log.Confirm())
 	case 5:
 		return m.write(noise(m.rng, m.rng.IntN(cmp.Or(m.largeBytes, 3*int(m.options.FileBytes)))))
@@ -172,8 +172,8 @@ func (m *model) live(t *testing.T, steps int) {
 	if err != nil && !errors.Is(err, disktest.ErrCrashed) {
 		t.Fatal(err)
 	}
-	if err == nil && m.log.Bytes() > m.disk.Bytes() {
-		t.Fatalf("the log claims %d bytes in a folder of %d", m.log.Bytes(), m.disk.Bytes())
+	if err == nil && m.log.Space.Bytes() > m.disk.Bytes() {
+		t.Fatalf("the log claims %d bytes in a folder of %d", m.log.Space.Bytes(), m.disk.Bytes())
 	}
 }
 
@@ -270,8 +270,8 @@ func TestOptionsMayChangeBetweenRuns(t *testing.T) {
 		}
 		m.options = Options{FileBytes: 1024, MaxBytes: 2 * largestFileBytes}
 		m.live(t, 400)
-		if m.log.Bytes() > m.options.MaxBytes || m.disk.Bytes() != m.log.Bytes()+m.besideRing() {
-			t.Fatalf("seed %d: the log has %d bytes and its folder %d", seed, m.log.Bytes(), m.disk.Bytes())
+		if m.log.Space.Bytes() > m.options.MaxBytes || m.disk.Bytes() != m.log.Space.Bytes()+m.besideRing() {
+			t.Fatalf("seed %d: the log has %d bytes and its folder %d", seed, m.log.Space.Bytes(), m.disk.Bytes())
 		}
 	}
 }
@@ -284,8 +284,8 @@ func TestALoweredBoundHoldsOnceWhatWasWrittenIsReleased(t *testing.T) {
 			m := newModel(seed, large)
 			check(m.open())
 			check(m.write(noise(m.rng, m.rng.IntN(30_000))))
-			for m.log.WantsPrepare() {
-				check(m.log.Prepare())
+			for m.log.Space.WantsPrepare() {
+				check(m.log.Space.Prepare())
 			}
 			formerBytes := m.disk.Bytes()
 			m.options, m.rng = small, seeded(1000*seed+ops)
@@ -302,8 +302,8 @@ func TestALoweredBoundHoldsOnceWhatWasWrittenIsReleased(t *testing.T) {
 			}
 			m.disk.Crash(m.rng)
 			check(m.open())
-			for m.release(len(m.entries)); m.log.WantsPrepare(); {
-				check(m.log.Prepare())
+			for m.release(len(m.entries)); m.log.Space.WantsPrepare(); {
+				check(m.log.Space.Prepare())
 			}
 			if m.disk.Bytes() > small.MaxBytes+m.besideRing() || m.disk.PeakBytes() > formerBytes {
 				t.Fatalf("seed %d, operation %d: %d bytes, after a peak of %d", seed, ops, m.disk.Bytes(), m.disk.PeakBytes())

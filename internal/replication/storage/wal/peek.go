@@ -10,9 +10,9 @@ import (
 // Peek passes each the groups that a Replay would, of a log that is not open, and writes nothing.
 // It fails with ErrDamaged if groups may lie beyond one that cannot be read.
 func Peek(folder disk.Folder, from Position, each func(group []byte)) error {
-	l := &Log{folder: folder}
+	l := &Log{Space: Space{folder: folder}, folder: folder}
 	defer l.Close()
-	if err := l.openRing(); err != nil {
+	if err := l.Space.openRing(); err != nil {
 		return err
 	}
 	if err := l.loadSecret(); err != nil {
@@ -29,10 +29,10 @@ func Peek(folder disk.Folder, from Position, each func(group []byte)) error {
 		end = After(at, len(group))
 		return nil
 	})
-	if err = cmp.Or(err, l.checkFiles(from)); err != nil {
+	if err = cmp.Or(err, l.Space.checkFiles(from)); err != nil {
 		return err
 	}
-	s := scanner{files: l.ring, secret: l.secret, limit: l.ring.end()}
+	s := scanner{files: l.Space.ring, secret: l.secret, limit: l.Space.ring.end()}
 	_, reason := s.group(end)
 	return s.requireLast(end, reason)
 }

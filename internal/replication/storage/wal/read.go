@@ -32,7 +32,7 @@ func isNoGroup(err error) bool {
 // Any from is safe. If no group starts there, or none does any longer, the
 // error is ErrGone, so that a peer's mistake never looks like damage here.
 func (l *Log) Read(from, until Position, maxBytes int, each func(group []byte)) (next Position, err error) {
-	files, end := l.view()
+	files, end := l.Space.view()
 	if from < files.start() || from > end || from%headerBytes != 0 {
 		return from, ErrGone
 	}
@@ -53,7 +53,7 @@ func (l *Log) Read(from, until Position, maxBytes int, each func(group []byte)) 
 
 // Oldest returns the first position that Read can start from.
 func (l *Log) Oldest() Position {
-	files, end := l.view()
+	files, end := l.Space.view()
 	s := scanner{files: files, secret: l.secret, limit: end, aheadBytes: readAheadBytes}
 	if at, found, _ := s.findMark(files.start()); found {
 		return at
@@ -62,7 +62,7 @@ func (l *Log) Oldest() Position {
 }
 
 func (l *Log) explain(err error, at Position, first bool) error {
-	files, _ := l.view()
+	files, _ := l.Space.view()
 	switch {
 	case at < files.start(), first && err == errNoMark:
 		return ErrGone

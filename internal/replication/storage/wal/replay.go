@@ -13,7 +13,7 @@ import (
 //
 // It must be called once, before anything else, and implies Release(from).
 func (l *Log) Replay(from Position, each func(at Position, group []byte) error) (end Position, err error) {
-	if l.replayed {
+	if l.Space.replayed {
 		panic("wal: a second Replay")
 	}
 	switch {
@@ -21,18 +21,16 @@ func (l *Log) Replay(from Position, each func(at Position, group []byte) error) 
 		end, err = l.scan(from, each)
 	case from != 0:
 		err = fmt.Errorf("the log is empty, but should reach position %d: %w", from, ErrDamaged)
-	case len(l.ring) > 0: // Files were prepared, and nothing was written.
-		err = l.checkFiles(0)
+	case len(l.Space.ring) > 0: // Files were prepared, and nothing was written.
+		err = l.Space.checkFiles(0)
 	}
 	if err == nil {
-		err = l.trim(end)
+		err = l.Space.trim(end)
 	}
 	if err != nil {
 		return 0, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.replayed, l.end, l.released = true, end, max(l.released, from)
+	l.Space.noteReplayed(from, end)
 	return end, nil
 }
 
@@ -40,7 +38,7 @@ func (l *Log) Replay(from Position, each func(at Position, group []byte) error) 
 func (l *Log) LimitReplay(groupBytes int) { l.mostReplayBytes = groupBytes }
 
 func (l *Log) scan(from Position, each func(Position, []byte) error) (end Position, err error) {
-	err = l.checkFiles(from)
+	err = l.Space.checkFiles(from)
 	if err == nil {
 		// The end is made durable first, so that the caller never acts on a group that may yet be lost.
 		err = l.settleEnd(from)
@@ -50,7 +48,7 @@ func (l *Log) scan(from Position, each func(Position, []byte) error) (end Positi
 	} else if err != nil {
 		return 0, err
 	}
-	s := scanner{files: l.ring, secret: l.secret, limit: l.end, aheadBytes: readAheadBytes, mostBytes: l.mostReplayBytes}
+	s := scanner{files: l.Space.ring, secret: l.secret, limit: l.Space.end, aheadBytes: readAheadBytes, mostBytes: l.mostReplayBytes}
 	for end = from; end < s.limit; {
 		group, err := s.group(end)
 		if isNoGroup(err) {
@@ -67,24 +65,6 @@ func (l *Log) scan(from Position, each func(Position, []byte) error) (end Positi
 	return end, nil
 }
 
-// checkFiles requires an unbroken run of files from from to the last. A gap
-// before from has cost nothing needed, and the files behind it are removed.
-func (l *Log) checkFiles(from Position) error {
-	first := len(l.ring) - 1
-	for first > 0 && l.ring[first-1].end == l.ring[first].start {
-		first--
-	}
-	if from < l.ring[first].start || from >= l.ring.end() || from%headerBytes != 0 {
-		return fmt.Errorf("the log from position %d lacks a file: %w", from, ErrDamaged)
-	}
-	for range first {
-		if err := l.removeOldest(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // settleEnd finds where the log ends, and finishes whichever step of a write was interrupted.
 func (l *Log) settleEnd(from Position) error {
 	t, intact, err := l.openTail()
@@ -92,11 +72,11 @@ func (l *Log) settleEnd(from Position) error {
 		return err
 	}
 	// It does not read ahead, since a sector beyond the end may have been left unreadable.
-	s := &scanner{files: l.ring, secret: l.secret, limit: l.ring.end(), mostBytes: l.mostReplayBytes}
+	s := &scanner{files: l.Space.ring, secret: l.secret, limit: l.Space.ring.end(), mostBytes: l.mostReplayBytes}
 	if !intact || t.end < from {
 		return l.endAtSeal(s, from)
 	}
-	if t.end >= l.ring.end() || t.end-l.ring.pageStart(t.end) != Position(len(t.page)) {
+	if t.end >= l.Space.ring.end() || t.end-l.Space.ring.pageStart(t.end) != Position(len(t.page)) {
 		return fmt.Errorf("the log lacks the file for position %d, up to which it was durable: %w", t.end, ErrDamaged)
 	}
 	l.lastPage = t.page
@@ -114,7 +94,7 @@ func (l *Log) settleEnd(from Position) error {
 	// This group is written again. Its sync may have failed, and then no other will write it (see disk.File).
 	end := After(t.end, len(group))
 	l.lastPage = appendGroup(l.lastPage, l.secret, t.end, group)
-	if end == l.ring.end() {
+	if end == l.Space.ring.end() {
 		return fmt.Errorf("the log lacks the file after position %d: %w", end, ErrDamaged)
 	}
 	if _, err := s.group(end); !isTorn(err) && err != nil {
@@ -162,12 +142,12 @@ func (l *Log) endAtSeal(s *scanner, from Position) error {
 	} else if err != errSeal {
 		return err
 	}
-	start := l.ring.pageStart(end)
+	start := l.Space.ring.pageStart(end)
 	page := make([]byte, end-start)
-	if err := l.ring.read(page, start); err != nil {
+	if err := l.Space.ring.read(page, start); err != nil {
 		return err
 	}
-	if err := l.ring.sync(from, end+headerBytes); err != nil {
+	if err := l.Space.ring.sync(from, end+headerBytes); err != nil {
 		return err
 	}
 	return l.commit(tail{end: end, page: page})

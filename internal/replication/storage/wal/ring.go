@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"sort"
 	"strconv"
@@ -84,23 +85,23 @@ func (r ring) sync(from, until Position) error {
 	return nil
 }
 
-func (l *Log) openFiles() error {
+func (s *Space) openFiles() error {
 	// This also syncs the folder. A killed process may have left a name that is
 	// visible and not durable, and we are about to rely on what we see.
-	if err := disk.RemoveAll(l.folder, isDraft); err != nil {
+	if err := disk.RemoveAll(s.folder, isDraft); err != nil {
 		return err
 	}
-	return l.openRing()
+	return s.openRing()
 }
 
-func (l *Log) openRing() error {
-	names, err := l.folder.List()
+func (s *Space) openRing() error {
+	names, err := s.folder.List()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
 		if start, ok := parseFileName(name); ok {
-			if err := l.openFile(name, start); err != nil {
+			if err := s.openFile(name, start); err != nil {
 				return err
 			}
 		}
@@ -108,16 +109,47 @@ func (l *Log) openRing() error {
 	return nil
 }
 
-func (l *Log) openFile(name string, start Position) error {
-	handle, err := l.folder.Open(name)
+func (s *Space) openFile(name string, start Position) error {
+	handle, err := s.folder.Open(name)
 	if err != nil {
 		return err
 	}
 	size, err := handle.Size()
-	l.ring = append(l.ring, file{handle, start, start + Position(size)})
-	l.bytes += size
+	s.ring = append(s.ring, file{handle, start, start + Position(size)})
+	s.bytes += size
 	if err == nil && (size == 0 || size%disk.SectorBytes != 0 || start%disk.SectorBytes != 0) {
 		return fmt.Errorf("%s has %d bytes: %w", name, size, ErrDamaged)
+	}
+	return err
+}
+
+// checkFiles requires an unbroken run of files from from to the last. A gap
+// before from has cost nothing needed, and the files behind it are removed.
+func (s *Space) checkFiles(from Position) error {
+	first := len(s.ring) - 1
+	for first > 0 && s.ring[first-1].end == s.ring[first].start {
+		first--
+	}
+	if from < s.ring[first].start || from >= s.ring.end() || from%headerBytes != 0 {
+		return fmt.Errorf("the log from position %d lacks a file: %w", from, ErrDamaged)
+	}
+	for range first {
+		if err := s.removeOldest(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Space) close() (err error) {
+	s.growing.Lock()
+	defer s.growing.Unlock()
+	if s.newFile != nil {
+		err = s.newFile.Close()
+	}
+	files, _ := s.view()
+	for _, f := range files {
+		err = errors.Join(err, f.Close())
 	}
 	return err
 }

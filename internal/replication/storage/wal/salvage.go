@@ -13,8 +13,8 @@ func IsCutShort(name string, size int64) bool {
 func (l *Log) Salvage() { l.salvaging = true }
 
 func (l *Log) scanWhileSound(from Position, each func(Position, []byte) error) error {
-	s := scanner{files: l.ring, secret: l.secret, limit: from, aheadBytes: readAheadBytes}
-	for _, f := range l.ring.from(from) {
+	s := scanner{files: l.Space.ring, secret: l.secret, limit: from, aheadBytes: readAheadBytes}
+	for _, f := range l.Space.ring.from(from) {
 		if f.start <= s.limit { // no file is missing so far
 			s.limit = f.end
 		}

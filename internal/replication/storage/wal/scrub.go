@@ -21,13 +21,11 @@ type Findings struct {
 // Scrub checks all that the next Open and Replay will depend on. An error that
 // matches ErrDamaged means that a file is missing or has the wrong size.
 func (l *Log) Scrub() (found Findings, err error) {
-	l.mu.Lock()
-	from, end := l.released, l.end
-	l.mu.Unlock()
+	from, end := l.Space.needed()
 	if end == 0 {
 		return found, nil // the secret's file is still the writer's to make
 	}
-	if err := l.checkNames(); err != nil {
+	if err := l.Space.checkNames(); err != nil {
 		return found, err
 	}
 	if data, err := disk.ReadChecked(l.folder, secretName); err != nil || string(data) != string(l.secret.encode()) {
@@ -40,22 +38,22 @@ func (l *Log) Scrub() (found Findings, err error) {
 	return found, nil
 }
 
-func (l *Log) checkNames() error {
-	l.growing.Lock()
-	defer l.growing.Unlock()
-	files, _ := l.view()
+func (s *Space) checkNames() error {
+	s.growing.Lock()
+	defer s.growing.Unlock()
+	files, _ := s.view()
 	for _, f := range files {
 		if err := f.restoreSize(); err != nil {
 			return err
 		}
 		name := fileName(f.start)
-		if size, err := l.sizeOf(name); err != nil {
+		if size, err := s.sizeOf(name); err != nil {
 			return err
 		} else if size != f.bytes() {
 			return fmt.Errorf("%s has %d bytes: %w", name, size, ErrDamaged)
 		}
 	}
-	_, err := l.sizeOf(tailName) // a ring that is at rest does without what it holds
+	_, err := s.sizeOf(tailName) // a ring that is at rest does without what it holds
 	return err
 }
 
@@ -67,8 +65,8 @@ func (f file) restoreSize() error {
 	return errors.Join(f.Truncate(f.bytes()), f.Sync())
 }
 
-func (l *Log) sizeOf(name string) (int64, error) {
-	named, err := l.folder.Open(name)
+func (s *Space) sizeOf(name string) (int64, error) {
+	named, err := s.folder.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("%s is missing: %w", name, ErrDamaged)
 	} else if err != nil {
@@ -79,7 +77,7 @@ func (l *Log) sizeOf(name string) (int64, error) {
 }
 
 func (l *Log) checkGroups(from, end Position) error {
-	files, _ := l.view()
+	files, _ := l.Space.view()
 	s := scanner{files: files, secret: l.secret, limit: end, aheadBytes: readAheadBytes}
 	for at := from; at >= files.start() && at < end; {
 		group, err := s.group(at)
@@ -96,18 +94,18 @@ func (l *Log) checkGroups(from, end Position) error {
 
 // LacksFile reports that PutBack has something to do. It is for the writer to call, and says no rather than wait for the ring to grow.
 func (l *Log) LacksFile() bool {
-	if !l.growing.TryLock() {
+	if !l.Space.growing.TryLock() {
 		return false
 	}
-	defer l.growing.Unlock()
-	files, _ := l.view()
+	defer l.Space.growing.Unlock()
+	files, _ := l.Space.view()
 	return slices.ContainsFunc(files, func(f file) bool { return disk.IsMissing(l.folder, fileName(f.start)) }) ||
 		l.tailFile != nil && disk.IsMissing(l.folder, tailName) || l.hasSecretFile && disk.IsMissing(l.folder, secretName)
 }
 
 // PutBack makes those of its files again that have been deleted. The log must be at rest, and is closed next.
 func (l *Log) PutBack() (err error) {
-	files, _ := l.view()
+	files, _ := l.Space.view()
 	for _, f := range files {
 		err = errors.Join(err, disk.PutBack(l.folder, fileName(f.start), f.File))
 	}

@@ -36,7 +36,7 @@ func (l *Log) loadSecret() error {
 		return err
 	case len(data) != 9 || data[0] != formatVersion:
 		return fmt.Errorf("%s: %w", secretName, disk.ErrVersion)
-	case len(l.ring) == 0:
+	case len(l.Space.ring) == 0:
 		return fmt.Errorf("the log's files are missing: %w", ErrDamaged)
 	}
 	l.secret, l.hasSecretFile = secret(binary.LittleEndian.Uint64(data[1:])), true
@@ -44,14 +44,14 @@ func (l *Log) loadSecret() error {
 }
 
 func (l *Log) checkNeverWritten() error {
-	if len(l.ring) == 0 {
+	if len(l.Space.ring) == 0 {
 		return nil
 	}
 	var first [headerBytes]byte
-	if err := disk.ReadFull(l.ring[0], first[:], 0); err != nil {
+	if err := disk.ReadFull(l.Space.ring[0], first[:], 0); err != nil {
 		return err
 	}
-	if l.ring.start() != 0 || first != [headerBytes]byte{} {
+	if l.Space.ring.start() != 0 || first != [headerBytes]byte{} {
 		return fmt.Errorf("%s is missing: %w", secretName, ErrDamaged)
 	}
 	return nil

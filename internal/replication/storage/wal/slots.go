@@ -116,7 +116,7 @@ func (l *Log) WantsConfirm() bool { return l.slots.state == slotsInDoubt }
 // to it, however wide, passes for a torn write. It is for a writer that has nothing else to do.
 func (l *Log) Confirm() error {
 	if l.failure == nil && l.WantsConfirm() {
-		files, end := l.view()
+		files, end := l.Space.view()
 		f := files.from(end)[0]
 		if l.failure = l.writeSlot(f, slot{tail: tail{end: end, page: l.lastPage}, start: end}); l.failure == nil {
 			l.failure = f.Sync()
@@ -128,7 +128,7 @@ func (l *Log) Confirm() error {
 
 // endInSlot is endAt with one sync.
 func (l *Log) endInSlot(f file, end Position) error {
-	s := slot{tail: l.tailAt(end), start: l.end}
+	s := slot{tail: l.tailAt(end), start: l.Space.end}
 	at := end - Position(len(l.lastPage))
 	clear(l.slots.parity[:])
 	for page := range slices.Chunk(l.lastPage[:len(l.lastPage)-len(s.page)], pageBytes) {
@@ -173,7 +173,7 @@ func (l *Log) leaveSlots() error {
 		return nil
 	}
 	l.slots.state = slotsUnused
-	return l.syncTail(l.tailAt(l.end))
+	return l.syncTail(l.tailAt(l.Space.end))
 }
 
 func (l *Log) writeSlot(f file, s slot) error {
@@ -205,7 +205,7 @@ func (l *Log) tailInSlots(since Position) (tail, error) {
 
 // readSlots returns a slot for each copy of a tail that is intact.
 func (l *Log) readSlots(since Position) (slots []slot, err error) {
-	files := l.ring.from(since)
+	files := l.Space.ring.from(since)
 	if len(files) == 0 || !files[0].hasSlotsBeyond(since) {
 		return nil, nil
 	}
@@ -218,7 +218,7 @@ func (l *Log) readSlots(since Position) (slots []slot, err error) {
 	for turn := range slotCount {
 		pages := slices.Collect(slices.Chunk(make([]byte, slotBytes), pageBytes))
 		for i, page := range pages {
-			if err := l.ring.readOrZeros(page, f.slotAt(turn)+Position(i)*pageBytes); err != nil {
+			if err := l.Space.ring.readOrZeros(page, f.slotAt(turn)+Position(i)*pageBytes); err != nil {
 				return nil, err
 			}
 		}
@@ -237,21 +237,21 @@ func (l *Log) mend(s slot) (whole bool, err error) {
 	// If one page is wrong, then flaw is by how much, and lacking is what that does to the sum.
 	flaw, lacking := slices.Clone(s.parity), s.filledSum
 	page := make([]byte, pageBytes)
-	first, last := l.ring.pageStart(s.start), l.ring.pageStart(s.end)
+	first, last := l.Space.ring.pageStart(s.start), l.Space.ring.pageStart(s.end)
 	for at := first; at < last; at += pageBytes {
-		if err := l.ring.readOrZeros(page, at); err != nil {
+		if err := l.Space.ring.readOrZeros(page, at); err != nil {
 			return false, err
 		}
 		subtle.XORBytes(flaw, flaw, page)
 		lacking -= l.secret.pageSum(page, at)
 	}
 	for at := first; at < last && lacking != 0; at += pageBytes {
-		if err := l.ring.readOrZeros(page, at); err != nil {
+		if err := l.Space.ring.readOrZeros(page, at); err != nil {
 			return false, err
 		}
 		wanted := l.secret.pageSum(page, at) + lacking
 		if subtle.XORBytes(page, page, flaw); l.secret.pageSum(page, at) == wanted {
-			return true, l.ring.write(page, at)
+			return true, l.Space.ring.write(page, at)
 		}
 	}
 	return lacking == 0, nil

@@ -196,7 +196,7 @@ func TestAnyOneUnreadablePageOfTheLastWriteCostsNothing(t *testing.T) {
 func TestOldSlotsHideNoGroup(t *testing.T) {
 	for later := range 4 {
 		m := slottedLog(1)
-		old, file, at := make([]byte, slotCount*slotBytes), must(m.disk.Open(fileName(0))), int64(m.log.ring[0].slotAt(0))
+		old, file, at := make([]byte, slotCount*slotBytes), must(m.disk.Open(fileName(0))), int64(m.log.Space.ring[0].slotAt(0))
 		must(file.ReadAt(old, at))
 		for range later {
 			check(m.writeHalves(3))

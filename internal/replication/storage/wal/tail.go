@@ -103,7 +103,7 @@ func (l *Log) commit(t tail) error {
 func (l *Log) syncTail(t tail) error {
 	l.tailBuffer = t.appendTo(l.tailBuffer[:0], l.secret)
 	// It is written whole, so that its size stays the same and no sync waits for the file system's journal.
-	padding := max(min(pageBytes, int(l.fileBytes))-len(l.tailBuffer), 0)
+	padding := max(min(pageBytes, int(l.Space.fileBytes))-len(l.tailBuffer), 0)
 	l.tailBuffer = append(l.tailBuffer, zeros[:padding]...)
 	if _, err := l.tailFile.WriteAt(l.tailBuffer, 0); err != nil {
 		return err

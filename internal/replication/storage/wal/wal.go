@@ -38,7 +38,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
@@ -73,10 +72,11 @@ type Options struct {
 // Log is an open log. Replay comes first. After it, one goroutine may Write
 // while others call anything else.
 type Log struct {
-	folder    disk.Folder
-	fileBytes int64
-	maxBytes  int64
-	secret    secret
+	// Space is the files of the ring, and the room that is left in them.
+	Space Space
+
+	folder disk.Folder
+	secret secret
 
 	// These belong to the writer.
 	mostReplayBytes int
@@ -88,21 +88,6 @@ type Log struct {
 	tailBuffer    []byte
 	slots         slotWriter
 	failure       error // once a write has failed, what is on disk is unknown
-
-	// growing is held, across I/O, by whoever changes the set of files.
-	growing     sync.Mutex
-	newFile     disk.File // being filled with zeros
-	growFailure error     // once a step has failed, the names on disk are unknown
-
-	// mu is never held across I/O.
-	mu           sync.Mutex
-	replayed     bool
-	ring         ring
-	bytes        int64 // of the ring, the new file and a file being renamed
-	newFileBytes int64
-	end          Position // all before it is durable
-	released     Position
-	keepBytes    int64
 }
 
 // Open opens the log in f, which may be empty and may hold other files.
@@ -112,8 +97,11 @@ func Open(f disk.Folder, o Options) (*Log, error) {
 		return nil, fmt.Errorf("a log of %d bytes in files of %d cannot work: it needs two files of at least %d bytes",
 			o.MaxBytes, o.FileBytes, disk.SectorBytes)
 	}
-	l := &Log{folder: f, fileBytes: o.FileBytes, maxBytes: o.MaxBytes, keepBytes: o.MaxBytes, secret: secret(o.Salt)}
-	err := l.openFiles()
+	l := &Log{
+		Space:  Space{folder: f, fileBytes: o.FileBytes, maxBytes: o.MaxBytes, keepBytes: o.MaxBytes},
+		folder: f, secret: secret(o.Salt),
+	}
+	err := l.Space.openFiles()
 	if err == nil {
 		err = l.loadSecret()
 	}
@@ -126,18 +114,9 @@ func Open(f disk.Folder, o Options) (*Log, error) {
 
 // Close closes the files. There is nothing to flush.
 func (l *Log) Close() error {
-	l.growing.Lock()
-	defer l.growing.Unlock()
-	var err error
-	if l.newFile != nil {
-		err = l.newFile.Close()
-	}
+	err := l.Space.close()
 	if l.tailFile != nil {
 		err = errors.Join(err, l.tailFile.Close())
-	}
-	files, _ := l.view()
-	for _, f := range files {
-		err = errors.Join(err, f.Close())
 	}
 	return err
 }
@@ -159,16 +138,3 @@ func Owns(name string) bool {
 
 func isSecret(name string) bool { return disk.IsChecked(name, secretName) }
 func isDraft(name string) bool  { return name == newFileName }
-
-// Bytes is the size of the ring on disk. It does no I/O.
-func (l *Log) Bytes() int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.bytes
-}
-
-func (l *Log) view() (files ring, end Position) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.ring, l.end
-}

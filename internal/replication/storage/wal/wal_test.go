@@ -67,13 +67,13 @@ func TestReleasedGroupsStayUntilTheRingIsAsLargeAsItShouldBe(t *testing.T) {
 	for _, keep := range []int64{4 * 1024, 8 * 1024} {
 		m := newModel(1, Options{FileBytes: 1024, MaxBytes: 16 * 1024})
 		check(m.open())
-		m.log.Keep(keep)
+		m.log.Space.Keep(keep)
 		for m.end < 20*1024 {
 			check(m.write(noise(m.rng, 100)))
 			m.release(1)
 			_, err := m.log.Read(0, m.end, 0, func([]byte) {})
-			if (err == ErrGone) != (m.end >= Position(keep)) || m.log.Bytes() > keep {
-				t.Fatalf("keeping %d bytes, with %d written in a ring of %d: %v", keep, m.end, m.log.Bytes(), err)
+			if (err == ErrGone) != (m.end >= Position(keep)) || m.log.Space.Bytes() > keep {
+				t.Fatalf("keeping %d bytes, with %d written in a ring of %d: %v", keep, m.end, m.log.Space.Bytes(), err)
 			}
 		}
 	}
@@ -84,9 +84,9 @@ func TestPreparedWriterOnlyWritesAndSyncs(t *testing.T) {
 	check(m.open())
 	check(m.write(nil))
 	for body := noise(m.rng, 100_000); m.end < 2*Position(m.options.MaxBytes); m.release(len(m.entries)) {
-		for m.log.WantsPrepare() {
+		for m.log.Space.WantsPrepare() {
 			before := m.disk.Bytes()
-			if check(m.log.Prepare()); m.disk.Bytes() > before+fillBytes {
+			if check(m.log.Space.Prepare()); m.disk.Bytes() > before+fillBytes {
 				t.Fatalf("one step added %d bytes", m.disk.Bytes()-before)
 			}
 		}
@@ -99,7 +99,7 @@ func TestPreparedWriterOnlyWritesAndSyncs(t *testing.T) {
 func TestWriterTakesOverAHalfFilledFile(t *testing.T) {
 	m := newModel(1, Options{FileBytes: 2 * fillBytes, MaxBytes: 4 * fillBytes})
 	check(m.open())
-	check(m.log.Prepare())
+	check(m.log.Space.Prepare())
 	check(m.write(noise(m.rng, 3*fillBytes)))
 	m.disk.Crash(m.rng)
 	if check(m.open()); len(m.entries) != 1 || m.disk.PeakBytes() > m.options.MaxBytes+m.besideRing() {
@@ -136,7 +136,7 @@ func TestReadersRaceTheReuseOfRealFiles(t *testing.T) {
 	var others sync.WaitGroup
 	others.Go(func() {
 		for !done.Load() {
-			check(l.Prepare())
+			check(l.Space.Prepare())
 		}
 	})
 	others.Go(func() {
@@ -157,7 +157,7 @@ func TestReadersRaceTheReuseOfRealFiles(t *testing.T) {
 	})
 	for groups := 0; groups < 300 || read.Load() == 0; groups++ {
 		recent.Store(end)
-		l.Release(end)
+		l.Space.Release(end)
 		check(l.Write(end, stamped(end)))
 		end = After(end, len(stamped(end)))
 	}
@@ -177,7 +177,7 @@ func BenchmarkSimulatedWrite(b *testing.B) {
 	check(err)
 	b.ReportAllocs()
 	for group := make([]byte, 100); b.Loop(); end = After(end, len(group)) {
-		l.Release(end)
+		l.Space.Release(end)
 		check(l.Write(end, group))
 	}
 }
@@ -205,14 +205,14 @@ func TestAFileThatIsRemovedOnceItIsReleasedIsMadeAgain(t *testing.T) {
 	check(m.open())
 	for i := range 40 {
 		if m.release(len(m.entries)); i == 10 {
-			check(m.disk.Remove(fileName(m.log.ring[0].start)))
+			check(m.disk.Remove(fileName(m.log.Space.ring[0].start)))
 		}
 		if err := m.write(noise(m.rng, 900)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if _, err := m.log.Scrub(); err != nil || m.log.Bytes() != 4*1024 {
-		t.Errorf("it has %d bytes: %v", m.log.Bytes(), err)
+	if _, err := m.log.Scrub(); err != nil || m.log.Space.Bytes() != 4*1024 {
+		t.Errorf("it has %d bytes: %v", m.log.Space.Bytes(), err)
 	}
 }
 

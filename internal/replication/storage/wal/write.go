@@ -21,10 +21,10 @@ func (l *Log) Write(at Position, group []byte) error {
 	if l.failure != nil {
 		return l.failure
 	}
-	if !l.replayed || at != l.end {
-		panic(fmt.Sprintf("wal: write at %d, but the log ends at %d (replayed: %t)", at, l.end, l.replayed))
+	if !l.Space.replayed || at != l.Space.end {
+		panic(fmt.Sprintf("wal: write at %d, but the log ends at %d (replayed: %t)", at, l.Space.end, l.Space.replayed))
 	}
-	if uint64(len(group)) >= sealLength || After(at, len(group)) > l.Limit() {
+	if uint64(len(group)) >= sealLength || After(at, len(group)) > l.Space.Limit() {
 		return ErrFull
 	}
 	l.failure = l.write(at, group)
@@ -34,7 +34,7 @@ func (l *Log) Write(at Position, group []byte) error {
 func (l *Log) write(at Position, group []byte) error {
 	end := After(at, len(group))
 	// The ring always holds the place of the seal.
-	if err := l.reach(end); err != nil {
+	if err := l.Space.reach(end); err != nil {
 		return err
 	}
 	if err := l.begin(); err != nil {
@@ -49,7 +49,7 @@ func (l *Log) write(at Position, group []byte) error {
 
 // add takes as few syncs as the place of the group allows.
 func (l *Log) add(at Position, group []byte) error {
-	files, _ := l.view()
+	files, _ := l.Space.view()
 	f, end := files.from(at)[0], After(at, len(group))
 	inSlots := l.slots.allowed && f.hasSlotsBeyond(end)
 	if !inSlots {
@@ -77,7 +77,7 @@ func (l *Log) endAt(end Position) error {
 
 // syncPages makes the pages in lastPage durable in the ring, with a seal at end.
 func (l *Log) syncPages(end Position) error {
-	files, _ := l.view()
+	files, _ := l.Space.view()
 	l.lastPage = slices.Grow(l.lastPage, pageBytes)
 	if err := files.writePages(appendSeal(l.lastPage, l.secret, end), end+headerBytes); err != nil {
 		return err
@@ -87,16 +87,14 @@ func (l *Log) syncPages(end Position) error {
 
 // tailAt returns the tail of the pages in lastPage.
 func (l *Log) tailAt(end Position) tail {
-	files, _ := l.view()
+	files, _ := l.Space.view()
 	return tail{end: end, page: l.lastPage[len(l.lastPage)-int(end-files.pageStart(end)):]}
 }
 
 // advance makes a tail, which is durable, the end of the log.
 func (l *Log) advance(t tail) {
 	l.lastPage = append(l.lastPage[:0], t.page...)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.end = t.end
+	l.Space.noteDurable(t.end)
 }
 
 // writePages writes p, which starts a page and ends at end, and zeros for the
