@@ -7,7 +7,7 @@ Package account (5401, 5470) now runs in the replicated machine, in format 10. [
 | chosen | instead of | because |
 |---|---|---|
 | One kind of op, with a verb inside | A kind for each command | 31 was the last number. |
-| A space of their own in the table | Keys with a prefix | No name can collide, and `SCAN`, `DBSIZE` and `FLUSHALL` need no exception. It cost the records' check one bit: 28 are left. |
+| A space of their own in the table | Keys with a prefix | No name can collide, and `SCAN`, `DBSIZE` and `FLUSHALL` need no exception. It cost the records' check one bit, until the mark of a wide record moved among its lengths. |
 | A tier is the plan `@name` | A record of its own | Versions, copies between groups, repair and the hash in pongs were all there. |
 | Every command reads the key `@`, which a change of a tier writes | A barrier for each change | The order is the same, and the protocol needed nothing new. It costs a second use in each description. |
 | A customer pays for its statements and refusals at once | Paying as they come | Otherwise the turn of a period could need room, and any command can cause that. |

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -195,6 +196,35 @@ func TestTheSameBitOfTwoSlotsIsChecked(t *testing.T) {
 			harmed.slots[pair[1]] ^= 1 << bit
 			if Catch(func() { harmed.verify(1) }) == nil {
 				t.Fatalf("bit %d of slots %v goes unnoticed", bit, pair[:2])
+			}
+		}
+	}
+}
+
+// The promise that one damage in 500 million passes needs 29 bits.
+func TestARecordsCheckHas29Bits(t *testing.T) {
+	for _, valueBytes := range []int{8, 200} {
+		r, varying := record(make([]byte, recordBytes(4, valueBytes))), uint32(0)
+		r.init(1, []byte("name"), valueBytes)
+		for i := range uint64(100) {
+			before := le.Uint32(r)
+			le.PutUint64(r.value(), i)
+			r.seal()
+			varying |= before ^ le.Uint32(r)
+		}
+		if got := bits.OnesCount32(varying); got != 29 {
+			t.Errorf("with a value of %d bytes, the check has %d bits", valueBytes, got)
+		}
+	}
+}
+
+func TestAHeaderHasRoomForEveryLength(t *testing.T) {
+	r, name := record(make([]byte, 2*MaxNameBytes)), make([]byte, MaxNameBytes)
+	for nameBytes := range MaxNameBytes + 1 {
+		for _, valueBytes := range []int{0, 63, 64, 1000} {
+			r.init(Spaces-1, name[:nameBytes], valueBytes)
+			if len(r.name()) != nameBytes || r.valueBytes() != valueBytes || r.space() != Spaces-1 {
+				t.Fatalf("%d and %d bytes are read as %d and %d, in space %d", nameBytes, valueBytes, len(r.name()), r.valueBytes(), r.space())
 			}
 		}
 	}

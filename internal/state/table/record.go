@@ -8,8 +8,8 @@ import (
 
 // record is the memory from a record's start onward: a header, the name, the value.
 //
-// The header begins with 32 bits: the space, whether the record is wide, and a check of all
-// the rest. Then come the lengths of the name and the value. They share 16 bits, or in a wide record have 16 each.
+// The header begins with 32 bits: the space, and a check of all the rest. Then come the lengths of the name and the value.
+// They share 16 bits, unless the record is wide. It then has 16 for each, and wideMark is added to the name's.
 type record []byte
 
 const (
@@ -17,13 +17,12 @@ const (
 	headerBytes     = checkBytes + 2
 	wideHeaderBytes = checkBytes + 4
 
+	spaceBits = 3
 	spaceMask = Spaces - 1
-	wideBit   = Spaces
-	flagBits  = 4
-	flagsMask = 1<<flagBits - 1
 
-	narrowNameBits  = 10
-	narrowValueBits = 16 - narrowNameBits
+	narrowValueBits = 6
+	// wideMark is more than the lengths of any narrow record.
+	wideMark = 1<<16 - 1 - MaxNameBytes
 )
 
 // CheckedValueBytes is how much of a value is checked whenever its record is read. The rest of a longer
@@ -33,7 +32,7 @@ const CheckedValueBytes = 4096
 var le = binary.LittleEndian
 
 func isWide(nameBytes, valueBytes int) bool {
-	return nameBytes >= 1<<narrowNameBits || valueBytes >= 1<<narrowValueBits
+	return nameBytes >= wideMark>>narrowValueBits || valueBytes >= 1<<narrowValueBits
 }
 
 func recordBytes(nameBytes, valueBytes int) int {
@@ -47,26 +46,23 @@ func recordBytes(nameBytes, valueBytes int) int {
 }
 
 func (r record) init(space Space, name []byte, valueBytes int) {
-	if isWide(len(name), valueBytes) {
-		le.PutUint32(r, uint32(space)|wideBit)
-		le.PutUint32(r[checkBytes:], uint32(len(name)|valueBytes<<16))
+	if le.PutUint32(r, uint32(space)); isWide(len(name), valueBytes) {
+		le.PutUint32(r[checkBytes:], uint32(wideMark+len(name)|valueBytes<<16))
 	} else {
-		le.PutUint32(r, uint32(space))
-		le.PutUint16(r[checkBytes:], uint16(len(name)|valueBytes<<narrowNameBits))
+		le.PutUint16(r[checkBytes:], uint16(len(name)<<narrowValueBits|valueBytes))
 	}
 	copy(r.name(), name)
 }
 
 // bounds are where the name begins, and where the value begins and ends.
 func (r record) bounds() (name, value, end int) {
-	head := (*[headerBytes]byte)(r)
-	lengths := int(le.Uint16(head[checkBytes:]))
-	if head[0]&wideBit != 0 {
-		value = wideHeaderBytes + lengths
+	lengths := int(le.Uint16((*[headerBytes]byte)(r)[checkBytes:]))
+	if lengths >= wideMark {
+		value = wideHeaderBytes + lengths - wideMark
 		return wideHeaderBytes, value, value + int(le.Uint16((*[wideHeaderBytes]byte)(r)[headerBytes:]))
 	}
-	value = headerBytes + lengths&(1<<narrowNameBits-1)
-	return headerBytes, value, value + lengths>>narrowNameBits
+	value = headerBytes + lengths>>narrowValueBits
+	return headerBytes, value, value + lengths&(1<<narrowValueBits-1)
 }
 
 func (r record) valueBytes() int { return len(r.value()) }
@@ -98,8 +94,8 @@ func firstWord(first byte, checked []byte) uint32 {
 	} else {
 		check = uint32(xxh3.Hash(checked))
 	}
-	flags := uint32(first & flagsMask)
-	return (check+flags)<<flagBits | flags
+	space := uint32(first & spaceMask)
+	return (check+space)<<spaceBits | space
 }
 
 // seal must follow every change.
@@ -111,7 +107,7 @@ func (r record) seal() {
 }
 
 // void spoils a copy that is left behind, so that a damaged slot cannot lead to an old value.
-func (r record) void() { le.PutUint32(r, le.Uint32(r)^^uint32(flagsMask)) }
+func (r record) void() { le.PutUint32(r, le.Uint32(r)^^uint32(spaceMask)) }
 
 // record returns a record that is as it was sealed, as far as CheckedValueBytes.
 func (t *Table) record(at offset) record {

@@ -33,7 +33,7 @@ type Space uint8
 
 // Limits of a record.
 const (
-	Spaces       = 8
+	Spaces       = 1 << spaceBits
 	MaxNameBytes = 1<<11 - 1
 	// MaxEntryBytes is the name and the value together. Off the heap it is MaxHugeEntryBytes.
 	MaxEntryBytes     = coarseBytes - wideHeaderBytes
