@@ -410,7 +410,7 @@ func (all redisClients) outliveEdges(t *testing.T, balanced bool) {
 func (all redisClients) leaveADeadEdge(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Replicas: 1, Edges: 2, Announce: true, EdgeFlags: masterName})
 	jedis := all[slices.IndexFunc(all, func(c redisClient) bool { return c.String() == "jedis/sentinel" })]
-	knownbug.Expect(t, "Some clients stay with an edge that has died.", "Failed to connect", func() error {
+	knownbug.Expect(t, "K10", "Failed to connect", func() error {
 		for i := range 30 { // it may have chosen the other edge
 			c := jedis.with("addrs", local.Join(cluster.Edges, local.RESP)).with("test", fmt.Sprint(t.Name(), i))
 			c.await(t)

@@ -58,8 +58,8 @@ Each entry names the promises that it breaks, which replaces a table of verdicts
 
 - **A tenant can pass its share while a replica is not heard.** The others [keep room](../docs/guides/tenants.md) for what each replica may have admitted since its last beacon. But a fifth of what was left can land on top if two fall silent one after the other, or if one goes on proposing while it lags by over a second. It can be one large command if the replica that fills the share has not heard the other since it started, or for a second. The bounds hold, and the tenant gets nothing new until it is back inside. In a full store the excess can come out of other tenants' room.
 - **Tenants that act together can get a few of another's large values refused.** They must first find out which names are saved together, which no command shows. Each fortieth of the store that they fill with such names makes one name in 1,024 get `OOM` for a value of over about a two-thousandth of its tenant's share. Counters, limits, holds and ids have room kept for them, unless the share is tiny or its tenant adds very many in two seconds. Under bounds of less than 64 MiB, or while replicas lag, one tenant may be enough. Delete their keys.
-- **In a full store, a value that exists cannot grow without end.** An `APPEND`, or any write that makes a value longer, gets `OOM` once the [room that is kept for growth](../docs/concepts/limits.md) is used up. [No bound could hold otherwise](bugs/183-limiters-that-existed-failed-in-a-full-store.md). Counters, limits and holds that exist go on. Delete keys, or raise the bounds.
-- **Many users who acknowledge nothing can get a light one refused.** Each may take half of the [room for sessions](../docs/concepts/limits.md) that is left, so enough of them leave almost none. Long replies and new sessions leave some for the short commands of running clients. Users who pile up short replies can take that too, and under small bounds a crowd can keep a new client out. An edge's users for whom it [may not act](../docs/concepts/limits.md) have only its part between them, so there a few can be enough. The refused writes get `TRYAGAIN`, and did not run. Raise the bounds.
+- **In a full store, a value that exists cannot grow without end.** An `APPEND`, or any write that makes a value longer, gets `OOM` once the [room that is kept for growth](../docs/reference/limits.md) is used up. [No bound could hold otherwise](bugs/183-limiters-that-existed-failed-in-a-full-store.md). Counters, limits and holds that exist go on. Delete keys, or raise the bounds.
+- **Many users who acknowledge nothing can get a light one refused.** Each may take half of the [room for sessions](../docs/reference/limits.md) that is left, so enough of them leave almost none. Long replies and new sessions leave some for the short commands of running clients. Users who pile up short replies can take that too, and under small bounds a crowd can keep a new client out. An edge's users for whom it [may not act](../docs/reference/limits.md) have only its part between them, so there a few can be enough. The refused writes get `TRYAGAIN`, and did not run. Raise the bounds.
 - **On a busy host, deep pipelines make another user's commands late.** About 7 ms of a loader's work is in flight, and nothing can overtake it. When the processors are taken away for a moment, that lasts several times as long. Beside four pipelines on four busy cores, 11% of lone debits took over 20 ms, against 0.2% alone. None was refused, but a deadline that short would be missed. Give replicas cores of their own, or pace the loader.
 - **A flood of handshakes from thousands of addresses delays a first login.** Addresses from which somebody has logged in since the process started go ahead, and the last 2,048 are remembered. Nothing tells any other from the flood's, so it waits its turn: beside 2,000, from 1.8 s to over 8 s with two threads on shared cores. Use a firewall.
 - **A flood from more addresses than there are places delays every login.** The rest of the flood then waits to be accepted, where a known address cannot go ahead. Beside 2,000 addresses, with TLS and `--max-memory 512MiB`, such a login took about a second over RESP, and now and then four over HTTP. A first login can be closed unanswered. Open connections keep their places. Raise `--max-connections`, or use a firewall.

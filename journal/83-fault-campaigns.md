@@ -168,6 +168,6 @@ The rest ran at **6bad6ab**, before checkpoints, admission and the connection lo
 | A replica sheds a retry storm, whatever its memory, and what it sheds did not run ([overload](../docs/concepts/overload.md)). | Five replicas on two cores, with no edge. 5 s at 900,000 a second amid 50,000 or 150,000; callers give up after 250 ms and retry twice. 14 bursts, with 160 MiB to 4 GiB of memory, two with a kill. | Held since 6bad6ab. Shedding began in every burst. Counters agreed, exactly where no reply was lost. |
 | It gets out of that storm. | The same. The time is from the burst's end to the last refusal of a probe. | **Only with cores to spare, and slowly with little memory.** Amid 50,000: 6.2 to 8.1 s with 256 MiB, and 0.2 to 2.8 s with 4 GiB. Amid 150,000, with 160, 256, 512 and 1,024 MiB: 12.6, 9.8, 1.7 and 0.6 s. **Those four had first run while the fault suite shared their two cores, and none recovered** in the 15 s that the load went on: 20.6, 17.6, 14.9 and 13.7 s, at 9,000 to 29,000 answers a second. Afterwards a light load was never refused. |
 | Three bulk loaders are not refused. | `redis-cli --pipe` into one of those replicas, with keys of 120 bytes and 1 GiB of memory, alone and beside one or eight other clients. | Held since 6bad6ab. Four or more may be: of what 16 sent, 87% was refused. Sums were exact. |
-| No client takes a replica past `--max-memory` ([limits](../docs/concepts/limits.md#every-limit)). | One full replica, and 1,000 connections at a time that leave headers, bodies or commands unfinished, or replies, scans or pages unread. | Held. At most 114.0 of 160 MiB, and an earlier client was served throughout. |
+| No client takes a replica past `--max-memory` ([limits](../docs/reference/limits.md#every-limit)). | One full replica, and 1,000 connections at a time that leave headers, bodies or commands unfinished, or replies, scans or pages unread. | Held. At most 114.0 of 160 MiB, and an earlier client was served throughout. |
 | Quiet connections, which an edge parks, keep their order, end at `--idle-timeout`, and are answered before it stops. | 500 of them, with split commands, pipelines and SIGTERM. | Held. |
 | `--max-connections` counts all ports together, and leaves room for probes. | RESP and HTTP fill a replica. | Held. |

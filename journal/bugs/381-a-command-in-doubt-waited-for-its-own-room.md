@@ -11,4 +11,4 @@
 **The cost.** Such a command gets `UNKNOWN` after at most twice the usual time, where a longer wait for a busy runner might have brought its outcome.
 
 **The attack.** In the runs of [380](380-a-held-up-command-went-round-for-ever.md)'s attack, links were reset under deep pipelines of long replies, and all were answered. At the least bounds, edges
-that were killed left their user's share of sessions full for minutes. Long replies were then refused, as [the limits](../../docs/concepts/limits.md#room-for-sessions) say.
+that were killed left their user's share of sessions full for minutes. Long replies were then refused, as [the limits](../../docs/reference/limits.md#room-for-sessions) say.

@@ -8,7 +8,7 @@
 
 **The test.** `session.TestACrowdOfLightUsersDoesNotGetASessionEach`. With real processes, all of 15,000 such users were served.
 
-**The cost.** At such an edge, a light user's slow script holds back the acknowledgements of other light users, whose replies are short. Heavy users still take a session each at each edge, which [the limits](../../docs/concepts/limits.md#an-edges-users) say to allow for.
+**The cost.** At such an edge, a light user's slow script holds back the acknowledgements of other light users, whose replies are short. Heavy users still take a session each at each edge, which [the limits](../../docs/reference/limits.md#an-edges-users) say to allow for.
 
 **The attack.** Somebody else sent scripts of 1,000 users through one edge at the least bounds, a fifth of them with long replies, while replicas were killed in turn.
 Every count was right and in order. But those users filled nine tenths of the room for sessions. They were then often refused, and so was one of a light user's 1,806 debits.

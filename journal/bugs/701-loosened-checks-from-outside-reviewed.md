@@ -12,7 +12,7 @@ Four checks of [test/outside](../../test/outside/README.md) were changed after t
 ## The slow pipeline
 
 At the least bounds a replica took under 1,000 commands a second from one pipeline, and refused none. A `GET` that waits for a hot key joins the writes around it in one transaction.
-That cannot be repeated like a read, so 64 KiB is set aside for each such reply, and [a connection has room for a few](../../docs/concepts/limits.md#long-replies).
+That cannot be repeated like a read, so 64 KiB is set aside for each such reply, and [a connection has room for a few](../../docs/reference/limits.md#long-replies).
 With one `GET` in ten commands, that makes about 50 commands a round trip, and round trips took 100 to 300 ms on that crowded machine.
 
 | one pipeline at a replica, with no other load; one run each | commands a round trip |

@@ -55,7 +55,7 @@ func TestAHoldOnALongKeyThatWasOpenAtASplitIsForgotten(t *testing.T) {
 	follow(t, c, c.Replicas)
 	tool(t, true, "is done", splitOf(c.Replicas)...)
 	edge.expect("TH.CLOSE call DEBIT "+key+" 5", "[1")
-	knownbug.Expect(t, "A hold on a long key that was open at a split cannot be forgotten.", "UNKNOWN not every group", func() error {
+	knownbug.Expect(t, "K38", "UNKNOWN not every group", func() error {
 		if got := edge.ask("TH.FORGET call"); got != "1" {
 			return errors.New(got)
 		}
@@ -73,7 +73,7 @@ func TestAHoldThatWasOpenAtASplitLeavesNothingInTheParent(t *testing.T) {
 	tool(t, true, "is done", splitOf(c.Replicas)...)
 	edge.expect("TH.CLOSE call DEBIT {a} 5", "[1")
 	saved := tool(t, true, "", "backup", "--verify", backUpAlone(t, c.Replicas[0]))
-	knownbug.Expect(t, "Holds that were open at a split keep their room in the other group.", ` 1 open hold`, func() error {
+	knownbug.Expect(t, "K50", ` 1 open hold`, func() error {
 		if !strings.Contains(saved, " 0 open holds") {
 			return errors.New(saved)
 		}

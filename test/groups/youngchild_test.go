@@ -100,7 +100,7 @@ func TestALargeGroupIsCountedInASplit(t *testing.T) {
 		must(t, err)
 	}
 	cede(t, c.Replicas, follow(t, c, c.Replicas))
-	knownbug.Expect(t, "During a split, a large group refuses DBSIZE.", "TRYAGAIN", func() error {
+	knownbug.Expect(t, "K34", "TRYAGAIN", func() error {
 		if got := parent.ask("DBSIZE"); got != "260000" {
 			return errors.New(got)
 		}

@@ -188,8 +188,8 @@ func TestWhatStillNeedsRedis(t *testing.T) {
 		return err
 	}
 	must(t, addCounters(0, 1000))
-	knownbug.Expect(t, "A client cannot read a long log in one reply.", "at most 65536 bytes", func() error { return do("SMEMBERS", "counters") })
-	knownbug.Expect(t, "Limitador's set of counters fills up.", "at most 2097152 bytes", func() error { return addCounters(1000, kept) })
+	knownbug.Expect(t, "L3", "at most 65536 bytes", func() error { return do("SMEMBERS", "counters") })
+	knownbug.Expect(t, "L4", "at most 2097152 bytes", func() error { return addCounters(1000, kept) })
 
 	for reason, args := range map[string][]any{
 		"does not pass messages":      {"EVAL", "return redis.call('publish', 'free', 1)", 0},

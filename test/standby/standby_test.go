@@ -152,7 +152,7 @@ func TestAClusterThatIsOnlyCutOffIsFencedOnceItIsReached(t *testing.T) {
 	s.run("promote last.backup %s", f.as(standby))
 	startVoters(standby)
 	awaitReady(f)
-	knownbug.Expect(t, "A cluster whose followers have been promoted can go on answering.", "both clusters answer", func() error {
+	knownbug.Expect(t, "A7", "both clusters answer", func() error {
 		if old.client.Incr(t.Context(), "n").Err() == nil {
 			return errors.New("both clusters answer")
 		}

@@ -19,7 +19,7 @@ func TestAStormOfHTTPCallersEndsAfterASurge(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "Near capacity, a retry storm can outlast its cause.", "service was not normal", func() error {
+	knownbug.Expect(t, "K20", "service was not normal", func() error {
 		for range 3 {
 			ended, err := storm{httpPools, oneCore, surge}.play(cores)
 			if err != nil {

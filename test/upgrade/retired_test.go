@@ -51,7 +51,7 @@ func openFullStore(t *testing.T, old, this release, f filling) {
 	if old.newest > format.First {
 		must(t, c.growAValue())
 	} else if f.name == "holds" { // which lose the most
-		knownbug.Expect(t, "A store that version 0.1 has nearly filled can lose its margin for growth.", "^OOM", c.growAValue)
+		knownbug.Expect(t, "K39", "^OOM", c.growAValue)
 	}
 	f.goOn(c, new(int))
 	c.requireOneState()

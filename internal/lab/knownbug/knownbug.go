@@ -13,17 +13,17 @@ import (
 // That error must match the regular expression symptom, which names the failure and bounds
 // its size. Any other error fails the test: it is another bug, or this one has got worse.
 //
-// The title is the bug's heading in docs/known-issues.md, or the bold beginning of its entry in docs/assumptions.md.
-// It must be a string literal, since this package's test compares the two lists.
-func Expect(t testing.TB, title, symptom string, check func() error) {
+// The number is that of a known issue ("K12"), a stated limit ("L3") or an assumption ("A4") in the documents.
+// It must be a string literal, since this package's test compares the documents with the tests.
+func Expect(t testing.TB, number, symptom string, check func() error) {
 	t.Helper()
 	err := check()
 	switch {
 	case err == nil:
-		t.Errorf("the known issue %q did not show. If it is mended, make this an ordinary test, and take it out of the documents", title)
+		t.Errorf("%s did not show. If it is mended, make this an ordinary test, and take it out of the documents", number)
 	case !regexp.MustCompile(symptom).MatchString(err.Error()):
-		t.Errorf("the known issue %q should fail like %q, but: %v", title, symptom, err)
+		t.Errorf("%s should fail like %q, but: %v", number, symptom, err)
 	default:
-		t.Logf("expected failure: %s %v", title, err)
+		t.Logf("expected failure: %s: %v", number, err)
 	}
 }

@@ -132,7 +132,7 @@ func TestTheOnlyMachineThatStayedUpWasFrozen(t *testing.T) {
 		t.serve(t.machines)
 		lag = -t.mostLead
 	})
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", `lags by (59|1m0)(\.\d+)?s`, func() error {
+	knownbug.Expect(t, "A9", `lags by (59|1m0)(\.\d+)?s`, func() error {
 		if lag > mostGain {
 			return fmt.Errorf("time lags by %v", lag)
 		}

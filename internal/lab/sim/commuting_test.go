@@ -15,7 +15,7 @@ import (
 func TestAnAdditionNeverWaitsForAFrozenCoordinator(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	knownbug.Expect(t, "Commands that commute can wait for a coordinator.", `froze at \[\w+( \w+){0,7}\]`, func() error {
+	knownbug.Expect(t, "K8", `froze at \[\w+( \w+){0,7}\]`, func() error {
 		const every = 20 * ms
 		var waited []time.Duration
 		for at := ms; at <= 3*every/2; at += ms {

@@ -239,7 +239,7 @@ func TestAReplicaThatMisreadsACommandGivesNoWrongAnswer(t *testing.T) {
 	if s.err != nil {
 		t.Fatal(s.err)
 	}
-	knownbug.Expect(t, "A bit that flips in a command or a reply on its way can give a wrong answer.", `via 0: "13"`, func() error {
+	knownbug.Expect(t, "A12", `via 0: "13"`, func() error {
 		if got := s.out.String(); strings.Contains(got, `"`) && !strings.Contains(got, `"5"`) {
 			return errors.New(got)
 		}

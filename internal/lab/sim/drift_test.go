@@ -85,7 +85,7 @@ func TestAClockThatRunsSlowInABareMajority(t *testing.T) {
 		t.serve(t.machines)
 		lag = -t.mostLead
 	})
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", `lags by [\d.]+ms`, func() error {
+	knownbug.Expect(t, "A9", `lags by [\d.]+ms`, func() error {
 		if lag > mostGain {
 			return fmt.Errorf("time lags by %v", lag)
 		}

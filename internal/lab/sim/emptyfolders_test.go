@@ -35,7 +35,7 @@ func lagBesideTwoEmptyFolders(t *testing.T, lastTwo time.Duration, lose func(*ma
 // No replica can tell this from the next test, with a stop that is ten seconds shorter.
 func TestASlowClockBesideTwoNewDisks(t *testing.T) {
 	lag := lagBesideTwoEmptyFolders(t, 0, (*machine).wipe, -10*time.Second, 0, 0)
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", `lags by (9|10)(\.\d+)?s`, func() error {
+	knownbug.Expect(t, "A9", `lags by (9|10)(\.\d+)?s`, func() error {
 		if lag > mostGain {
 			return fmt.Errorf("time lags by %v", lag)
 		}

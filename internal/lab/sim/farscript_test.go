@@ -14,7 +14,7 @@ func TestAScriptThatUsesTheTimeRunsAtADistantReplica(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	knownbug.Expect(t, "A script that uses the time can fail at a distant replica.", "got TRYAGAIN", func() error {
+	knownbug.Expect(t, "K48", "got TRYAGAIN", func() error {
 		return runScriptsAtADistance(t, 350*ms)
 	})
 }

@@ -148,7 +148,7 @@ func TestASoundFollowerReturnsAfterManyColdStarts(t *testing.T) {
 		w.forgetColdStarts()
 		w.healFollowers()
 	})
-	knownbug.Expect(t, "A follower that was away very long stops until it is emptied.", "away for too many elections", func() error { return err })
+	knownbug.Expect(t, "K9", "away for too many elections", func() error { return err })
 }
 
 func (w *world) forgetColdStarts() {

@@ -289,7 +289,7 @@ func TestTheOriginalOfACopyThatWasVouchedFor(t *testing.T) {
 
 func TestTheOriginalOfAPerfectCloneThatWasVouchedFor(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A machine whose perfect clone was vouched for can undo commands.", "an acknowledged INCRBY reads nil", func() error { return vouchForACopy(t, 1) })
+	knownbug.Expect(t, "A3", "an acknowledged INCRBY reads nil", func() error { return vouchForACopy(t, 1) })
 }
 
 // missesAFork has replicas 0 to 2 acknowledge a command that the others lose by an old disk. The logs have
@@ -371,7 +371,7 @@ func TestAForkThatIsOlderThanAllTerms(t *testing.T) {
 
 func TestASnapshotThatNobodyRemembers(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A virtual machine that is resumed from an old snapshot, and is not told so, can undo commands.", "an acknowledged INCRBY reads nil", func() error {
+	knownbug.Expect(t, "A1", "an acknowledged INCRBY reads nil", func() error {
 		past, s := strictStoryAtRest(), strictStoryAtRest()
 		return undoesACommand(t, s, func() { s.resume(past.machines[2]) })
 	})

@@ -32,14 +32,14 @@ func TestADiskThatHasOnlyVotedForWhatCopiesLack(t *testing.T) {
 			t.Fatal("the others do not answer without it")
 		}
 	})
-	knownbug.Expect(t, "After most disks were put back, a replica that had only voted for a command does not miss it.", "it has joined the copies", func() error { return err })
+	knownbug.Expect(t, "A4", "it has joined the copies", func() error { return err })
 }
 
 func TestADiskThatHasJustAnsweredWhatCopiesLack(t *testing.T) {
 	err := returnBesideCopies(t, func(w *world, returning *machine) {
 		w.insist(returning, func() spoken { return add("paid", 500) })
 	})
-	knownbug.Expect(t, "After most disks were put back, a replica does not miss a command from its own last few milliseconds.", "it has joined the copies", func() error { return err })
+	knownbug.Expect(t, "A5", "it has joined the copies", func() error { return err })
 }
 
 // returnBesideCopies cuts the power after one more command, runs copies of all disks from before that, and puts one original back.
@@ -90,7 +90,7 @@ func TestAKillAfterAnOverloadThatLeftAReplicaBehind(t *testing.T) {
 	victim.kill()
 	killedAt := d.now
 	d.requireAnswers(d.machines[1:2])
-	knownbug.Expect(t, "After a long overload, a cluster of three that loses a replica can stop for seconds.", `for (\d(\.\d+)?s|\d+ms)`, func() error {
+	knownbug.Expect(t, "K5", `for (\d(\.\d+)?s|\d+ms)`, func() error {
 		if waited := d.now - killedAt; waited > time.Second {
 			return fmt.Errorf("a write waited for %v", waited)
 		}
@@ -106,7 +106,7 @@ func TestAFollowerThatFellBehindInAnOverload(t *testing.T) {
 	g.load(100)
 	f.executorStalledUntil = d.now + 1500*ms
 	d.runFor(1500 * ms)
-	knownbug.Expect(t, "A follower may stay behind for as long as its voters are overloaded.", `it is "behind"`, func() error {
+	knownbug.Expect(t, "K11", `it is "behind"`, func() error {
 		if !d.runUntil(2*time.Second, f.ready) {
 			return fmt.Errorf("it is %q", f.process.node.NotReady())
 		}
@@ -125,7 +125,7 @@ func TestAFollowerThatMissesItsLastPieceOfHistory(t *testing.T) {
 	w.requireAnswers(w.machines)
 	w.runFor(20 * ms)
 	w.connectFollower(f)
-	knownbug.Expect(t, "A follower that misses a message can be unready for a moment.", `it is "behind"`, func() error {
+	knownbug.Expect(t, "K14", `it is "behind"`, func() error {
 		if w.runUntil(time.Second, func() bool { return !f.ready() }) {
 			return fmt.Errorf("it is %q", f.process.node.NotReady())
 		}

@@ -24,7 +24,7 @@ func TestANewVoterThatIsKilledAndSkipsAHealingToo(t *testing.T) {
 		c.all[(c.coordinator().id+1)%3].crash()
 		c.await("no spare takes its place", func() bool { return c.roster.Epoch == 2 })
 	})
-	knownbug.Expect(t, "A new voter that is killed, and misses a healing too, counts as rebooted.", "replica 4 doubts its disk, and has only been killed", func() error { return err })
+	knownbug.Expect(t, "K12", "replica 4 doubts its disk, and has only been killed", func() error { return err })
 }
 
 // skipChanges kills machine 4 as it is made a voter, and starts it once only a fetched state can bring it up to date.

@@ -164,7 +164,7 @@ func TestALoaderLearnsTheOutcomeOfWhatWasProposedBeforeAFetch(t *testing.T) {
 		reader.send(s, submit.Terms{}, get("k").command)
 		s.do("wait 100ms")
 		reader.expect(s, `"101"`)
-		knownbug.Expect(t, "A replica that must fetch the state fails the commands that it had begun, even a loader's.", `got \["UNKNOWN`, func() error {
+		knownbug.Expect(t, "K32", `got \["UNKNOWN`, func() error {
 			if !slices.Equal(loader.replies, []string{"101"}) {
 				return fmt.Errorf("it got %q", loader.replies)
 			}

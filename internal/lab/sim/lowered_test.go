@@ -122,7 +122,7 @@ func expectRefusal(t *testing.T, failures ...error) {
 			t.Error(err)
 		}
 	}
-	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", "too low", func() error { return errors.Join(failures...) })
+	knownbug.Expect(t, "K7", "too low", func() error { return errors.Join(failures...) })
 }
 
 // The crash leaves more unsettled batches than the whole of the new log holds.

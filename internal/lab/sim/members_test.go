@@ -132,7 +132,7 @@ func TestAMoveToOtherMachinesHoldsAnEdgeUpOnlyBriefly(t *testing.T) {
 
 func TestAMoveBetweenMachinesWithSlowerDisks(t *testing.T) {
 	withPool(t, func(c *changes) { c.diskTime = 3 * ms }, func(c *changes) {
-		knownbug.Expect(t, "A change of voters makes commands late.", `got OK after \d\d(\.\d+)?ms`, func() error { return c.moveUnderAnEdge(20 * ms) })
+		knownbug.Expect(t, "K25", `got OK after \d\d(\.\d+)?ms`, func() error { return c.moveUnderAnEdge(20 * ms) })
 	})
 }
 
@@ -357,7 +357,7 @@ func TestALoneVoterThatHasServedFromAnOldDiskStopsWhenItHearsTheOthers(t *testin
 	if c.runFor(time.Second); !errors.Is(c.err, paxos.ErrForked) || c.all[0].ready() || !c.all[1].ready() {
 		t.Errorf("it ended with %v", c.err)
 	}
-	knownbug.Expect(t, "A copy of a disk from when the cluster was smaller can be a majority of that time.", "it served while it was cut off", func() error {
+	knownbug.Expect(t, "A2", "it served while it was cut off", func() error {
 		if served {
 			return errors.New("it served while it was cut off")
 		}

@@ -24,7 +24,7 @@ func TestABareMajorityServesAgainAfterAReboot(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "crash 34", "wait 100ms", "restart 2")
 		serves := s.waitFor(s.machines[2].ready)
-		knownbug.Expect(t, "With two replicas down, a reboot of a third stops service.", "three sound replicas are connected, and answer nothing", func() error {
+		knownbug.Expect(t, "L1", "three sound replicas are connected, and answer nothing", func() error {
 			if !serves {
 				return errors.New("three sound replicas are connected, and answer nothing")
 			}

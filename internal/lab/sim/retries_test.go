@@ -229,7 +229,7 @@ func TestADistantClusterIsKeptBusy(t *testing.T) {
 	if _, _, good := f.outcome(start+3*time.Second, start+5*time.Second, 20*f.delay); refused > 0 || good < 2*fleetCapacity*8/10 {
 		t.Errorf("%d were refused below the capacity, and beyond it %d a second were answered within 20 delays", refused, good/2)
 	}
-	knownbug.Expect(t, "An overloaded cluster whose replicas are far apart answers in waves.", "within 400 ms", func() error {
+	knownbug.Expect(t, "K21", "within 400 ms", func() error {
 		for at := start + 2*time.Second; at < start+5*time.Second; at += 500 * ms {
 			if _, _, good := f.outcome(at, at+500*ms, 400*ms); 2*good < fleetCapacity*85/100 {
 				return fmt.Errorf("from %v, %d a second were answered within 400 ms", at-start, 2*good)

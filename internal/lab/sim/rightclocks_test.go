@@ -149,7 +149,7 @@ func TestFastClocksThatAreSetBackByLessThanTheStop(t *testing.T) {
 		t.serve(t.machines)
 		lag = -t.mostLead
 	})
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", `lags by (9|10)(\.\d+)?s`, func() error {
+	knownbug.Expect(t, "A9", `lags by (9|10)(\.\d+)?s`, func() error {
 		if lag > mostGain {
 			return fmt.Errorf("time lags by %v", lag)
 		}

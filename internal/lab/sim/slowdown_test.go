@@ -84,7 +84,7 @@ func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
 	if usual, during := checkpointSlowdown(t, 5, slowDisk); during > usual*3/2 {
 		t.Error("four other disks did not hide one replica's writes")
 	}
-	knownbug.Expect(t, "Cleanup can more than double p99.", `to \d\d\.\d+ms`, func() error {
+	knownbug.Expect(t, "K19", `to \d\d\.\d+ms`, func() error {
 		const littleToSpare = 8 << 20
 		if usual, during := checkpointSlowdown(t, 3, littleToSpare); during > 2*usual {
 			return fmt.Errorf("p99 went from %v to %v", usual, during)

@@ -52,7 +52,7 @@ func TestAReplicaWhoseLoadOutlastsTheLogsRejoins(t *testing.T) {
 // So many checkpoints soon push the changes out of the peers' catalogs.
 func TestAReplicaWhoseLoadOutlastsThePeersChanges(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A replica that loads for longer than its peers keep their changes does not rejoin under traffic.", "it has installed", func() error {
+	knownbug.Expect(t, "K4", "it has installed", func() error {
 		return rejoinAfterSlowLoad(t, 1<<10, (*machine).kill)
 	})
 }

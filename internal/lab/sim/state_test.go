@@ -126,7 +126,7 @@ func TestALoneReplicaSoonMissesAnyFile(t *testing.T) {
 
 func TestALoneReplicaIsKilledBeforeItMissesAFile(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A lone replica can stop for damage that its memory could repair.", "damaged data.*restore a backup", func() error {
+	knownbug.Expect(t, "K18", "damaged data.*restore a backup", func() error {
 		s := newStory(plainShape(1))
 		s.setScene()
 		if s.do("repeat 100 via 0 TH.ADD key-# 1", "checkpoint 0", "wait 50ms"); s.err != nil {

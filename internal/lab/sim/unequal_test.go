@@ -152,7 +152,7 @@ func TestAFolderStaysWithinABoundThatWasLoweredAmidABurst(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	knownbug.Expect(t, "A folder can pass a bound that was lowered after a crash.", `grown again, to 1[67]\d{6} bytes$`, func() (err error) {
+	knownbug.Expect(t, "K17", `grown again, to 1[67]\d{6} bytes$`, func() (err error) {
 		for seed := uint64(10); seed < 60 && err == nil; seed++ {
 			err = lower(seed, 1500)
 		}

@@ -95,7 +95,7 @@ func TestAColdStartBesideTwoEmptyDisksNeedsNoOperator(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "crash *", "wipe 34", "start *")
 		serves := s.waitFor(s.machines[0].ready)
-		knownbug.Expect(t, "With two replicas down, a reboot of a third stops service.", "all five run, three of them on sound disks, and answer nothing", func() error {
+		knownbug.Expect(t, "L1", "all five run, three of them on sound disks, and answer nothing", func() error {
 			if !serves {
 				return errors.New("all five run, three of them on sound disks, and answer nothing")
 			}

@@ -170,7 +170,7 @@ func TestHalfOfADatabasesNumberIsRefused(t *testing.T) {
 }
 
 func TestAWholeFileMayEndWithAUserThatHasNoPrefixes(t *testing.T) {
-	knownbug.Expect(t, "A users file that ends with a user without prefixes stops a start.", `must state its own prefixes`, func() error {
+	knownbug.Expect(t, "A15", `must state its own prefixes`, func() error {
 		_, err := LoadUsers(usersFile(t, opsLineByLine))
 		return err
 	})

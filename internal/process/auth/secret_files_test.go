@@ -72,7 +72,7 @@ func TestTheStartOfANewFileCountsOnlyUntilItGoesOn(t *testing.T) {
 	writer := must(os.Create(secretFile))
 	defer writer.Close()
 	writer.WriteString(startOfOther)
-	knownbug.Expect(t, "A new secret file that is half written can make a password of a secret's start.", `^it logs in$`, func() error {
+	knownbug.Expect(t, "A14", `^it logs in$`, func() error {
 		if logsIn(users, startOfOther) {
 			return errors.New("it logs in")
 		}

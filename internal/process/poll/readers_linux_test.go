@@ -173,7 +173,7 @@ func TestAFewSlowConnectionsKeepTheirOrder(t *testing.T) {
 // On so many, few connections get a second request while they wait. Their callers seem to be
 // waiting still, and the visits to them within longestWait make new requests late.
 func TestAStormEndsOnAsManyConnectionsAsAnEdgeTakes(t *testing.T) {
-	knownbug.Expect(t, "Near capacity, a retry storm can outlast its cause.", `^\d{1,4} were missed`, func() error {
+	knownbug.Expect(t, "K20", `^\d{1,4} were missed`, func() error {
 		c := newCrowd(65_536)
 		c.run(time.Second/2, 0.8)
 		c.run(time.Second, 2.4)

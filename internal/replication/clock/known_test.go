@@ -18,7 +18,7 @@ func (c *cluster) checkTrueTime() error {
 
 // No replica can tell this from an hour for which all were down.
 func TestMostClocksAreAheadAtAStart(t *testing.T) {
-	knownbug.Expect(t, "If most clocks move forward while their machines reboot, keys can end early.", "the cluster's time leads by 1h0m0s", func() error {
+	knownbug.Expect(t, "A8", "the cluster's time leads by 1h0m0s", func() error {
 		c := newCluster(t, 5)
 		c.set(h, h, h)
 		c.restartAll()
@@ -29,7 +29,7 @@ func TestMostClocksAreAheadAtAStart(t *testing.T) {
 
 // No replica can tell this from a short stop after which two clocks are a minute ahead.
 func TestASlowClockStartsInABareMajority(t *testing.T) {
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", "the cluster's time leads by -1m0s", func() error {
+	knownbug.Expect(t, "A9", "the cluster's time leads by -1m0s", func() error {
 		c := newCluster(t, 5)
 		c.restartAll()
 		c.elapsed += time.Minute
@@ -42,7 +42,7 @@ func TestASlowClockStartsInABareMajority(t *testing.T) {
 
 // One fast clock among three looks like two slow ones, and no agreed time limits how wrong a guess would be.
 func TestABareMajorityFoundsAClusterWithAWrongClock(t *testing.T) {
-	knownbug.Expect(t, "A new cluster with a wrong clock may wait for more replicas.", "three connected replicas have no time", func() error {
+	knownbug.Expect(t, "A10", "three connected replicas have no time", func() error {
 		c := newCluster(t, 5)
 		c.restartAll()
 		c.set(0, h)

@@ -53,5 +53,5 @@ func TestABoundCanBeLoweredAfterABurstThatFits(t *testing.T) {
 
 func TestABoundCanBeLoweredAfterAnyBurst(t *testing.T) {
 	err := lowerAfterABurst(t, command.KindSet, 201)
-	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", "^--max-memory is too low", func() error { return err })
+	knownbug.Expect(t, "K7", "^--max-memory is too low", func() error { return err })
 }

@@ -22,7 +22,7 @@ func TestAPipelineCanUseTheKeyThatItMakes(t *testing.T) {
 	}
 	s.send(0, "a", 0, manyKeys(long, 50), again)
 	got := s.finish()
-	knownbug.Expect(t, "A pipeline can get `OOM` for a key that it has just made.", `a OOM, a OK`, func() error {
+	knownbug.Expect(t, "K35", `a OOM, a OK`, func() error {
 		if strings.Contains(got, "OOM") {
 			return fmt.Errorf("the replies are %s", got)
 		}

@@ -78,7 +78,7 @@ func TestAStopOfAllAtOnceSavesABurst(t *testing.T) {
 	for save, began := new(LastSave), s.now; !save.Advance(n) && s.now-began < time.Second; {
 		s.step()
 	}
-	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", `replay 1?\d{1,6} bytes`, func() error {
+	knownbug.Expect(t, "K7", `replay 1?\d{1,6} bytes`, func() error {
 		if bytes := n.local.Log.UnsavedBytes(); bytes > localcopy.AlwaysReplayableBytes {
 			return fmt.Errorf("the next start must replay %d bytes", bytes)
 		}

@@ -106,7 +106,7 @@ func TestWritesToAHotKeyYieldToAScript(t *testing.T) {
 
 func TestHurriedWritesToAHotKeyLetAScriptRun(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "Writes with short deadlines can starve a script on a hot key.", "gets TRYAGAIN", func() error {
+	knownbug.Expect(t, "K44", "gets TRYAGAIN", func() error {
 		// Here a round trip takes under a millisecond, so this stands for a real gateway's 20.
 		h := newHotKey(t, submit.Terms{Timeout: 2 * time.Millisecond}, false)
 		if reply := h.eval("return redis.call('INCRBY', KEYS[1], 1000)", false); strings.Contains(reply, "TRYAGAIN") {
@@ -147,7 +147,7 @@ func TestAReadersScriptDoesNotSlowAHotKeysWriters(t *testing.T) {
 }
 
 func TestAScriptThatMayWriteDoesNotSlowAHotKeysWriters(t *testing.T) {
-	knownbug.Expect(t, "Scripts that may write can slow the writers of a hot key.", `takes [12]\.?\d*ms`, func() error { return slowedBy(t, false) })
+	knownbug.Expect(t, "K28", `takes [12]\.?\d*ms`, func() error { return slowedBy(t, false) })
 }
 
 // Adds commute, so between two other commands each replica applies them in its own order. A reader must not see that.

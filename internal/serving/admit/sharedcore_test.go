@@ -14,7 +14,7 @@ import (
 // An edge shares a core with the replicas, and reads nothing while they work on what it has sent.
 // One user always has a very large command waiting. Another sends a small one every 10 ms.
 func TestLargeCommandsLeaveAnEdgeTimeToReadOthers(t *testing.T) {
-	knownbug.Expect(t, "Where an edge shares busy cores with replicas, one user's large commands can get another's refused.", `^1?\d?\d of the other`, func() error {
+	knownbug.Expect(t, "K47", `^1?\d?\d of the other`, func() error {
 		const workPerCost = 12 * time.Microsecond
 		q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 1024})
 		large := submit.Pack(nil).Append(0, make([]byte, 1024*command.BytesPerCost))

@@ -93,7 +93,7 @@ func TestAStallWhoseBacklogDrainsRefusesNobody(t *testing.T) {
 // Its first second is just like a slow spell that passes.
 func TestAClusterThatCarriesUnderHalfOfItsLoadRefusesSoon(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A cluster that slows to under half of its load makes answers wait a second before it refuses any.", `was (9|10)\d\d ms`, func() error {
+	knownbug.Expect(t, "K23", `was (9|10)\d\d ms`, func() error {
 		m, g := newClumpedModel(t, 0.8)
 		m.speed = during(0, second, 1, 0.3)
 		return answersInTime(m, g, second, 400*ms)
@@ -102,7 +102,7 @@ func TestAClusterThatCarriesUnderHalfOfItsLoadRefusesSoon(t *testing.T) {
 
 func TestAQueueThatNoReplicaMeasuresIsKeptShort(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "An overload of a link or a disk makes all answers late.", `was [5-9]\d\d ms`, func() error {
+	knownbug.Expect(t, "K22", `was [5-9]\d\d ms`, func() error {
 		m, g := newClumpedModel(t, 1.4)
 		m.told = func(time.Duration) time.Duration { return 0 }
 		return answersInTime(m, g, 0, 400*ms)
@@ -111,7 +111,7 @@ func TestAQueueThatNoReplicaMeasuresIsKeptShort(t *testing.T) {
 
 func TestAnOverloadOfReplicasThatReportNothingLeavesAnswersInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "An edge of 0.4 lets overloaded replicas of 0.3 answer late.", `was [1-3]\d\d ms`, func() error {
+	knownbug.Expect(t, "K24", `was [1-3]\d\d ms`, func() error {
 		m, g := newClumpedModel(t, 3)
 		m.told = func(time.Duration) time.Duration { return Untold }
 		return answersInTime(m, g, 0, 400*ms)

@@ -319,7 +319,7 @@ func TestALoaderThatASlowProgramFeedsIsNotRefused(t *testing.T) {
 // It sends just what the loader above does.
 func TestAGatewayThatLooksLikeALoaderGetsOutOfAStorm(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", ` 0 0 0\]$`, func() error {
+	knownbug.Expect(t, "K29", ` 0 0 0\]$`, func() error {
 		m := newModel(t)
 		g := m.add(1, &group{rate: during(0, second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
 		if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
@@ -473,7 +473,7 @@ func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
 	if err := besideALoader(t, "lone"); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "On a busy host, a bulk load makes way only for other users of its own edge.", `^\d\d? of \d+ requests`, func() error { return besideALoader(t, "loader") })
+	knownbug.Expect(t, "K26", `^\d\d? of \d+ requests`, func() error { return besideALoader(t, "loader") })
 }
 
 // The host is busy, so the other user is slow however little the loader sends.

@@ -26,7 +26,7 @@ func TestHoldsOnOneKeyAreRefusedTogether(t *testing.T) {
 			g.Done(ticket)
 		}
 	}
-	knownbug.Expect(t, "At a replica's own port, holds on one key are refused one at a time.", "took 10[01] round", func() error {
+	knownbug.Expect(t, "K27", "took 10[01] round", func() error {
 		if trips > 4 {
 			return fmt.Errorf("a hundred took %d round trips", trips)
 		}

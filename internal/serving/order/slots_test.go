@@ -47,7 +47,7 @@ func TestCommandsThatRoamInDifferentSlotsShareARoundTrip(t *testing.T) {
 			g.Done(ticket)
 		}
 	}
-	knownbug.Expect(t, "With groups, a connection's scripts with undeclared keys go one at a time.", "50 commands took 50 round trips", func() error {
+	knownbug.Expect(t, "K43", "50 commands took 50 round trips", func() error {
 		if roundTrips > 2 {
 			return fmt.Errorf("%d commands took %d round trips", commands, roundTrips)
 		}

@@ -234,7 +234,7 @@ func TestARepairThatAFullGroupRefusesLetsTheOthersScriptsUsePlans(t *testing.T) 
 
 func TestANewRouterLetsScriptsUseTheNewestPlans(t *testing.T) {
 	shuns := newBesideAHalfDoneChange(t).shunsByGroup()
-	knownbug.Expect(t, "An edge that starts while the groups' plans differ refuses scripts that use a plan.", "0:true 1:true 2:true", func() error {
+	knownbug.Expect(t, "K49", "0:true 1:true 2:true", func() error {
 		if shuns[0] {
 			return fmt.Errorf("only group 0 has the last change, and those whose scripts may use no plan are %v", shuns)
 		}

@@ -252,7 +252,7 @@ func TestAPipelineThatBeginsInAStallIsOnlySlowed(t *testing.T) {
 	w.terms.Patient = true
 	w.incr(1)
 	w.run(2 * timeouts.GroupDown)
-	knownbug.Expect(t, "A pipeline that begins as a group stalls can be refused.", "^UNKNOWN", func() error {
+	knownbug.Expect(t, "K30", "^UNKNOWN", func() error {
 		if w.replies[first] != "" {
 			return errors.New(w.replies[first])
 		}
@@ -362,7 +362,7 @@ func TestAWithdrawalNeedsOnlyItsOwnGroup(t *testing.T) {
 	w.run(untilDown)
 	withdrawal := w.submit(command.AppendWithdrawal(nil, command.NewSessionID(command.Time(zero.UnixNano()), 1), 1, 0))
 	w.run(5 * time.Millisecond)
-	knownbug.Expect(t, "With groups, a Go client can get UNKNOWN where OOM is due.", "^TRYAGAIN", func() error {
+	knownbug.Expect(t, "K42", "^TRYAGAIN", func() error {
 		if w.replies[withdrawal] != command.Withdrawn.String() {
 			return errors.New(w.replies[withdrawal])
 		}

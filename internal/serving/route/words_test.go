@@ -183,7 +183,7 @@ func TestANewEdgeWithAnOldListServesNoKeyOfAForgottenChild(t *testing.T) {
 	s.restart(s.parent)
 	again := s.connect(0).incr(2)
 	s.run(5 * time.Millisecond)
-	knownbug.Expect(t, "A cluster that is restored from before its first split can serve its child's keys.", "the counter has counted to 1 in both", func() error {
+	knownbug.Expect(t, "A6", "the counter has counted to 1 in both", func() error {
 		if s.replies[again] == "1" {
 			return errors.New("the counter has counted to 1 in both")
 		}
@@ -208,7 +208,7 @@ func TestANewRouterServesTheOneGroupThatAnswers(t *testing.T) {
 	w.run(untilDown)
 	sent := w.incr(2)
 	w.run(5 * time.Millisecond)
-	knownbug.Expect(t, "An edge that starts without the store's name waits for most groups.", "TRYAGAIN", func() error {
+	knownbug.Expect(t, "K6", "TRYAGAIN", func() error {
 		if w.replies[sent] != "1" {
 			return errors.New(w.replies[sent])
 		}

@@ -280,7 +280,7 @@ func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
 	tag := s.submit(try())
 	sent := s.takeOne()
 	s.reply(sent, ok)
-	knownbug.Expect(t, "After an edge was frozen, an id can outlast its end by about a tenth of a second.", "a try that was dated before the freeze got its reply", func() error {
+	knownbug.Expect(t, "A11", "a try that was dated before the freeze got its reply", func() error {
 		if _, once, _ := sent.command.Numbering(); time.Unix(0, int64(once.Arrival())).Before(epoch.Add(s.now+s.leap)) && s.answers[tag].Code() == ok.Code() {
 			return errors.New("a try that was dated before the freeze got its reply")
 		}

@@ -94,7 +94,7 @@ func TestStandingQueueIsNotOverload(t *testing.T) {
 	w.offer(0, 10*ms, 400_000)
 	w.offer(0, 2*second, 8000)
 	w.run(4 * second)
-	knownbug.Expect(t, "A backlog that does not shrink is refused, though its callers would wait.", `^3\d{3} of 20000 failed`, func() error {
+	knownbug.Expect(t, "K31", `^3\d{3} of 20000 failed`, func() error {
 		if got := w.tally(0, never, ""); got.failed > 0 || got.longest < 400*ms {
 			return fmt.Errorf("%d of %d failed, and the longest wait was %v", got.failed, got.offered, got.longest)
 		}

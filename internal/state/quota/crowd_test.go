@@ -184,7 +184,7 @@ func TestWhatIsKeptForTenantsLeavesAChunkSmall(t *testing.T) {
 func TestTenantsThatCrowdAChunkTogetherLeaveRoomForALargeValue(t *testing.T) {
 	t.Parallel()
 	c := crowdedByFive(t)
-	knownbug.Expect(t, "Tenants that act together can get a few of another's large values refused.", "a tenant with an empty share gets OOM", func() error {
+	knownbug.Expect(t, "K45", "a tenant with an empty share gets OOM", func() error {
 		if c.do(putting(c.m, epoch, c.name(record.KindCounter, "victim:"), make([]byte, 40<<10), 0)).Code() == command.CodeOOM {
 			return errors.New("a tenant with an empty share gets OOM")
 		}

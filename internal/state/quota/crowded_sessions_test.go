@@ -52,7 +52,7 @@ func TestALightUserBesideAThousandWhoPileUpShortReplies(t *testing.T) {
 		for n := uint64(2); !l.do(numbered(parse("debit k 1"), sessionOfUser(l, user), n, 0)).IsCrowded(); n++ {
 		}
 	}
-	knownbug.Expect(t, "Many users who acknowledge nothing can get a light one refused.", "a debit in the session that light users share was refused", func() error {
+	knownbug.Expect(t, "K46", "a debit in the session that light users share was refused", func() error {
 		if isRefused() {
 			return errors.New("a debit in the session that light users share was refused")
 		}

@@ -81,7 +81,7 @@ func TestMovingAnEntryOfALargeCollectionNeedsNoRoom(t *testing.T) {
 
 // Its spare room is spread over more pages than one commit can write.
 func TestMovingAnEntryOfAVeryLargeCollectionNeedsNoRoom(t *testing.T) {
-	knownbug.Expect(t, "A full store can refuse to move a member of a large sorted set.", `^move \d{3,} needs room`, func() error { return moveEntries(t, 20_000) })
+	knownbug.Expect(t, "K41", `^move \d{3,} needs room`, func() error { return moveEntries(t, 20_000) })
 }
 
 func TestALogOfFormat7NeedsNoMoreRoomInALaterOne(t *testing.T) {

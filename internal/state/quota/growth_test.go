@@ -57,7 +57,7 @@ func TestNoKeyThatExistsIsRefusedInAFullStore(t *testing.T) {
 	if reply := l.put(fmt.Sprintf("a:%0500d", 0), l.m.store.Config.SmallValueBytes()); reply.Code() != 0 {
 		t.Fatalf("the first to grow gets %v", reply)
 	}
-	knownbug.Expect(t, "In a full store, a value that exists cannot grow without end.", `key \d{3,} of \d+ gets OOM`, func() error {
+	knownbug.Expect(t, "L5", `key \d{3,} of \d+ gets OOM`, func() error {
 		for i := range keys {
 			if reply := l.put(fmt.Sprintf("a:%0500d", i), l.m.store.Config.SmallValueBytes()); reply.Code() == command.CodeOOM {
 				return fmt.Errorf("key %d of %d gets %v", i, keys, reply)

@@ -28,7 +28,7 @@ func TestFormat9ReportsTheLapseOfAnOverdraft(t *testing.T) {
 	if err := lapse(command.MaxAccountBytes); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "Replicas of 0.3 and 0.4 can differ over a lapse on a very long key.", "^the feed has 0 events", func() error {
+	knownbug.Expect(t, "K1", "^the feed has 0 events", func() error {
 		return lapse(command.MaxAccountBytes + 1)
 	})
 }

@@ -26,7 +26,7 @@ func TestSpendsOnExistingBooksGoOnInAShareThatWasLowered(t *testing.T) {
 	if look := l.do(parse("spend 0 a:k=p")); look.Code() != 0 {
 		t.Errorf("a look gets %v", look)
 	}
-	knownbug.Expect(t, "A share that is lowered below its use refuses spends under a plan.", `gets OOM`, func() error {
+	knownbug.Expect(t, "K37", `gets OOM`, func() error {
 		if reply := l.do(parse("spend 1 a:k=p")); reply.Code() != 0 {
 			return fmt.Errorf("a spend gets %v", reply)
 		}
@@ -41,7 +41,7 @@ func TestACloseInATransactionNeedsNoRoomForALimitThatHasEnded(t *testing.T) {
 	l.grab("long keys", "a:", new(int))
 	l.m.SweepAll()
 	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
-	knownbug.Expect(t, "A share with no margin left can refuse the close of a call whose limit has ended.", `gets OOM`, func() error {
+	knownbug.Expect(t, "K33", `gets OOM`, func() error {
 		if reply := l.do(parse("multi close a:h 30000 window a:w 5 99 500")); reply.Code() != 0 {
 			return fmt.Errorf("it gets %v", reply)
 		}

@@ -13,7 +13,7 @@ import (
 
 // Its socket was last empty six seconds ago. An id that was alive then may have been swept away since.
 func TestANewIDFromDeepInALoadersBacklogRuns(t *testing.T) {
-	knownbug.Expect(t, "A loader's `TH.ONCE` is refused if it waits five seconds in its socket.", "got TRYAGAIN", func() error {
+	knownbug.Expect(t, "L6", "got TRYAGAIN", func() error {
 		m, order := NewMachine(capacity.Config{Chunks: 1}), onceOf("order", 60_000, parse("incrby k 1"))
 		order.AddDoubt(6 * time.Second)
 		if got := apply(m, order, at(10_000)).String(); got != "1" {
@@ -28,7 +28,7 @@ func TestAnIDIsRefusedForEveryOtherCommand(t *testing.T) {
 	defer keyed.Weaken()()
 	m := keyedMachine(capacity.Config{Chunks: 1})
 	apply(m, parse("once id 1000 incrby a 7"), epoch)
-	knownbug.Expect(t, "An id that is reused for another command can get the first reply, once in 2⁶³.", "got 7$", func() error {
+	knownbug.Expect(t, "A13", "got 7$", func() error {
 		for n := range 1000 {
 			if reply := apply(m, parse(fmt.Sprint("once id 1000 incrby b ", n)), at(1)); reply.Code() != command.CodeErr {
 				return fmt.Errorf("an add of %d to another key got %v", n, reply)

@@ -149,7 +149,7 @@ func TestABarrierLooksAtFewHoldsOfExpiredKeys(t *testing.T) {
 	if err := looksFor(1); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "Very many holds whose keys have expired can stall all commands.", `through 20481 holds`, func() error { return looksFor(1000) })
+	knownbug.Expect(t, "K2", `through 20481 holds`, func() error { return looksFor(1000) })
 }
 
 func TestAWriteLooksAtFewEndingsOfOtherKeys(t *testing.T) {
@@ -160,7 +160,7 @@ func TestAWriteLooksAtFewEndingsOfOtherKeys(t *testing.T) {
 		apply(m, parse(fmt.Sprintf("hold j%d 1000 debit k 1", i)), epoch+2*i)
 		apply(m, parse(fmt.Sprintf("reserve other%d h 0 1000", i)), epoch+2*i+1)
 	}
-	knownbug.Expect(t, "A write that passes the ends of very many joint holds can stall all commands.", `through 5120 endings`, func() error {
+	knownbug.Expect(t, "K3", `through 5120 endings`, func() error {
 		before := m.store.EndingsLookedAt
 		if apply(m, parse("debit k 1"), at(2000)); m.store.EndingsLookedAt-before > 4*store.FewHolds {
 			return fmt.Errorf("one write went through %d endings", m.store.EndingsLookedAt-before)

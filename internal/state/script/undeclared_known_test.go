@@ -11,7 +11,7 @@ import (
 func TestAScriptMayNameAKeyByTheMicrosecond(t *testing.T) {
 	m, learner := quota.NewMachine(quota.Config{Chunks: 1}), new(Learner)
 	call := new(Builder).Eval([]byte("return redis.call('incr', 'hits:' .. redis.call('time')[2])"), nil, nil, false)
-	knownbug.Expect(t, "A script that names a key by the microsecond never runs.", `after 16 more runs`, func() error {
+	knownbug.Expect(t, "K36", `after 16 more runs`, func() error {
 		for now := epoch; ; now += command.Millisecond {
 			wanted := WantsOf(new(Local).Run(m, call, now))
 			if wanted == nil {

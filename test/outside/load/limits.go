@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
 
-// A limit is a row of the table in docs/concepts/limits.md.
+// A limit is a row of the table in docs/reference/limits.md.
 type limit struct {
 	what    string
 	most    int

@@ -45,7 +45,7 @@ func TestAFounderWhoseFlagHasNoHostAnswersAHealerThatCallsItSo(t *testing.T) {
 
 func TestFoundersWithOneNameCanBeToldApartInAPlan(t *testing.T) {
 	healer, other := founder(0, "same:7000", ":7000", "b:7000", "c:7000"), founder(1, "same:7000", "a:7000", ":7000", "c:7000")
-	knownbug.Expect(t, "No spare heals founders that leave out their own hosts, on machines that share a name.", "it answers as same:7000", func() error {
+	knownbug.Expect(t, "K13", "it answers as same:7000", func() error {
 		if invited := healer.healer.voters(healer); slices.Index(invited, other.shared.Self.Address) != other.shared.Membership.ID {
 			return fmt.Errorf("the other is invited as %s, and it answers as %s", invited[other.shared.Membership.ID], other.shared.Self.Address)
 		}
@@ -73,7 +73,7 @@ func answeredBy(m *Preparation, names ...string) *Preparation {
 func TestAnAbsentFounderFindsItsPlaceAfterAHealing(t *testing.T) {
 	healer, absent := founder(0, "a:7000", ":7000", "10.0.0.2:7000", "10.0.0.3:7000"), founder(1, "b:7000", "10.0.0.1:7000", ":7000", "10.0.0.3:7000")
 	plan, err := answeredBy(&Preparation{Addresses: []string{"a:7000", "10.0.0.2:7000", "spare:7000"}, heals: true}, "a:7000", "spare:7000").plan(healer)
-	knownbug.Expect(t, "A founder that is away during a healing can come back as a follower.", "10.0.0.2:7000.* lack b:7000", func() error {
+	knownbug.Expect(t, "K15", "10.0.0.2:7000.* lack b:7000", func() error {
 		if err == nil && plan.Find(absent.shared.Self.Address) == roster.Nobody {
 			return fmt.Errorf("the next voters %v lack %s", plan.Addresses(), absent.shared.Self.Address)
 		}
@@ -83,7 +83,7 @@ func TestAnAbsentFounderFindsItsPlaceAfterAHealing(t *testing.T) {
 
 func TestAChangeOfVotersTakesAFoundersAddressWithoutAHost(t *testing.T) {
 	n := founder(0, "a:7000", ":7000")
-	knownbug.Expect(t, "`members set` refuses the addresses that `members` shows for founders without hosts.", "the voter :7000 does not answer", func() error {
+	knownbug.Expect(t, "K16", "the voter :7000 does not answer", func() error {
 		_, err := answeredBy(&Preparation{Addresses: []string{":7000"}}, n.shared.Self.Address).plan(n)
 		return err
 	})

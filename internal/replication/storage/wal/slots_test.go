@@ -180,7 +180,7 @@ func TestTwoRottenPagesInTheLastGroup(t *testing.T) {
 	for page := range 2 {
 		m.disk.Rot(disktest.Page{Name: fileName(0), Offset: (1 + page) * pageBytes})
 	}
-	knownbug.Expect(t, "A machine whose perfect clone was vouched for can undo commands.", "replayed 2 groups .* but 3 were durable", m.open)
+	knownbug.Expect(t, "A3", "replayed 2 groups .* but 3 were durable", m.open)
 }
 
 func TestAnyOneUnreadablePageOfTheLastWriteCostsNothing(t *testing.T) {

@@ -133,7 +133,7 @@ func TestAFloodOfHandshakesDoesNotDelayAFamiliarAddress(t *testing.T) {
 }
 
 func TestAFloodOfHandshakesDoesNotDelayANewAddress(t *testing.T) {
-	knownbug.Expect(t, "A flood of handshakes from thousands of addresses delays a first login.", `took [12]\.?\d*s`, func() error {
+	knownbug.Expect(t, "A17", `took [12]\.?\d*s`, func() error {
 		if took := loginInAFlood(t, false); took > time.Second {
 			return fmt.Errorf("its handshake took %v", took)
 		}

@@ -278,7 +278,7 @@ func requireOwnRulesDecide(t *testing.T, conn *grpc.ClientConn, bytes, calls, sp
 // Such a request waits behind HTTP/2's window, while other calls begin.
 func TestAFloodRefusesNoHeldUpRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
 	conn := dialFlooded(t, nil, nil)
-	knownbug.Expect(t, "In a flood, a call whose request is held up is refused, whatever its rules are.", "got OVER_LIMIT", func() error {
+	knownbug.Expect(t, "A21", "got OVER_LIMIT", func() error {
 		for range 20 { // a call may find room that another has just given back
 			stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit)
 			if err != nil {
@@ -442,7 +442,7 @@ func TestACallThatEnvoyGivesUpOnGetsNobodyPastALimit(t *testing.T) {
 	defer close(heldUp)
 	f.backend.observe = func(submit.Terms) { <-heldUp }
 	client := rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil))
-	knownbug.Expect(t, "A flood can make Envoy give up on its calls, and admit the requests.", "DeadlineExceeded", func() error {
+	knownbug.Expect(t, "A20", "DeadlineExceeded", func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
 		_, err := client.ShouldRateLimit(ctx, makeRequest("shop", "user=ann"))

@@ -65,7 +65,7 @@ func TestOnlyLimitsThatAreAllOrNothingNeedOneSlot(t *testing.T) {
 			t.Errorf("the credit is %s after the answer %s", f.balance(credit+"{shop}"), got)
 		}
 	}
-	knownbug.Expect(t, "A prefix of --together inside an Envoy domain can get its requests refused for good.", `(?s)^OVER_LIMIT.*CROSSSLOT`, func() error {
+	knownbug.Expect(t, "K40", `(?s)^OVER_LIMIT.*CROSSSLOT`, func() error {
 		if got := callAs(conn, "", "shop", "credit=team", "credit=ann"); !strings.HasPrefix(got, "OK") {
 			return errors.New(got)
 		}

@@ -185,7 +185,7 @@ func TestALookCountsTheUsageThatWaitsAtItsEdge(t *testing.T) {
 func TestALookThatIsHurriedItselfRefusesNoAccount(t *testing.T) {
 	f := startUnableToChargeAnn(t, nil)
 	f.backend.refusesAll = command.TenantHurried
-	knownbug.Expect(t, "In a small share that is full, a burst can get Envoy's requests under a plan refused.", `(?s)^OVER_LIMIT.*too fast`, func() error {
+	knownbug.Expect(t, "K51", `(?s)^OVER_LIMIT.*too fast`, func() error {
 		if got := callAs(dial(t, f.listen(t), nil), "", "shop", "account=bob hits=0"); strings.HasPrefix(got, "OVER_LIMIT") {
 			return errors.New(got)
 		}

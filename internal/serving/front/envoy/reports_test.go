@@ -242,7 +242,7 @@ func TestEveryReportOfAnOutageIsKept(t *testing.T) {
 	if waiting := f.server.reports.backlog.waiting(); waiting+f.lost(lostNoRoom) != reports {
 		t.Errorf("of %d reports %d wait, and %d are counted", reports, waiting, f.lost(lostNoRoom))
 	}
-	knownbug.Expect(t, "A report of usage can be given up.", `^report 3\d{4} has no room$`, func() error {
+	knownbug.Expect(t, "A16", `^report 3\d{4} has no room$`, func() error {
 		if f.lost(lostNoRoom) > 0 {
 			return fmt.Errorf("report %d has no room", reports)
 		}

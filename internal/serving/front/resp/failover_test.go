@@ -74,7 +74,7 @@ func TestEdgesThatAnnounceTwoAddressesMakeGoRedisResendNothing(t *testing.T) {
 	<-store.ran
 	b.moveSentinelsTo(edges[1])
 	client.Ping(t.Context())
-	knownbug.Expect(t, "Edges behind one address with different announcements make go-redis charge twice.", `^it ran 2 times$`, func() error {
+	knownbug.Expect(t, "A18", `^it ran 2 times$`, func() error {
 		if times := <-charged; times != 1 {
 			return fmt.Errorf("it ran %d times", times)
 		}

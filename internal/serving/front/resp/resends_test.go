@@ -141,7 +141,7 @@ func TestARefusedReadDoesNotHideAWriteInDoubt(t *testing.T) {
 	if got := repliesAheadOfDoubt(command.KindGet); got != "-UNKNOWN -UNKNOWN -TRYAGAIN" {
 		t.Error(got)
 	}
-	knownbug.Expect(t, "Redisson can resend a write in doubt that follows a refusal.", "^-TRYAGAIN -UNKNOWN", func() error {
+	knownbug.Expect(t, "A19", "^-TRYAGAIN -UNKNOWN", func() error {
 		if got := repliesAheadOfDoubt(command.KindIncrBy); strings.HasPrefix(got, "-TRYAGAIN") {
 			return errors.New(got)
 		}
