@@ -48,4 +48,4 @@ Half of it is paid for each record, so the next step would be fewer records: a c
 ## What the checks found
 
 In 3 of 60 runs with splits, the simulator's last edge could not end the calls. Its user's sessions had filled their share of a tiny store, and the dead edges' lasted an hour.
-That is by design, and runs without accounts meet it too, but their last edge only reads. Sessions now last five seconds in those runs.
+That is by design, and runs without accounts meet it too, but their last edge only reads. We first cut sessions to five seconds in those runs, which lost the mix of accounts and long sessions. They last an hour again, and a call whose end finds no room for a session is ended at its owner's own port.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -88,11 +89,11 @@ func (w *world) openAccounts(dial func() *conn) {
 	w.billing = b
 }
 
-// insistThrough sends a command until it has run, or has found no room.
+// insistThrough sends a command until it has run, or has found no room for its record or its session.
 func (b *billing) insistThrough(dial func() *conn, s spoken) command.Reply {
 	var r *request
 	if !b.runUntil(recoveryLimit, func() bool {
-		if r != nil && (r.ran() || r.reply.Code() == command.CodeOOM) {
+		if r != nil && (r.ran() || r.reply.Code() == command.CodeOOM || lacksASession(r.reply)) {
 			return true
 		}
 		if r == nil || r.conn.broken || r.reply != nil && b.now > r.answeredAt+heartbeat {
@@ -107,6 +108,8 @@ func (b *billing) insistThrough(dial func() *conn, s spoken) command.Reply {
 	}
 	return r.reply
 }
+
+func lacksASession(r command.Reply) bool { return bytes.Equal(r, command.SessionsCrowded) }
 
 // fillStore leaves room for no new record, and some calls open.
 func (b *billing) fillStore() {
@@ -166,13 +169,22 @@ func (b *billing) changeTier() spoken {
 
 // settle ends every call, whether or not it has been ended, and judges all that was said of accounts.
 func (b *billing) settle(dial func() *conn) {
+	b.settleOr(dial, func(string) *conn { return dial() })
+}
+
+// settleOr is settle through an edge. The sessions of dead clients may fill a tiny store for an hour.
+// A call is then ended at a replica's own port, which needs no session.
+func (b *billing) settleOr(dial func() *conn, dialOwnerOf func(customer string) *conn) {
 	if b == nil {
 		return
 	}
 	b.billing = nil
 	b.insistThrough(dial, b.changeTier()) // which makes up for any that reached only some groups
 	for call := range b.calls {
-		b.insistThrough(dial, end(call+1))
+		if lacksASession(b.insistThrough(dial, end(call+1))) {
+			b.reach("ended a call without a session")
+			b.insistThrough(func() *conn { return dialOwnerOf(customerOf(call + 1)) }, end(call+1))
+		}
 	}
 	for i, customer := range customers {
 		report, audit := b.insistThrough(dial, typed("TH.ACCOUNT GET %s", customer)), accountcheck.NewAudit(i == 0)

@@ -38,9 +38,6 @@ func runSplits(seed uint64, trace io.Writer, withAdmins, withAccounts bool) Resu
 	}
 	if withAccounts {
 		shape = shape.withRoomForAccounts()
-		if !calm { // the last edge writes, so it needs the room of the dead ones' sessions
-			shape.sessionHorizon = min(shape.sessionHorizon, recoveryLimit/4)
-		}
 	}
 	s := &splits{changes: newChanges(shape, rng, trace), calm: calm}
 	split := s.splitAmidBadDisks
@@ -352,7 +349,7 @@ func (s *splits) conclude() {
 			return r.ran()
 		})
 	}
-	s.billing.settle(func() *conn { return fresh })
+	s.billing.settleOr(func() *conn { return fresh }, s.dialOwnerOf)
 	most := len(plainKeys) + len(richKeys) + 1
 	if s.admins != nil {
 		s.admins.conclude()
@@ -366,6 +363,15 @@ func (s *splits) conclude() {
 		s.children[name].checkUnfinished()
 	}
 	s.finish()
+}
+
+// dialOwnerOf connects to a voter of the group that serves a key.
+func (s *splits) dialOwnerOf(key string) *conn {
+	m := pick(s.rand, pick(s.rand, s.groups...)...)
+	if o := m.slots(); o == nil || !o.Owns(o.OfKey([]byte(key))) {
+		return nil
+	}
+	return s.dial(m)
 }
 
 func (s *splits) keysKept() (keys int) {
