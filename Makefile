@@ -6,7 +6,7 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo deve
 BINARY = bin/tallyhouse
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: build release test-release build-hooks test lint unit test-all lint-modules lint-systems lint-languages tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits sim-accounts mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-power rehearsal faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build release test-release build-hooks test lint unit test-all lint-modules lint-systems lint-languages tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits sim-accounts mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-power rehearsal rehearsal-zones faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -166,12 +166,18 @@ faults-power:
 	go test ./test/powercuts -count 1 -v -timeout 0 -rounds 4 $(ARGS)
 
 # The brief's run of scripts/machines in small, with namespaces for machines; three minutes. It needs root and jq, and takes that script's variables.
-REHEARSE ?= skeleton:metered:bin/skeleton:3 held-off:metered:bin/nocleanup:5 mission:metered:$(BINARY):50 cut:metered:$(BINARY):25 skeleton:metered:bin/skeleton:3
+REHEARSE ?= skeleton:metered:bin/skeleton:3 held-off:metered:bin/nocleanup:5 mission:metered:$(BINARY):50 +cut:metered:$(BINARY):25 skeleton:metered:bin/skeleton:3
 rehearsal: build
 	CGO_ENABLED=0 go build -trimpath -pgo=cmd/tallyhouse/cpu.pgo -tags nocleanup -o bin/nocleanup ./cmd/tallyhouse
 	CGO_ENABLED=0 go -C experiments/skeleton build -o ../../bin/skeleton .
-	SCALE=$${SCALE:-0.02} BOUND=$${BOUND:-512} LOAD=$${LOAD:-8} AUDIT=$${AUDIT:-5} SETTLE=$${SETTLE:-4} BEFORE=$${BEFORE:-5} DOWN=$${DOWN:-25} INTO=$${INTO:-0} AWAY=$${AWAY:-3} \
+	SCALE=$${SCALE:-0.02} BOUND=$${BOUND:-512} LOAD=$${LOAD:-8} READY=$${READY:-8} AUDIT=$${AUDIT:-5} SETTLE=$${SETTLE:-4} BEFORE=$${BEFORE:-5} DOWN=$${DOWN:-25} INTO=$${INTO:-0} AWAY=$${AWAY:-3} \
 		SERVE=$${SERVE:---checkpoint-every 16MiB} BENCH=$${BENCH:---rate 20000 --connections 1000} go test ./test/machines -count 1 -v -timeout 0 -runs '$(REHEARSE)' $(ARGS)
+
+# The same for three groups with accounts, of which a zone is cut off.
+HARDER = test/machines/harder.json:$(BINARY)
+rehearsal-zones:
+	SCALE=$${SCALE:-0.001} BENCH=$${BENCH:---tagged --connections 900} SETTLE=$${SETTLE:-8} $(MAKE) rehearsal ARGS='-groups 3 -edges 3 $(ARGS)' \
+		REHEARSE='skeleton:metered:bin/skeleton:3:6000 steady:$(HARDER):5:6000 +peak:$(HARDER):5 +zone:$(HARDER):30:6000'
 
 # Kills, power cuts and old disks, under the default strict start.
 faults-starts:

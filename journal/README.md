@@ -415,6 +415,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7802: [The brief's run, on crowded hosts](7802-the-briefs-run-on-crowded-hosts.md)
 - 7820: [Where the time goes, with accounts](7820-where-the-time-goes-with-accounts.md)
 - 7401: [Rounds of the check from outside, with accounts](7401-rounds-of-the-check-from-outside-with-accounts.md)
+- 8400: [Three questions for separate machines](8400-three-questions-for-separate-machines.md)
 
 ## Other decisions
 

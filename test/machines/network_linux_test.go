@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ const mostPacketBytes = 60_000
 type host struct {
 	address string
 	tunnel  *os.File
+	// Hosts that are cut off reach only each other.
+	cutOff atomic.Bool
 	// inside takes work to a thread that is in the namespace, and so are the processes which that starts.
 	inside chan func()
 }
@@ -82,7 +85,9 @@ func (h *host) forward(hosts []*host, delay time.Duration) {
 			if wait := time.Until(p.due); wait > 0 { // Go's timers can be a millisecond late
 				unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil)
 			}
-			p.to.tunnel.Write(p.bytes)
+			if h.cutOff.Load() == p.to.cutOff.Load() {
+				p.to.tunnel.Write(p.bytes)
+			}
 		}
 	}()
 	const ipv4, lastByteOfDestination = 4, 19
