@@ -3,13 +3,14 @@
 
     experiments/peak-faults/run.py FAULT...
 
-A fault is calm, freeze, slow, kill, stop, two, outage (of 40 s) or lag (two are slowed, and then a third is killed),
+A fault is calm, freeze, slow, kill, stop, two, outage (of 40 s), wipe, settle (15 s of calm) or lag (two are slowed, and then a third is killed),
 with ":c" if it strikes the coordinator. DEPTH closes the loop. RATE, SCALE, OWN_CORES, PORTS and TALLYHOUSE are as in
 scripts/scenario. With events.patch it also says where the late requests waited. See journal/7601.
 """
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -25,7 +26,7 @@ BINARY = os.environ.get("TALLYHOUSE", "bin/tallyhouse")
 RATE = int(os.environ.get("RATE", "350000"))
 PORTS = 100 * int(os.environ.get("PORTS", "61"))
 FOLDER = tempfile.mkdtemp()
-SECONDS = {"calm": 2, "freeze": 3, "slow": 2, "kill": 7, "stop": 7, "two": 9, "outage": 64, "lag": 14}
+SECONDS = {"calm": 2, "freeze": 3, "slow": 2, "kill": 7, "stop": 7, "two": 9, "outage": 64, "lag": 14, "wipe": 20, "settle": 15}
 running: dict[str, subprocess.Popen[bytes]] = {}
 marks: list[tuple[float, str]] = []
 
@@ -64,6 +65,33 @@ def await_voter(i: int) -> None:
         time.sleep(0.05)
 
 
+def field(i: int, name: str) -> str:
+    try:
+        with socket.create_connection(("127.0.0.1", PORTS + 10 + i), timeout=0.5) as s:
+            s.sendall(b"INFO\r\n")
+            return s.recv(1 << 16).decode().partition(f"\n{name}:")[2].partition("\r")[0]
+    except OSError:
+        return ""
+
+
+def follow_rejoin(i: int) -> None:
+    """Prints, twice a second, the stage and the chunks or the thousands of commands done, and the cores used. PROFILE names a file for the history's profile."""
+    steps, applied, ticks, profiling = [], 0, 0, None
+    while not says(i, b"role:voter") and len(steps) < 80:
+        time.sleep(0.5)
+        stage, now = field(i, "catch_up_stage")[:1], int(field(i, "commands_applied") or applied)
+        with open(f"/proc/{running[f'r{i}'].pid}/stat") as stat:
+            used = sum(map(int, stat.read().split()[13:15]))
+        steps.append(f"{stage}{field(i, 'catch_up_done') if stage == 's' else (now - applied) // 500}/{(used - ticks) / 50:.1f}")
+        applied, ticks = now, used
+        if now and not profiling and "PROFILE" in os.environ:
+            profiling = subprocess.Popen(["curl", "-so", os.environ["PROFILE"], f"{addresses(2, 5)[i]}/debug/pprof/profile?seconds=2"])
+    print(*steps)
+    with open(f"{FOLDER}/r{i}.log", errors="replace") as log:
+        lines = [line for line in log if re.search("msg=.?(starting|installed|read the|joined|brought)", line)]
+    print(*(line[22:27] + re.sub(r"\w+=", "", line.partition("msg=")[2])[:70].strip() for line in lines[3:]), sep="; ")
+
+
 def bench(*args: str) -> list[str]:
     return [BINARY, "bench", "--quiet", "--workload", "metered", "--key-scale", os.environ.get("SCALE", "0.1"), "--run-id", "1", *args]
 
@@ -100,7 +128,15 @@ def strike(fault: str) -> None:
                 time.sleep(seconds)
         mark("kill")
         process.kill()
-    elif kind != "calm":
+    elif kind == "wipe":
+        process.kill()
+        process.wait()
+        os.rename(f"{FOLDER}/{first}", f"{FOLDER}/wiped{len(marks)}")
+        start(first)
+        mark("start")
+        follow_rejoin(first)
+        marks.append((time.time(), "voter"))
+    elif kind not in ("calm", "settle"):
         for i in victims:
             running[f"r{i}"].send_signal(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         time.sleep(40 if kind == "outage" else 1.1)
@@ -175,7 +211,7 @@ def report(result: str, began: float) -> None:
     print(*(f"{a['label'].partition('.')[2]}={a['missed'][0] * 1000 / RATE:.0f}" for a in figures.get("aftermaths", [])))
     joins = [f"{b[0] - a[0]:.1f}" for a, b in pairwise(marks) if b[1] == "voter"]
     whole = figures["overall"]
-    if any(f.startswith(("outage", "lag")) for f in sys.argv[1:]):
+    if any(f.startswith(("outage", "lag", "wipe")) for f in sys.argv[1:]):
         print("p99", *(f"{s['p99_ms']:.0f}" for s in figures["timeline"]), "rate", *(f"{s['rate'] / 1000:.0f}" for s in figures["timeline"][:16]))
         print("longest silence", figures["longest_gap_ms"], "at", figures["longest_gap_at"])
     stalls = Counter(e.words[1] for e in events if e.kind == "S" and e.process[0] == "r" and e.words[1:])
@@ -214,5 +250,5 @@ finally:
         child.kill()
         child.wait()
     if os.environ.get("OUT"):
-        shutil.copytree(FOLDER, os.environ["OUT"], ignore=shutil.ignore_patterns("[0-4]"), dirs_exist_ok=True)
+        shutil.copytree(FOLDER, os.environ["OUT"], ignore=shutil.ignore_patterns("[0-4]", "wiped*"), dirs_exist_ok=True)
     shutil.rmtree(FOLDER)
