@@ -32,6 +32,8 @@ type standing struct {
 	refusedShare float64
 
 	arrears arrears
+	// These show a backlog that is not in the queue, such as one in the sockets.
+	leftLate, leftMissed cohort
 	// debt sums the age that is not excused, over the time for which the queue has stood.
 	debt float64
 
@@ -41,6 +43,18 @@ type standing struct {
 	since, until, watchedUntil time.Duration
 	// refilled is what it had unanswered just after its end.
 	refilled int
+}
+
+// A cohort is about how many commands have left within their own age, and so must have waited together.
+// One interval's rate times that age would take a few very old ones for thousands.
+type cohort float64
+
+func (c *cohort) follow(w *interval, left int, age time.Duration) {
+	if age <= w.length() {
+		*c = cohort(inTrip(w.perSecond(left), age))
+	} else {
+		*c = *c*cohort(1-w.length().Seconds()/age.Seconds()) + cohort(left)
+	}
 }
 
 // tally is of one user in one interval.
@@ -103,7 +117,9 @@ func (s *standing) judge(w *interval, config *Config, u *user, heavy bool) {
 		age -= s.arrears.excuse(config.Deadline)
 	}
 	// A light user's commands are old because of a heavy one, and a few because the host is busy. To refuse those would cure nothing.
-	backlog := max(queued, inTrip(w.perSecond(min(s.weight, w.answered)), age), inTrip(w.perSecond(s.missed), missedAge))
+	s.leftLate.follow(w, min(s.weight, w.answered), age)
+	s.leftMissed.follow(w, s.missed, missedAge)
+	backlog := max(queued, int(s.leftLate), int(s.leftMissed))
 	many := backlog >= config.StartingCredit
 	// A relapse is noticed sooner. But callers who wait for their answers fill the queue at once, and then add no more.
 	if unanswered := backlog + u.holding.Cost; w.began == s.watchedUntil-relapseWithin {
