@@ -48,7 +48,7 @@ func TestALoadFindsTheCounterOfAHoldOnALongKey(t *testing.T) {
 				t.Errorf("after %d ms the balance is %s, want %s", ms, got, want)
 			}
 		}
-		if err := errors.Join(m.store.AuditHolds(), twin.store.AuditHolds()); err != nil {
+		if err := errors.Join(m.store.Holds.Audit(), twin.store.Holds.Audit()); err != nil {
 			t.Error(err)
 		}
 	})

@@ -78,8 +78,8 @@ func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
 
 // runGroup runs the jobs that have been prepared.
 func (m *Machine) runGroup(batches []Batch) {
-	m.store.FetchExpected()
-	m.store.ExpectHolds()
+	m.store.Lookahead.FetchExpected()
+	m.store.Lookahead.ExpectHolds()
 	m.accounts.Fetch()
 	for i := range m.jobs {
 		j := &m.jobs[i]
@@ -113,14 +113,14 @@ func (m *Machine) prepare(batch *Batch, b, i int) {
 		conditions, c = claim.Unwrap(c)
 	}
 	// A read changes nothing, so only the replica that answers it runs it.
-	if m.store.Decode(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
+	if m.store.Lookahead.Decode(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
 		return
 	}
 	j.closesNames = conditions.ClosesNames
 	if j.Kind() == command.KindAccount {
 		m.accounts.Expect(&j.Parts[0].Op)
 	} else {
-		m.store.NoteNames(j.Parts)
+		m.store.Lookahead.NoteNames(j.Parts)
 	}
 	m.jobs = jobs
 }
@@ -131,7 +131,7 @@ func (m *Machine) run(j *job) {
 		m.runMisplaced(j)
 	case j.Mode == command.ModeRead && !j.Numbered:
 		m.runRead(j)
-	case j.Mode == command.ModeAdd && m.meetsDeadline(m.store.KeyOf(&j.Parts[0].Op)):
+	case j.Mode == command.ModeAdd && m.meetsDeadline(m.store.Lookahead.KeyOf(&j.Parts[0].Op)):
 		// This comes before the check for duplicates. Two copies of one add may
 		// carry stamps on either side of a deadline, and each must get the same
 		// reply whichever runs first.

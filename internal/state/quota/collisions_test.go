@@ -21,8 +21,8 @@ func TestACommandWithTheFingerprintOfAnIDRunsNowhere(t *testing.T) {
 	apply(m, parse("once id 1000 incrby a 7"), epoch)
 	m.store.Hash(&m.store.PartKey, record.SpaceOnce, []byte("id"))
 	first := record.DecodeRemembered(slices.Clone(m.store.Get(&m.store.PartKey)))
-	first.Fingerprint = m.store.Fingerprint(parse("incrby b 1"))
-	m.store.PutRemembered(&m.store.PartKey, first)
+	first.Fingerprint = m.store.HashKeys.Fingerprint(parse("incrby b 1"))
+	m.store.IDs.Put(&m.store.PartKey, first)
 
 	if reply := apply(m, parse("once id 1000 incrby b 1"), at(1)); reply.String() != "7" {
 		t.Errorf("the other command gave %v", reply)
@@ -47,7 +47,7 @@ func TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt(t *testing
 		}
 		return both
 	}
-	colliding := keyedMachine(capacity.Config{Chunks: 1}).store.Fingerprint(second)
+	colliding := keyedMachine(capacity.Config{Chunks: 1}).store.HashKeys.Fingerprint(second)
 	if digests := digestsAfter(colliding + 2); digests[0] != digests[1] {
 		t.Error("the replicas differ, though the fingerprints do too")
 	}

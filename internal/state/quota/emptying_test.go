@@ -85,8 +85,8 @@ func removals(m *Machine, w *world, history []command.Command, now command.Time)
 }
 
 func (m *Machine) hasOpenHold(hold command.Command, now command.Time) bool {
-	p := m.store.DecodeAlone(hold).Parts
-	return m.finder.FindOpenHold(record.DecodeRemembered(m.store.Get(m.store.KeyOf(&p[0].Op))), p[1].Bytes, now)
+	p := m.store.Lookahead.DecodeAlone(hold).Parts
+	return m.finder.FindOpenHold(record.DecodeRemembered(m.store.Get(m.store.Lookahead.KeyOf(&p[0].Op))), p[1].Bytes, now)
 }
 
 func closeOf(hold command.Command) command.Command {

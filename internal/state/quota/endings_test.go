@@ -26,11 +26,11 @@ func TestTheMemoryOfSparseEndingsIsCounted(t *testing.T) {
 		}
 	}
 	var taken int64
-	for _, block := range m.store.OpenHolds.Shared.Blocks {
+	for _, block := range m.store.Lapses.OpenHolds.Shared.Blocks {
 		taken += int64(cap(block))*int64(unsafe.Sizeof(store.Ending{})) + int64(unsafe.Sizeof(block)+unsafe.Sizeof(store.Ending{}))
 	}
 	with := m.Footprint().MemoryBytes
-	m.store.OpenHolds = store.OpenHolds{}
+	m.store.Lapses.OpenHolds = store.OpenHolds{}
 	if counted := with - m.Footprint().MemoryBytes; counted+64<<10 < taken {
 		t.Errorf("the endings take %d bytes, and count for %d", taken, counted)
 	}

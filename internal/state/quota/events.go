@@ -14,11 +14,11 @@ import (
 // closeEvents is for a barrier that is about to move the agreed clock to that time.
 func (m *Machine) closeEvents(clock command.Time) {
 	if m.store.HasFeed() {
-		m.store.NoteLapsesThrough(clock)
+		m.store.Lapses.NoteThrough(clock)
 		m.store.Feed.Barrier(clock, m.changedEvents)
 	}
-	m.store.OpenHolds.DropThrough(clock)
-	m.store.JointHolds.DropThrough(clock)
+	m.store.Lapses.OpenHolds.DropThrough(clock)
+	m.store.Lapses.JointHolds.DropThrough(clock)
 }
 
 // ForgetEvents empties the feed just after a barrier, in a group that has been split off there.

@@ -121,8 +121,8 @@ func TestManyLapsesAtOnceAreCutShort(t *testing.T) {
 		}
 		apply(m, parse(write), at(10))
 		m.Barrier(at(10))
-		if got, dropped := feedOf(t, m); len(got) != most || !dropped || m.store.OpenHolds.Count() != 0 {
-			t.Errorf("after %s: %d events, dropped: %v, and %d holds are listed", write, len(got), dropped, m.store.OpenHolds.Count())
+		if got, dropped := feedOf(t, m); len(got) != most || !dropped || m.store.Lapses.OpenHolds.Count() != 0 {
+			t.Errorf("after %s: %d events, dropped: %v, and %d holds are listed", write, len(got), dropped, m.store.Lapses.OpenHolds.Count())
 		}
 	}
 }

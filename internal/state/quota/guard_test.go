@@ -191,7 +191,7 @@ func TestTheAdvancesOnAKeyAreChecked(t *testing.T) {
 	m := NewMachine(worldConfig)
 	apply(m, parse("plan set p 99 0 month1"), epoch)
 	apply(m, parse("hold call 9000 spend 5 k=p"), epoch)
-	tree := m.store.AdvancesOn([]byte("k"))
+	tree := m.store.Advances.On([]byte("k"))
 	tree.Latest ^= 1 << 40
 	m.store.Advances.Set(store.AdvanceKeyOf([]byte("k")), tree)
 	if m.Guard(func() { apply(m, parse("spend 99 k=p"), epoch) }) == nil {

@@ -49,7 +49,7 @@ func TestNoTwoCommandsAreFoundWithOneFingerprint(t *testing.T) {
 	}
 	m := keyedMachine(capacity.Config{Chunks: 1024})
 	for name, hash := range map[string]func([]byte) uint64{
-		"fingerprint": m.store.Fingerprint,
+		"fingerprint": m.store.HashKeys.Fingerprint,
 		"digest":      func(b []byte) uint64 { return uint64(m.committer.DigestOf(b)) },
 		// The input becomes an entry of the same length: a name of 509 bytes, and no value.
 		"entry's hash": func(b []byte) uint64 {

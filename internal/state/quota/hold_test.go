@@ -26,7 +26,7 @@ func openHoldsOf(m *Machine, name string) uint32 {
 	var c record.Cell
 	m.store.Hash(&m.store.PartKey, record.SpaceKeys, []byte(name))
 	m.txn.Peek(&c, &m.store.PartKey)
-	return m.store.CountOpenHolds(&c)
+	return m.store.Holds.CountOpen(&c)
 }
 
 func TestATombstoneKeepsItsHoldsRoomAndThenGivesItBack(t *testing.T) {

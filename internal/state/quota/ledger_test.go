@@ -48,7 +48,7 @@ func TestTheTenantsRoomAddsUpToTheMachines(t *testing.T) {
 			sum = sum.Plus(used)
 		}
 		want := m.store.RecordsFootprint()
-		if want.MemoryBytes += m.store.Usage(record.SpaceHolds).Records*(store.DeadlineBytes+store.EndingBytes) - m.store.UnpaidNodeBytes() - m.store.OpenHolds.Bytes(); sum != want {
+		if want.MemoryBytes += m.store.Usage(record.SpaceHolds).Records*(store.DeadlineBytes+store.EndingBytes) - m.store.UnpaidNodeBytes() - m.store.Lapses.OpenHolds.Bytes(); sum != want {
 			t.Fatalf("the tenants have %+v, and the machine %+v", sum, want)
 		}
 	}

@@ -33,10 +33,10 @@ func TestALoadEntersManyHoldsInTheOrderOfTheirEnds(t *testing.T) {
 	defer live.Close()
 	loaded := restore(t, live.store.Config, snapshot(live))
 	defer loaded.Close()
-	if got, want := loaded.store.OpenHolds.Count(), live.store.OpenHolds.Count(); got != want {
+	if got, want := loaded.store.Lapses.OpenHolds.Count(), live.store.Lapses.OpenHolds.Count(); got != want {
 		t.Errorf("%d endings are listed, and not %d", got, want)
 	}
-	if blocks := len(loaded.store.OpenHolds.Shared.Blocks); blocks != counters*store.FewHolds/(store.BlockEndings/2) {
+	if blocks := len(loaded.store.Lapses.OpenHolds.Shared.Blocks); blocks != counters*store.FewHolds/(store.BlockEndings/2) {
 		t.Errorf("the shared endings were split into %d blocks", blocks)
 	}
 	if got, want := loaded.store.Deadlines.Usage(), live.store.Deadlines.Usage(); got.UsedBytes != want.UsedBytes {

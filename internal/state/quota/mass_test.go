@@ -15,7 +15,7 @@ import (
 
 // work counts the endings that a machine looks at, and the records and deadlines that it frees.
 func work(m *Machine, step func()) int64 {
-	size := func() int64 { return m.store.Records() + m.store.Deadlines.Usage().Leaves - m.store.EndingsLookedAt }
+	size := func() int64 { return m.store.Records() + m.store.Deadlines.Usage().Leaves - m.store.Lapses.EndingsLookedAt }
 	before := size()
 	step()
 	return before - size()
@@ -161,9 +161,9 @@ func TestAWriteLooksAtFewEndingsOfOtherKeys(t *testing.T) {
 		apply(m, parse(fmt.Sprintf("reserve other%d h 0 1000", i)), epoch+2*i+1)
 	}
 	knownbug.Expect(t, "K3", `through 5120 endings`, func() error {
-		before := m.store.EndingsLookedAt
-		if apply(m, parse("debit k 1"), at(2000)); m.store.EndingsLookedAt-before > 4*store.FewHolds {
-			return fmt.Errorf("one write went through %d endings", m.store.EndingsLookedAt-before)
+		before := m.store.Lapses.EndingsLookedAt
+		if apply(m, parse("debit k 1"), at(2000)); m.store.Lapses.EndingsLookedAt-before > 4*store.FewHolds {
+			return fmt.Errorf("one write went through %d endings", m.store.Lapses.EndingsLookedAt-before)
 		}
 		return nil
 	})

@@ -41,7 +41,7 @@ func (m *Machine) runNumbered(j *job) {
 }
 
 func (m *Machine) runOnce(s *replies.Session, j *job) {
-	number, fingerprint := j.Numbering.Number, m.store.IdentityUnder(&j.Numbering, j.Body())
+	number, fingerprint := j.Numbering.Number, m.store.HashKeys.IdentityUnder(&j.Numbering, j.Body())
 	if first := m.sessions.FirstReply(s, number, fingerprint); first != nil {
 		m.txn.Out = append(m.txn.Out, first...)
 		return

@@ -62,9 +62,9 @@ func (m *Machine) RememberedOr(cmd command.Command, refusal command.Reply) comma
 	if !numbered {
 		return refusal
 	}
-	identity := m.store.IdentityUnder(&n, body)
+	identity := m.store.HashKeys.IdentityUnder(&n, body)
 	if body.HasCall() {
-		identity = m.store.IdentityOfCall(body)
+		identity = m.store.HashKeys.IdentityOfCall(body)
 	}
 	s := m.sessions.FindSurely(n.Session)
 	switch first := s.ReplyTo(n.Number, identity); {
@@ -89,7 +89,7 @@ func (m *Machine) firstReplyOr(body command.Command, refusal command.Reply) comm
 	m.store.Hash(&key, record.SpaceOnce, id)
 	first := record.DecodeRemembered(m.store.Get(&key))
 	alive := first.Deadline > cmp.Or(body.Arrival(), m.store.Clock) && record.IdKept(first.Deadline, m.store.Clock)
-	if !alive || first.IsOpenHold() || !m.store.IsFingerprintOf(first.Fingerprint, r.Rest()) {
+	if !alive || first.IsOpenHold() || !m.store.HashKeys.IsFingerprintOf(first.Fingerprint, r.Rest()) {
 		return refusal
 	}
 	return bytes.Clone(first.Reply)

@@ -22,7 +22,7 @@ func (m *Machine) FootprintWithFullSessions() price.Footprint {
 
 // LapseListFootprint is what open holds take so that their lapses can be reported. Version 0.1 filled stores without counting that.
 func (m *Machine) LapseListFootprint() price.Footprint {
-	return price.Footprint{MemoryBytes: m.store.OpenHolds.Bytes()}
+	return price.Footprint{MemoryBytes: m.store.Lapses.OpenHolds.Bytes()}
 }
 
 // FeedFootprint is the room that the feed of events has been granted. It is cut once the coordinator hears of a voter with smaller bounds.

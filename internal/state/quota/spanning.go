@@ -30,15 +30,15 @@ func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (ne
 	return next, names
 }
 
-func (ks *Machine) budgetsShareASlot(held record.Remembered, store *slot.Store) bool {
+func (m *Machine) budgetsShareASlot(held record.Remembered, store *slot.Store) bool {
 	found := slot.Any
 	var b record.BudgetDraw
 	for left, rest := held.Draws(); left > 0; left-- {
 		b, rest = record.CutBudgetDraw(rest)
-		if b == nil || ks.store.KeyOfDraw(b) == nil {
+		if b == nil || m.store.IDs.KeyOfDraw(b) == nil {
 			return false
 		}
-		found = found.With(store.OfKey(ks.store.KeyOfDraw(b)))
+		found = found.With(store.OfKey(m.store.IDs.KeyOfDraw(b)))
 	}
 	return found != slot.Crossed
 }

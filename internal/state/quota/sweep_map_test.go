@@ -22,7 +22,7 @@ func TestALapLeavesNoGarbageWhateverItSkips(t *testing.T) {
 			visit := func(space table.Space, name, b []byte) {
 				dropped := false
 				if space == record.SpaceHolds && !record.DecodeHold(b).IsTombstone() {
-					owner := m.store.Owner(name)
+					owner := m.store.Holds.Owner(name)
 					dropped = !owner.Owns(record.DecodeHold(b), m.store.Clock)
 				}
 				if dropped || m.sweeper.Records.IsGarbage(space, b) {

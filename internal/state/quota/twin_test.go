@@ -55,7 +55,7 @@ func budgetsOf(m *Machine, keys int) (budgets []string) {
 		m.store.Hash(&m.store.PartKey, record.SpaceKeys, []byte{'a' + byte(k)})
 		m.txn.Stamp = 0
 		m.txn.Peek(&c, &m.store.PartKey)
-		budgets = append(budgets, fmt.Sprintf("%s beside %d holds", c.Balance.AppendDecimal(nil), m.store.CountOpenHolds(&c)))
+		budgets = append(budgets, fmt.Sprintf("%s beside %d holds", c.Balance.AppendDecimal(nil), m.store.Holds.CountOpen(&c)))
 	}
 	return budgets
 }

@@ -80,7 +80,7 @@ func TestAnUpdateFailsIfACounterDisagreesWithTheRecordsOfItsHolds(t *testing.T) 
 	m := NewMachine(worldConfig)
 	apply(m, parse("set k 10"), epoch)
 	apply(m, parse("reserve k r 5 1000"), epoch)
-	held := m.store.HoldKey([]byte("k"), []byte("r"))
+	held := m.store.Holds.Key([]byte("k"), []byte("r"))
 	m.store.Discard(record.SpaceHolds, &held)
 	m.TakeChanges()
 	if updateFrom(m, m) == nil {

@@ -41,7 +41,7 @@ func changesOf(m *Machine) [][]byte {
 func derivedOf(m *Machine, keys int) string {
 	m.SweepAll()
 	return fmt.Sprint(budgetsOf(m, keys), m.store.Usage(record.SpaceKeys).Records, m.store.Usage(record.SpaceOnce), m.store.RemovedKeys, m.store.Census.Opaque, m.store.Census.Turnovers, m.store.Census.DatedBuckets, m.store.Census.Slidings,
-		m.store.Census.BudgetDraws, m.store.PlanSum.Load(), len(m.store.Advances.Trees), m.store.Deadlines.Usage().Leaves, m.store.Deadlines.Usage().Boxes, m.store.JointHolds.Count, m.sessions.SnapshotBytes, m.store.Claims.Footprint)
+		m.store.Census.BudgetDraws, m.store.IDs.PlanSum.Load(), len(m.store.Advances.Trees), m.store.Deadlines.Usage().Leaves, m.store.Deadlines.Usage().Boxes, m.store.Lapses.JointHolds.Count, m.sessions.SnapshotBytes, m.store.Claims.Footprint)
 }
 
 // updateAfterAGap has a machine miss a part of a random history. Once it is updated, it must be like one that has missed nothing.

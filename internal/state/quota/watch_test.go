@@ -154,9 +154,9 @@ func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 		// A key, a hold or a sliding window's count that ends by then counts as a write.
 		m.txn.Fetch(&c, &m.store.PartKey)
 		c.Now = max(c.Now, c.Last+txn.RemovalStep) // the WATCH below takes that step
-		advances := m.store.AdvancesOn([]byte("a"))
+		advances := m.store.Advances.On([]byte("a"))
 		meetsEndOfAdvance := m.store.Deadlines.SumAfter(advances, m.store.Clock) != m.store.Deadlines.SumAfter(advances, c.Now)
-		if !read.IsRead() || meetsEndOfAdvance || c.Deadline() <= c.Now+txn.DraftStep || m.store.MeetsEndOfHold(&c) || m.store.MeetsEndOfCount(&c) {
+		if !read.IsRead() || meetsEndOfAdvance || c.Deadline() <= c.Now+txn.DraftStep || m.store.Holds.MeetsEnd(&c) || m.store.MeetsEndOfCount(&c) {
 			continue
 		}
 		watchedKinds[c.Kind]++

@@ -14,7 +14,7 @@ type advancesSeen struct{ last, now command.Time }
 // others, one node stands for those that have lapsed by the first command's time, and one for the rest.
 func (d *Draft) summarizeAdvances(from *store.Store, reads eval.Reads) {
 	for i := range reads {
-		if name := reads[i].Key; reads[i].Kind == command.KindExpectKey && from.AdvancesOn(name).Count != 0 {
+		if name := reads[i].Key; reads[i].Kind == command.KindExpectKey && from.Advances.On(name).Count != 0 {
 			key := store.AdvanceKeyOf(name)
 			if _, seen := d.standIns.advances[key]; !seen {
 				d.standIns.advances[key] = advancesSeen{max(from.Clock, from.TimeOfKey(name)), d.LoadedAt}

@@ -150,7 +150,7 @@ func (d *Draft) loadID(from *store.Store, id []byte) {
 	from.Hash(&from.PartKey, record.SpaceOnce, id)
 	if b := from.Get(&from.PartKey); b != nil {
 		d.M.Store.Hash(&d.M.Store.PartKey, record.SpaceOnce, id)
-		d.M.Store.PutRemembered(&d.M.Store.PartKey, record.DecodeRemembered(b))
+		d.M.Store.IDs.Put(&d.M.Store.PartKey, record.DecodeRemembered(b))
 		d.loadedBytes += len(b)
 		d.loadDraws(from, id, record.DecodeRemembered(b))
 	}
@@ -273,7 +273,7 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	c = c.WithoutStrict()
 	d.noteDependence(c)
 	d.repeated = d.isRepeat(c)
-	switch j := m.Store.DecodeAlone(c); {
+	switch j := m.Store.Lookahead.DecodeAlone(c); {
 	case j.Mode == command.ModeRead, d.repeated:
 		m.Evaluator.Write(j.Parts) // which changes nothing, since Start has dealt with all that has ended
 		if c.Kind() == command.KindAll {
@@ -466,7 +466,7 @@ func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
 // They would be lost if it got any value but an integer, or another name.
 func (d *Draft) HasOpenHolds(key []byte) bool {
 	c := d.peek(key)
-	return !d.M.Store.Rules.IgnoresOpenHolds && (d.M.Store.CountOpenHolds(&c) > 0 || c.Is(record.KindCounter) && d.M.Store.Deadlines.SumAfter(d.M.Store.AdvancesOn(key), c.Now).Positive())
+	return !d.M.Store.Rules.IgnoresOpenHolds && (d.M.Store.Holds.CountOpen(&c) > 0 || c.Is(record.KindCounter) && d.M.Store.Deadlines.SumAfter(d.M.Store.Advances.On(key), c.Now).Positive())
 }
 
 // IsWideCounter reports whether a key holds a counter that does not fit in 64 bits, which no op can set.
@@ -496,7 +496,7 @@ func (d *Draft) applySilently(op command.Op) {
 	if op.Kind == command.KindSet {
 		d.noteBorrowed(c)
 	}
-	d.M.Evaluator.Write(d.M.Store.DecodeAlone(c).Parts)
+	d.M.Evaluator.Write(d.M.Store.Lookahead.DecodeAlone(c).Parts)
 	d.writes, d.M.Txn.Out = append(d.writes, write{command: c}), d.M.Txn.Out[:start]
 }
 
@@ -583,7 +583,7 @@ func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, 
 
 func (d *Draft) Identity(c command.Command) uint64 {
 	d.scratch = append(d.scratch[:0], c...)
-	return d.M.Store.IdentityOfCall(d.scratch)
+	return d.M.Store.HashKeys.IdentityOfCall(d.scratch)
 }
 
 // Amend is Put for a counter whose new value was worked out from its present one, and spells an integer or is unchanged.

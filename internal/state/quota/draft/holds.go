@@ -52,21 +52,21 @@ func (d *Draft) singleOut(from *store.Store, c *record.Cell, h record.Hold) {
 func (d *Draft) loadHold(from *store.Store, op *command.Op) {
 	var c record.Cell
 	d.M.Txn.Fetch(&c, d.key(op.Key))
-	source, key := from.HoldKey(op.Key, op.Hold), d.M.Store.HoldKey(op.Key, op.Hold)
-	switch h, open := from.FindHold(&source, &c); {
+	source, key := from.Holds.Key(op.Key, op.Hold), d.M.Store.Holds.Key(op.Key, op.Hold)
+	switch h, open := from.Holds.Find(&source, &c); {
 	case d.M.Store.Get(&key) != nil: // an earlier command has had it copied
 	case open:
-		d.M.Store.PutHold(&key, h, 0)
+		d.M.Store.Holds.Put(&key, h, 0)
 		d.singleOut(from, &c, h)
 	case h.IsClosed(from.Clock):
-		d.M.Store.PutHold(&key, h, 0)
+		d.M.Store.Holds.Put(&key, h, 0)
 	}
 }
 
 // loadDraws singles out what the record of an id holds of the counters that have been copied.
 func (d *Draft) loadDraws(from *store.Store, id []byte, held record.Remembered) {
 	for b := range held.HeldBudgets {
-		key := from.KeyOfDraw(b)
+		key := from.IDs.KeyOfDraw(b)
 		part := [2]string{string(key), string(id)}
 		if key == nil || d.standIns.left[part] {
 			continue

@@ -73,7 +73,7 @@ func (p *draftPages) load(from *store.Store, key []byte, head collection.Head) {
 	for slot, digest := range head.Pages() {
 		page := p.cache.Get(digest)
 		if page == nil {
-			held := from.PageKey(key, slot)
+			held := from.Pages.Key(key, slot)
 			if from.CheckWhole(&held); from.Get(&held) == nil {
 				panic(table.Damage("the pages of a collection"))
 			}

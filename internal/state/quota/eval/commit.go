@@ -71,7 +71,7 @@ func (cm *Committer) allows(op *command.Op) bool {
 	case command.KindExpectKey, command.KindExpectHold, command.KindExpectID:
 		return cm.finds(op)
 	case command.KindExpectVersion:
-		same := cm.txn.Version(cm.store.KeyOf(op)).Time == command.Time(op.N)
+		same := cm.txn.Version(cm.store.Lookahead.KeyOf(op)).Time == command.Time(op.N)
 		return same != op.Flags.Any(command.FlagNX)
 	case command.KindPut:
 		return len(op.Hold) <= cm.store.Config.MaxValueBytes() && record.IsWellFormed(op)
@@ -84,7 +84,7 @@ func (cm *Committer) commitParts(parts command.Parts) {
 	for part := range parts.Inside {
 		switch part[0].Kind {
 		case command.KindExpectKey:
-			cm.RecordDeadlines(cm.store.KeyOf(&part[0].Op))
+			cm.RecordDeadlines(cm.store.Lookahead.KeyOf(&part[0].Op))
 		case command.KindExpectHold, command.KindExpectID, command.KindExpectVersion:
 		default:
 			cm.evaluator.Write(part)
@@ -97,7 +97,7 @@ func (cm *Committer) commitParts(parts command.Parts) {
 // no later command can contradict it.
 func (cm *Committer) RecordDeadlines(key *table.Key) {
 	var c record.Cell
-	if !cm.txn.Look(&c, key) || !cm.store.LookAtHolds(&c) {
+	if !cm.txn.Look(&c, key) || !cm.store.Holds.LookAt(&c) {
 		cm.txn.OpenForWrite(&c, key)
 		cm.store.Save(&c)
 	}

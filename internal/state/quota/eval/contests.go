@@ -85,7 +85,7 @@ func (cm *Committer) wasOvertaken(h *command.CommitHead, op *command.Op) bool {
 		return false
 	}
 	var c record.Cell
-	cm.txn.Fetch(&c, cm.store.KeyOf(op))
+	cm.txn.Fetch(&c, cm.store.Lookahead.KeyOf(op))
 	return !h.Timeless && c.Last+txn.DraftStep > h.Stamp-h.Lead || !cm.allows(op)
 }
 

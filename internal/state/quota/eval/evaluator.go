@@ -39,13 +39,13 @@ func (e *Evaluator) Read(p command.Parts) (steady bool) {
 		e.planOp(op)
 		return true
 	} else if op.Kind.IsOp() {
-		return e.readOp(op, e.store.KeyOf(op))
+		return e.readOp(op, e.store.Lookahead.KeyOf(op))
 	}
 	return e.group(p, e.Read)
 }
 
 func (e *Evaluator) writeOp(op *command.Op) {
-	switch key := e.store.KeyOf(op); op.Kind {
+	switch key := e.store.Lookahead.KeyOf(op); op.Kind {
 	case command.KindForget:
 		e.txn.Forget(key)
 	case command.KindPlan:
@@ -78,7 +78,7 @@ func (e *Evaluator) readOp(op *command.Op, key *table.Key) (steady bool) {
 		return false
 	}
 	showsBalance := op.Kind == command.KindGet || op.Kind == command.KindDebit
-	if c.Holds.Any() && showsBalance && !e.store.LookAtHolds(c) {
+	if c.Holds.Any() && showsBalance && !e.store.Holds.LookAt(c) {
 		return false
 	}
 	if op.Kind == command.KindInspect && !e.lookForInspection(op, c) {
@@ -146,7 +146,7 @@ func (e *Evaluator) Execute(op *command.Op, c *record.Cell) {
 // A sum of zero still leaves a counter, as it would in any other order.
 func (e *Evaluator) BlindAdd(op *command.Op) {
 	c := &e.txn.Alone
-	e.txn.Open(c, e.store.KeyOf(op))
+	e.txn.Open(c, e.store.Lookahead.KeyOf(op))
 	c.Now = c.Last
 	e.Execute(op, c)
 	if c.Kind == record.KindCounter {

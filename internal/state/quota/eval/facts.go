@@ -56,22 +56,22 @@ func (cm *Committer) finds(op *command.Op) bool {
 // SpellFacts appends all that a command could learn from the record that an expectation names. Records that
 // differ in that are spelled differently, so no collision of a short hash can make a commit miss a change.
 func (cm *Committer) SpellFacts(dst []byte, op *command.Op) []byte {
-	key := cm.store.KeyOf(op)
+	key := cm.store.Lookahead.KeyOf(op)
 	if op.Kind == command.KindExpectID {
 		cm.store.Encoded = cm.appendIDFacts(cm.store.Encoded[:0], key)
 		return spellBytes(dst, cm.store.Encoded)
 	}
 	var c record.Cell
 	if cm.txn.Peek(&c, key); op.Kind == command.KindExpectHold {
-		holdKey := cm.store.HoldKeyOf(op)
-		if h, open := cm.store.FindHold(holdKey, &c); open {
+		holdKey := cm.store.Lookahead.HoldKeyOf(op)
+		if h, open := cm.store.Holds.Find(holdKey, &c); open {
 			dst = spellNumbers(dst, int64(h.Deadline), h.Amount)
 		} else if h.IsClosed(cm.store.Clock) {
 			dst = spellNumbers(dst) // a mark without numbers, unlike a name that is free
 		}
 		return dst
 	}
-	if advanced := cm.store.Deadlines.SumAfter(cm.store.AdvancesOn(key.Name), c.Now); advanced.Positive() || c.Since != 0 {
+	if advanced := cm.store.Deadlines.SumAfter(cm.store.Advances.On(key.Name), c.Now); advanced.Positive() || c.Since != 0 {
 		dst = spellNumbers(dst, advanced.Hi, int64(advanced.Lo), int64(c.Since), int64(c.Turnover)) // it has no eighth, unlike the next
 	}
 	low := int64(c.Balance.Lo)
@@ -95,7 +95,7 @@ func (cm *Committer) holdsFact(c *record.Cell) int64 {
 	if cm.store.Rules.IgnoresOpenHolds {
 		return 0
 	}
-	fact := 1 + int64(cm.store.CountOpenHolds(c))
+	fact := 1 + int64(cm.store.Holds.CountOpen(c))
 	if cm.store.Format == format.Nine {
 		return -fact
 	}
@@ -128,7 +128,7 @@ func spellBytes(dst, b []byte) []byte {
 // Digest is a hash of the same facts. No commit is made with one any more, but a log may still hold such.
 func (cm *Committer) Digest(op *command.Op) int64 {
 	var space [64]byte
-	facts, key := space[:0], cm.store.KeyOf(op)
+	facts, key := space[:0], cm.store.Lookahead.KeyOf(op)
 	if op.Kind == command.KindExpectID {
 		return cm.DigestOf(cm.appendIDFacts(facts, key))
 	}
@@ -137,8 +137,8 @@ func (cm *Committer) Digest(op *command.Op) int64 {
 		cm.store.CheckWhole(key)
 		return cm.DigestOf(cm.appendFacts(facts, &c.Value))
 	}
-	holdKey := cm.store.HoldKeyOf(op)
-	if h, open := cm.store.FindHold(holdKey, &c); open {
+	holdKey := cm.store.Lookahead.HoldKeyOf(op)
+	if h, open := cm.store.Holds.Find(holdKey, &c); open {
 		facts = record.Le.AppendUint64(record.Le.AppendUint64(facts, uint64(h.Deadline)), uint64(h.Amount))
 	}
 	return cm.DigestOf(facts)
@@ -153,7 +153,7 @@ func (cm *Committer) DigestOf(facts []byte) int64 {
 func (cm *Committer) appendFacts(dst []byte, v *record.Value) []byte {
 	var contents uint64
 	if v.Kind.IsOpaque() {
-		contents = cm.store.Fingerprint(cm.txn.Contents(v))
+		contents = cm.store.HashKeys.Fingerprint(cm.txn.Contents(v))
 	}
 	dst = append(dst, byte(v.Kind))
 	for _, word := range [...]uint64{v.Balance.Lo, uint64(v.Balance.Hi), v.ExpiryWord(), uint64(v.Ends), uint64(v.Amount), uint64(v.Worth), contents} {

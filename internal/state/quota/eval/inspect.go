@@ -28,7 +28,7 @@ func (e *Evaluator) lookForInspection(op *command.Op, c *record.Cell) (steady bo
 		return !e.store.MeetsEndOfCount(c)
 	}
 	// A hold of nothing changes no balance when it lapses, but it leaves the list.
-	return !e.store.MeetsEndOfHold(c) && e.store.LookAtHolds(c)
+	return !e.store.Holds.MeetsEnd(c) && e.store.Holds.LookAt(c)
 }
 
 // inspect answers TH.INSPECT with a map, whose fields depend on the kind of value.
@@ -85,7 +85,7 @@ func (e *Evaluator) planUseOf(c *record.Cell) (u planUse) {
 	e.store.Hash(&key, record.SpaceOnce, command.AppendBooksID(nil, c.Key.Name))
 	u.at = max(e.store.Clock, c.Last)
 	u.periods = books.PeriodsAt(record.DecodeRemembered(e.store.Get(&key)), u.at)
-	u.held = e.store.Deadlines.SumAfter(e.store.AdvancesOn(c.Key.Name), u.at)
+	u.held = e.store.Deadlines.SumAfter(e.store.Advances.On(c.Key.Name), u.at)
 	return u
 }
 

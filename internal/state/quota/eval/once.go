@@ -10,19 +10,19 @@ import (
 // once runs a TH.ONCE that is not held up.
 func (e *Evaluator) once(p command.Parts) {
 	earliest, _ := e.txn.ArrivalOf(p[0].Bytes)
-	key, ttlMs, body := e.store.KeyOf(&p[0].Op), p[0].TTLMs, p[1:]
+	key, ttlMs, body := e.store.Lookahead.KeyOf(&p[0].Op), p[0].TTLMs, p[1:]
 	cmd, now := body[0].Bytes, max(e.txn.Stamp, e.store.Clock)
-	switch first := e.store.OwnRecord(key); {
+	switch first := e.store.IDs.OwnRecord(key); {
 	case first.Reply == nil || first.Deadline <= earliest && !first.Pins(e.store.Clock):
 		start := len(e.txn.Out)
 		e.Write(body)
 		if len(e.txn.Out)-start > record.MaxOnceReplyBytes { // only in a commit, and no runner makes such a one
 			e.txn.Out = command.AppendError(e.txn.Out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
 		}
-		first = record.Remembered{Deadline: now.PlusMs(ttlMs), Fingerprint: e.store.FingerprintOfBody(&p[0].Op), Reply: e.txn.Out[start:]}
-		e.store.PutRemembered(key, first)
-		e.store.ChangedOnce(key, first)
-	case e.store.IsFingerprintOf(first.Fingerprint, cmd):
+		first = record.Remembered{Deadline: now.PlusMs(ttlMs), Fingerprint: e.store.Lookahead.FingerprintOfBody(&p[0].Op), Reply: e.txn.Out[start:]}
+		e.store.IDs.Put(key, first)
+		e.store.IDs.Changed(key, first)
+	case e.store.HashKeys.IsFingerprintOf(first.Fingerprint, cmd):
 		e.txn.Out = append(e.txn.Out, first.Reply...)
 	default:
 		e.txn.Out = command.AppendError(e.txn.Out, command.CodeErr, txn.TextOtherCommand)
@@ -36,7 +36,7 @@ func (cm *Committer) appendIDFacts(dst []byte, key *table.Key) []byte {
 	if b := cm.store.Get(key); b != nil && record.IdKept(record.DecodeRemembered(b).Deadline, now) {
 		dst = append(dst, b...)
 	}
-	if cm.store.OwnRecord(key).Pins(cm.store.Clock) {
+	if cm.store.IDs.OwnRecord(key).Pins(cm.store.Clock) {
 		dst = append(dst, 1)
 	}
 	return record.Le.AppendUint64(dst, uint64(now))

@@ -30,7 +30,7 @@ func (e *Evaluator) NeedsRunner(p command.Parts) bool {
 
 func (e *Evaluator) copiesAnyOpaque(p command.Parts) bool {
 	for op := range p.Ops {
-		if (op.ShowsValue() || op.SetsExpiry()) && e.copiesOpaque(op, e.store.KeyOf(op)) {
+		if (op.ShowsValue() || op.SetsExpiry()) && e.copiesOpaque(op, e.store.Lookahead.KeyOf(op)) {
 			return true
 		}
 	}
@@ -85,12 +85,12 @@ func SpelledInt(text []byte) (n int64, ok bool) {
 
 // putPage runs a KindPut of a page. That does nothing if the head before it had expired already.
 func (e *Evaluator) putPage(op *command.Op, key *table.Key) {
-	if !e.store.ListsPage(key, record.SlotOf(op)) {
+	if !e.store.Pages.Lists(key, record.SlotOf(op)) {
 		return
 	}
-	e.store.PagesPut++
-	page := e.store.PageKey(op.Key, record.SlotOf(op))
-	if e.store.StorePage(&page, e.txn.Stamp, op.Hold); changes.Saved {
+	e.store.Pages.Added++
+	page := e.store.Pages.Key(op.Key, record.SlotOf(op))
+	if e.store.Pages.Put(&page, e.txn.Stamp, op.Hold); changes.Saved {
 		change := e.store.Changes.Begin(e.store.HoldChunk(&page), len(page.Name)+entry.HoldEntryBytes+len(op.Hold))
 		e.store.Changes.Open = entry.AppendPageEntry(change, page.Name, e.txn.Stamp, op.Hold)
 	}
@@ -99,7 +99,7 @@ func (e *Evaluator) putPage(op *command.Op, key *table.Key) {
 // watch runs KindWatch.
 func (e *Evaluator) watch(op *command.Op, key *table.Key) {
 	var c record.Cell
-	steady := e.txn.Look(&c, key) && e.store.LookAtHolds(&c)
+	steady := e.txn.Look(&c, key) && e.store.Holds.LookAt(&c)
 	if !steady || c.Exists() && !c.RemembersTime() || !c.Exists() && op.N > 0 {
 		switch e.txn.OpenForWrite(&c, key); {
 		case c.Exists():

@@ -13,7 +13,7 @@ import (
 func (e *Evaluator) planOp(op *command.Op) {
 	e.checker.ForgetPlans()
 	var p command.Plan
-	found, key := e.store.LoadPlan(&p, op.Key), &e.store.PlanKey.Key
+	found, key := e.store.IDs.LoadPlan(&p, op.Key), &e.store.IDs.PlanKey.Key
 	switch {
 	case op.IsOnTier():
 		e.tierOp(op, key)
@@ -55,16 +55,16 @@ func (e *Evaluator) copyPlan(op *command.Op, key *table.Key) {
 
 func (e *Evaluator) storePlan(key *table.Key, version uint64, plan []byte) {
 	held := record.Remembered{Deadline: command.Never, Fingerprint: version, Reply: command.AppendBytes([]byte{byte(command.TypePlan)}, plan)}
-	e.store.PlanSum.Add(held.PlanHash(key.Name) - record.DecodeRemembered(e.store.Get(key)).PlanHash(key.Name))
-	e.store.PutRemembered(key, held)
-	e.store.ChangedOnce(key, held)
+	e.store.IDs.PlanSum.Add(held.PlanHash(key.Name) - record.DecodeRemembered(e.store.Get(key)).PlanHash(key.Name))
+	e.store.IDs.Put(key, held)
+	e.store.IDs.Changed(key, held)
 	e.store.Accounts.NoteTier(key.Name, held)
 }
 
 func (e *Evaluator) deletePlan(key *table.Key, found bool) {
 	switch {
 	case e.store.Format < format.Nine || !e.store.Place.Ownership.IsGroup():
-		e.store.PlanSum.Add(-record.DecodeRemembered(e.store.Get(key)).PlanHash(key.Name))
+		e.store.IDs.PlanSum.Add(-record.DecodeRemembered(e.store.Get(key)).PlanHash(key.Name))
 		e.store.Remove(record.SpaceOnce, key)
 	case found:
 		e.storePlan(key, e.nextPlanVersion(key), nil)

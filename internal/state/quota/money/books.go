@@ -38,7 +38,7 @@ type account struct {
 
 // load reads the books that an op uses, and brings them to the cell's time.
 func (a *account) load(ks *store.Store, op *command.Op, c *record.Cell, p *command.Plan, calendar books.Calendar) (err error) {
-	a.record = ks.BooksKeyOf(op)
+	a.record = ks.Lookahead.BooksKeyOf(op)
 	held := record.DecodeRemembered(ks.Get(a.record))
 	if held.Deadline <= c.Now {
 		held = record.Remembered{}
@@ -96,13 +96,13 @@ func (a *account) save(rec *store.Store, c *record.Cell) {
 
 // DeleteBooks runs a KindDel with FlagBooks. Under an open advance a long key keeps empty books, since only those may have its name.
 func (ck *Checker) DeleteBooks(op *command.Op, c *record.Cell) {
-	a := account{record: ck.store.BooksKeyOf(op)}
+	a := account{record: ck.store.Lookahead.BooksKeyOf(op)}
 	held := record.DecodeRemembered(ck.store.Get(a.record))
 	hadPeriod := held.Deadline > c.Now && len(held.Contents(command.TypeBooks)) > 0
 	if hadPeriod && !ck.store.Rules.BooksLeaveKeyAlone {
 		c.Change()
 	}
-	if !record.MayBeDigested(op.Key) || !ck.store.Deadlines.SumAfter(ck.store.AdvancesOn(op.Key), c.Now).Positive() || held.Deadline <= c.Now {
+	if !record.MayBeDigested(op.Key) || !ck.store.Deadlines.SumAfter(ck.store.Advances.On(op.Key), c.Now).Positive() || held.Deadline <= c.Now {
 		ck.txn.Forget(a.record)
 		return
 	}
@@ -133,8 +133,8 @@ func (a *account) keepUntil(rec *store.Store, deadline command.Time) {
 func (a *account) write(rec *store.Store, contents []byte, deadline command.Time) {
 	a.encoded = contents
 	record := record.Remembered{Deadline: deadline, Reply: record.EndContents(contents, command.TypeBooks)}
-	rec.PutRemembered(a.record, record)
-	rec.ChangedOnce(a.record, record)
+	rec.IDs.Put(a.record, record)
+	rec.IDs.Changed(a.record, record)
 }
 
 // keepKeyFindable is for a budget whose key the record does not spell, when the hold is opened or raised.

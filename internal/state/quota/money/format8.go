@@ -16,7 +16,7 @@ func (src *source) roomBeside(held int128.Int) int64 {
 func (j *jointHold) adoptOrphans() (adopted bool) {
 	for _, i := range j.order.budgets.all() {
 		if h := j.holdOn(i); h.Amount > 0 {
-			adopted = j.e.store.AdoptOrphan(j.checks[i].cell, h) || adopted
+			adopted = j.e.store.Holds.AdoptOrphan(j.checks[i].cell, h) || adopted
 		}
 	}
 	return adopted

@@ -62,7 +62,7 @@ func (g *group) open(ops command.Parts) {
 }
 
 func (g *group) openCheck(i int, op *command.Op, seen uint64) (seenNow uint64) {
-	k, c, key := &g.checks[i], &g.cells[i], g.e.store.KeyOf(op)
+	k, c, key := &g.checks[i], &g.cells[i], g.e.store.Lookahead.KeyOf(op)
 	bit := uint64(1) << (key.Position() % 64)
 	if k.first = i; seen&bit != 0 && g.findEarlier(k, key, op) {
 		c = &g.cells[k.first]

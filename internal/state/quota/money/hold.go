@@ -9,8 +9,8 @@ import (
 )
 
 func (ck *Checker) JudgeReserve(op *command.Op, c *record.Cell) meter.Verdict {
-	key := ck.store.HoldKeyOf(op)
-	switch h, open := ck.store.FindHold(key, c); {
+	key := ck.store.Lookahead.HoldKeyOf(op)
+	switch h, open := ck.store.Holds.Find(key, c); {
 	case open:
 		v := ck.judgeRepeat(op, h.Amount)
 		v.Repeat = v.Room()
@@ -33,18 +33,18 @@ func (ck *Checker) judgeRepeat(op *command.Op, held int64) meter.Verdict {
 
 // openHold remembers an amount that has just been debited.
 func (ck *Checker) openHold(op *command.Op, c *record.Cell) {
-	key, h := ck.store.HoldKeyOf(op), ck.addHold(c, c.Now.PlusMs(op.TTLMs), op.N)
+	key, h := ck.store.Lookahead.HoldKeyOf(op), ck.addHold(c, c.Now.PlusMs(op.TTLMs), op.N)
 	ck.txn.NoteOpened(op.Key, op.Hold, false)
-	ck.store.WriteHold(key, h, c.Holds.Count)
+	ck.store.Holds.Write(key, h, c.Holds.Count)
 	ck.store.NoteEnd(key.Position(), min(h.Deadline, c.Deadline()))
 }
 
 func (ck *Checker) Settle(op *command.Op, c *record.Cell) {
-	key := ck.store.HoldKeyOf(op)
-	h, open := ck.store.FindHold(key, c)
+	key := ck.store.Lookahead.HoldKeyOf(op)
+	h, open := ck.store.Holds.Find(key, c)
 	balance := c.Balance
 	if open {
-		ck.store.AdoptOrphan(c, h)
+		ck.store.Holds.AdoptOrphan(c, h)
 		balance = c.Balance.Add(int128.Of(h.Amount - op.N))
 	}
 	if !balance.Fits() {
@@ -52,13 +52,13 @@ func (ck *Checker) Settle(op *command.Op, c *record.Cell) {
 		return
 	}
 	if open {
-		ck.store.CloseHold(key, c.Now)
+		ck.store.Holds.Close(key, c.Now)
 		c.Change()
 		c.Balance = balance
 		ck.store.Deadlines.Leave(&c.Holds, h)
 		ck.keepDebt(c)
 	} else if !h.IsClosed(ck.store.Clock) && !ck.txn.SparesTombstones && !ck.store.Rules.LeavesUnknownHoldsOpen {
-		ck.store.CloseHold(key, c.Now)
+		ck.store.Holds.Close(key, c.Now)
 	}
 	ck.txn.Out = command.AppendVerdict(ck.txn.Out, 2, open, int64(balance.Lo))
 }

@@ -45,8 +45,8 @@ func (ck *Checker) Joint(p command.Parts) {
 	if ck.txn.Late.DatedHere {
 		latest += ck.txn.Late.By
 	}
-	j.record, j.now = ck.store.KeyOf(&p[0].Op), max(ck.txn.Stamp, ck.store.Clock)
-	body, stored := p[1].Bytes, ck.store.OwnRecord(j.record)
+	j.record, j.now = ck.store.Lookahead.KeyOf(&p[0].Op), max(ck.txn.Stamp, ck.store.Clock)
+	body, stored := p[1].Bytes, ck.store.IDs.OwnRecord(j.record)
 	isTaken := stored.Reply != nil && stored.Deadline > earliest // when the command arrived
 	switch {
 	case p[2].Releases():
@@ -55,7 +55,7 @@ func (ck *Checker) Joint(p command.Parts) {
 		j.run(p, j.load(p[2:], stored, isTaken), latest)
 	case body.Kind() == command.KindHold:
 		ck.txn.Out = command.AppendError(ck.txn.Out, command.CodeErr, TextNameTaken)
-	case stored.Fingerprint == ck.store.FingerprintOfBody(&p[0].Op):
+	case stored.Fingerprint == ck.store.Lookahead.FingerprintOfBody(&p[0].Op):
 		ck.txn.Out = append(ck.txn.Out, stored.Reply...)
 	default:
 		ck.txn.Out = command.AppendError(ck.txn.Out, command.CodeErr, textOtherCost)
@@ -110,7 +110,7 @@ func (j *jointHold) run(p command.Parts, sameKeys bool, arrival command.Time) {
 		// Its life counts from its arrival, so a copy that was delayed extends nothing.
 		j.raise(max(j.end, min(arrival, j.now).PlusMs(lifeMs), j.now+1))
 	default:
-		j.close(e.store.FingerprintOfBody(&p[0].Op), lifeMs)
+		j.close(e.store.Lookahead.FingerprintOfBody(&p[0].Op), lifeMs)
 	}
 	j.save()
 }
@@ -134,7 +134,7 @@ func (j *jointHold) saveDraws(end command.Time) {
 		b, deadline = record.Le.AppendUint32(b, uint32(life)<<8|record.DrawsOfFormat9|budgets), end+life.Span()
 	}
 	for _, i := range j.order.budgets.all() {
-		b = j.e.store.AppendBudgetDraw(b, &j.draws[i].Draw, j.checks[i].Op, len(j.checks), j.ofFormat8)
+		b = j.e.store.IDs.AppendBudgetDraw(b, &j.draws[i].Draw, j.checks[i].Op, len(j.checks), j.ofFormat8)
 	}
 	limitsAt := len(b)
 	for _, i := range j.order.limits.all() {
@@ -168,10 +168,10 @@ func (j *jointHold) noteDrawnLimits(fromEnd int) {
 
 func (j *jointHold) replaceRecord(next record.Remembered) {
 	if j.end <= j.now {
-		j.e.store.NoteJointLapse(j.record.Name, record.DecodeRemembered(j.e.store.Get(j.record)), j.now)
+		j.e.store.Lapses.NoteJoint(j.record.Name, record.DecodeRemembered(j.e.store.Get(j.record)), j.now)
 	}
-	j.e.store.PutRemembered(j.record, next)
-	j.e.store.ChangedOnce(j.record, next)
+	j.e.store.IDs.Put(j.record, next)
+	j.e.store.IDs.Changed(j.record, next)
 }
 
 // review finds out how much of each draw is still held.
@@ -237,7 +237,7 @@ func (j *jointHold) raise(end command.Time) {
 
 func (j *jointHold) startTurnover(c *record.Cell) {
 	j.scratch = append(record.Le.AppendUint64(j.scratch[:0], uint64(c.Now)), j.record.Name...)
-	c.Turnover = record.StartTurnover(j.e.store.Fingerprint(j.scratch))
+	c.Turnover = record.StartTurnover(j.e.store.HashKeys.Fingerprint(j.scratch))
 }
 
 // judgeRest is for a hold that has a record. It leaves in each check what that adds.

@@ -35,7 +35,7 @@ func (o *DrawOrder) Arrange(ks *store.Store, checks command.Parts) {
 		op := &checks[i].Op
 		spelled = command.AppendBytes(append(spelled, byte(record.Needs[op.Kind])), op.Key)
 	}
-	o.spelled, o.Hash = spelled, ks.Fingerprint(spelled)
+	o.spelled, o.Hash = spelled, ks.HashKeys.Fingerprint(spelled)
 	if slides {
 		o.RaisesBytes = raisesBytes(checks)
 	}

@@ -67,7 +67,7 @@ func (pc *planCache) find(name []byte, inUse *cachedPlan) *cachedPlan {
 			return &pc.plans[i]
 		}
 	}
-	encoded := pc.store.EncodedPlan(name)
+	encoded := pc.store.IDs.EncodedPlan(name)
 	if len(encoded) == 0 {
 		return nil
 	}

@@ -13,7 +13,7 @@ import (
 
 // release gives back what a hold has of one budget, as if it had never drawn on it. It is for TH.PURGE.
 func (ck *Checker) release(name *table.Key, op *command.Op) {
-	held, b := ck.store.CopyOfDraw(name, op.Key)
+	held, b := ck.store.IDs.CopyOfDraw(name, op.Key)
 	if b == nil {
 		ck.txn.Out = command.AppendInts(ck.txn.Out, record.OneIf(ck.releaseGone(name, op.Key)))
 		return
@@ -23,17 +23,17 @@ func (ck *Checker) release(name *table.Key, op *command.Op) {
 		return
 	}
 	c, h := &ck.txn.Alone, b.Hold(held.End())
-	ck.txn.OpenForWrite(c, ck.store.KeyOf(op))
+	ck.txn.OpenForWrite(c, ck.store.Lookahead.KeyOf(op))
 	if h.Amount > 0 && c.Owns(h, c.Now) {
 		c.Change()
-		ck.store.AdoptOrphan(c, h)
+		ck.store.Holds.AdoptOrphan(c, h)
 		c.Balance = c.Balance.Plus(h.Amount)
 		ck.store.Deadlines.Leave(&c.Holds, h)
 	}
 	ck.store.Save(c)
 	b.Set(record.Draw{})
-	ck.store.PutRemembered(name, held)
-	ck.store.ChangedOnce(name, held)
+	ck.store.IDs.Put(name, held)
+	ck.store.IDs.Changed(name, held)
 }
 
 // releaseGone reports whether a key was a stand-in. The draw keeps its amount, which the counter has paid, so a close charges as it would have.
@@ -43,10 +43,10 @@ func (ck *Checker) releaseGone(name *table.Key, key []byte) (found bool) {
 		return false
 	}
 	for b := range held.OpenBudgets {
-		if b.SpelledKey() == nil && bytes.HasSuffix(key, ck.store.AppendProofOfLoss(nil, b)) {
+		if b.SpelledKey() == nil && bytes.HasSuffix(key, ck.store.IDs.AppendProofOfLoss(nil, b)) {
 			b.Set(record.Draw{Amount: b.Draw().Amount})
-			ck.store.PutRemembered(name, held)
-			ck.store.ChangedOnce(name, held)
+			ck.store.IDs.Put(name, held)
+			ck.store.IDs.Changed(name, held)
 			return true
 		}
 	}

@@ -123,7 +123,7 @@ func (s *spending) open(first int) error {
 		s.sources[i].account = cmp.Or(s.sources[i].account, firstAccount)
 		s.sources[i].hasCredit = ops[i].UsesBooks() || firstAccount != nil && i == end-1
 		if s.sources[i].hasCredit {
-			s.e.store.LoadAdvances(s.cell(i))
+			s.e.store.Advances.Load(s.cell(i))
 		}
 		if s.draws != nil {
 			s.repay(i)

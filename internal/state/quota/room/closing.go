@@ -31,7 +31,7 @@ func prepayBudgets(f Finding, body command.Parts) {
 // payForHeldLimits amends the Finding of a raise or a close, which makes no limit of which it holds enough. The
 // command must stand alone, or an earlier part could replace the hold. Its conditions see to it that no other command has.
 func (fd *Finder) payForHeldLimits(f Finding, p command.Parts, now command.Time) {
-	held := record.DecodeRemembered(fd.store.Get(fd.store.KeyOf(&p[0].Op)))
+	held := record.DecodeRemembered(fd.store.Get(fd.store.Lookahead.KeyOf(&p[0].Op)))
 	if fd.store.Format < format.Nine || !fd.FindOpenHold(held, p[1].Bytes, now) {
 		return
 	}

@@ -38,7 +38,7 @@ func (f Finding) Bytes() int { return cap(f) * int(unsafe.Sizeof(Found{})) }
 
 // Find appends a command's Finding to dst. The command must have no call in it.
 func (fd *Finder) Find(dst Finding, c command.Command, stamp command.Time) Finding {
-	return fd.find(dst, fd.store.DecodeAlone(c).Parts, stamp, store.NeedNew)
+	return fd.find(dst, fd.store.Lookahead.DecodeAlone(c).Parts, stamp, store.NeedNew)
 }
 
 // FindEach is Find for several commands, whose misses of the cache then overlap. It passes over those with a call.
@@ -49,12 +49,12 @@ func (fd *Finder) FindEach(dst Finding, cmds []command.Command, stamp command.Ti
 		for ; next < len(cmds) && len(fd.store.Lookahead.Parts) < store.GroupParts; next++ {
 			var d command.Decoded
 			if !cmds[next].HasCall() {
-				fd.store.Decode(&d, cmds[next])
-				fd.store.NoteNames(d.Parts)
+				fd.store.Lookahead.Decode(&d, cmds[next])
+				fd.store.Lookahead.NoteNames(d.Parts)
 			}
 			fd.sought = append(fd.sought, d.Parts)
 		}
-		fd.store.FetchExpected()
+		fd.store.Lookahead.FetchExpected()
 		for i, parts := range fd.sought {
 			if from := len(dst); parts != nil {
 				dst = fd.find(dst, parts, stamp, store.NeedNew)
@@ -109,9 +109,9 @@ func (fd *Finder) findOp(dst Finding, op *command.Op, most store.Need) Finding {
 	case op.Kind == command.KindSettle:
 		dst = append(dst, fd.findSettle(op, most))
 	case op.PutsPage():
-		dst = append(dst, fd.findPage(op, fd.store.KeyOf(op)))
+		dst = append(dst, fd.findPage(op, fd.store.Lookahead.KeyOf(op)))
 	case price.MayCreate(op):
-		key := fd.store.KeyOf(op)
+		key := fd.store.Lookahead.KeyOf(op)
 		f := fd.needOf(op, key)
 		if most == store.NeedForHold && fd.mayDateBucket(op, key) {
 			f.need = max(f.need, store.NeedForHold)
@@ -134,9 +134,9 @@ func (fd *Finder) findID(p command.Parts, now command.Time, most store.Need) (f 
 	if p[1].Kind == command.KindClose && p[2].Releases() {
 		return Found{PaidBytes: int32(price.OnceGrowth(p).MemoryBytes)}, store.NeedNothing
 	}
-	key, once, body := fd.store.KeyOf(&p[0].Op), p[0].Bytes, p[1].Bytes
+	key, once, body := fd.store.Lookahead.KeyOf(&p[0].Op), p[0].Bytes, p[1].Bytes
 	first, earliest := record.DecodeRemembered(fd.store.Get(key)), min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
-	f.repeat = first.Reply != nil && first.Deadline > earliest && fd.store.IsFingerprintOf(first.Fingerprint, body)
+	f.repeat = first.Reply != nil && first.Deadline > earliest && fd.store.HashKeys.IsFingerprintOf(first.Fingerprint, body)
 	need, ofBody := store.NeedNew, store.NeedNew
 	if f.repeat && first.Deadline > now {
 		need, ofBody = store.NeedRenewal, store.NeedRenewal // it runs only if the id ends first
@@ -191,7 +191,7 @@ func (fd *Finder) needOf(op *command.Op, key *table.Key) Found {
 		return Found{need: store.NeedSmallGrowth} // the other value may go first
 	}
 	if op.Kind == command.KindReserve {
-		holdKey := fd.store.HoldKeyOf(op)
+		holdKey := fd.store.Lookahead.HoldKeyOf(op)
 		if b = fd.store.Get(holdKey); b == nil {
 			return Found{need: store.NeedNew}
 		}

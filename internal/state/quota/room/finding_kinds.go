@@ -18,7 +18,7 @@ import (
 func (fd *Finder) findSource(op *command.Op, key *table.Key, f Found, most store.Need) Found {
 	if op.N == 0 && !op.UsesBooks() { // it makes its key only to record the lapse of an advance
 		f = Found{need: f.need, PrepaidBytes: f.PaidBytes, Unnumbered: true}
-		if fd.store.AdvancesOn(op.Key).Count == 0 {
+		if fd.store.Advances.On(op.Key).Count == 0 {
 			f.need, f.PrepaidBytes = store.NeedNothing, int32(price.OpGrowth(op).MemoryBytes)
 		}
 	}
@@ -28,7 +28,7 @@ func (fd *Finder) findSource(op *command.Op, key *table.Key, f Found, most store
 	if f.need = fd.needAmongCrowds(op, key, min(most, f.need)); !op.UsesBooks() {
 		return f
 	}
-	held, ofBooks := fd.store.BooksKeyOf(op), store.NeedNew
+	held, ofBooks := fd.store.Lookahead.BooksKeyOf(op), store.NeedNew
 	f.PaidBytes = max(f.PaidBytes-int32(price.BooksFootprint(op).MemoryBytes), 0)
 	paidForKey := f.PaidBytes
 	if b := fd.store.Get(held); record.DecodeRemembered(b).Deadline > fd.store.Clock {
@@ -49,7 +49,7 @@ func (fd *Finder) findSource(op *command.Op, key *table.Key, f Found, most store
 // findSettle is for a Finding. A tombstone without a hold needs room, and leaves the margin for small growth to others.
 // Where there is none the settle is refused, since its reply would say that the name is closed.
 func (fd *Finder) findSettle(op *command.Op, most store.Need) Found {
-	held := fd.store.HoldKeyOf(op)
+	held := fd.store.Lookahead.HoldKeyOf(op)
 	if b := fd.store.Get(held); fd.store.Rules.LeavesUnknownHoldsOpen || b != nil && fd.takesRoom(op.Key, record.DecodeHold(b)) {
 		return Found{PrepaidBytes: int32(price.OpGrowth(op).MemoryBytes), Unnumbered: true}
 	}
@@ -64,7 +64,7 @@ func (fd *Finder) takesRoom(key []byte, h record.Hold) bool {
 
 func (fd *Finder) needAmongCrowds(op *command.Op, key *table.Key, n store.Need) store.Need {
 	if op.Kind == command.KindReserve && fd.store.AnyCrowded() {
-		holdKey := fd.store.HoldKeyOf(op)
+		holdKey := fd.store.Lookahead.HoldKeyOf(op)
 		if n = fd.store.Census.OrCrowded(n, holdKey, op.Key, record.HoldBytes); fd.store.Get(key) != nil {
 			return n
 		}
@@ -86,11 +86,11 @@ func (fd *Finder) FindOpenHold(held record.Remembered, body command.Command, now
 
 // findPage is a Finding's element for a KindPut of a page.
 func (fd *Finder) findPage(op *command.Op, key *table.Key) Found {
-	page, n := fd.store.PageKey(op.Key, record.SlotOf(op)), store.NeedLargeGrowth
+	page, n := fd.store.Pages.Key(op.Key, record.SlotOf(op)), store.NeedLargeGrowth
 	switch {
 	case fd.store.Get(key) == nil:
 		n = store.NeedNew
-	case fd.store.ListsPage(key, record.SlotOf(op)) && len(op.Hold) <= max(collection.PageBytes, len(fd.store.Get(&page))-record.HoldBytes):
+	case fd.store.Pages.Lists(key, record.SlotOf(op)) && len(op.Hold) <= max(collection.PageBytes, len(fd.store.Get(&page))-record.HoldBytes):
 		return Found{PaidBytes: int32(price.OpGrowth(op).MemoryBytes)}
 	}
 	return Found{need: fd.store.Census.OrCrowded(n, &page, op.Key, record.HoldBytes+len(op.Hold))}
@@ -99,10 +99,10 @@ func (fd *Finder) findPage(op *command.Op, key *table.Key) Found {
 // findPlan is for a Finding. A full store still lets its plans be changed, and a full group takes those that group 0 has admitted.
 func (fd *Finder) findPlan(set *command.Op) Found {
 	need := store.NeedNew
-	if found := len(fd.store.EncodedPlan(set.Key)) > 0; found || set.CopiesPlan() {
+	if found := len(fd.store.IDs.EncodedPlan(set.Key)) > 0; found || set.CopiesPlan() {
 		need = store.NeedSmallGrowth
 	}
-	return Found{need: fd.store.Census.OrCrowded(need, &fd.store.PlanKey.Key, set.Key, record.RememberedBytes+record.MarkedHeadBytes+len(set.Facts))}
+	return Found{need: fd.store.Census.OrCrowded(need, &fd.store.IDs.PlanKey.Key, set.Key, record.RememberedBytes+record.MarkedHeadBytes+len(set.Facts))}
 }
 
 // mayDateBucket reports that a check of an open hold meets a bucket that was made since, and has not paid for that.

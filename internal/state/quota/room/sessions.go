@@ -132,7 +132,7 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Parts) (inst
 	}
 	if !inShare && r.session.WaitsFor(n) && r.outcomes+r.commands < MaxPageOutcomes {
 		// Nothing behind it can be acknowledged before it has run, so it may have the part that is kept for short replies.
-		inShare = used.Plus(growth).Within(free.Minus(adds)) && r.session.ReplyTo(n.Number, a.m.store.IdentityUnder(n, inner[0].Bytes)) == nil
+		inShare = used.Plus(growth).Within(free.Minus(adds)) && r.session.ReplyTo(n.Number, a.m.store.HashKeys.IdentityUnder(n, inner[0].Bytes)) == nil
 	}
 	switch {
 	case !tooLarge && !mustWait && inShare:
@@ -146,7 +146,7 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Parts) (inst
 	case mustWait:
 		return Decision{}, false
 	}
-	if first := r.session.ReplyTo(n.Number, a.m.store.IdentityUnder(n, inner[0].Bytes)); first != nil {
+	if first := r.session.ReplyTo(n.Number, a.m.store.HashKeys.IdentityUnder(n, inner[0].Bytes)); first != nil {
 		// A copy is owed its outcome. To propose it would prolong the session.
 		return Decision{Refusal: slices.Clone(first)}, false
 	}

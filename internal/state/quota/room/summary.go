@@ -53,9 +53,9 @@ func (s *Summary) Footprint() price.Footprint { return s.records.Plus(s.sessions
 func (fd *Finder) Summarize(s *Summary) {
 	fd.store.Census.Ledger.CopyTo(&s.ledger)
 	*s = Summary{
-		Format: fd.store.Format, Writes: fd.store.Writes.AtBarrier, Clock: fd.store.Clock, Keys: fd.store.Keys(), Plans: fd.store.PlanSum.Load(), Feed: fd.store.FeedSize(), Shedding: fd.store.Place.Sheds(),
+		Format: fd.store.Format, Writes: fd.store.Writes.AtBarrier, Clock: fd.store.Clock, Keys: fd.store.Keys(), Plans: fd.store.IDs.PlanSum.Load(), Feed: fd.store.FeedSize(), Shedding: fd.store.Place.Sheds(),
 		records: fd.store.RecordsFootprint(), sessions: fd.sessions.Footprint, overfullPages: fd.sessions.OverfullPages,
 		sessionOwners: int64(len(fd.sessions.ByOwner)), anyCrowded: fd.store.AnyCrowded(), fingerprints: fd.store.HashKeys.Fingerprints,
-		ledger: s.ledger, claims: fd.store.Claims.Lists, sparedNodeBytes: max(fd.store.Usage(record.SpaceHolds).Records*(store.DeadlineBytes+store.EndingBytes)-fd.store.UnpaidNodeBytes()-fd.store.OpenHolds.Bytes(), 0),
+		ledger: s.ledger, claims: fd.store.Claims.Lists, sparedNodeBytes: max(fd.store.Usage(record.SpaceHolds).Records*(store.DeadlineBytes+store.EndingBytes)-fd.store.UnpaidNodeBytes()-fd.store.Lapses.OpenHolds.Bytes(), 0),
 	}
 }

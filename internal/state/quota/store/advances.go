@@ -14,8 +14,9 @@ import (
 // which so has only its own money. No command that reads, replaces or ends a counter need know of it.
 //
 // The records of the holds are all that is stored. advances has a tree of their amounts for each key, and
-// follows every change of such a record: see replaceID. So it is the same in a machine that has just been loaded.
+// follows every change of such a record: see IDs.replace. So it is the same in a machine that has just been loaded.
 type advances struct {
+	store    *Store
 	Trees    map[AdvanceKey]deadlines.Tree
 	mostKeys int
 	changing deadlines.Tree // scratch space
@@ -24,8 +25,8 @@ type advances struct {
 	Counters map[record.KeyDigest]table.Position
 }
 
-func newAdvances() advances {
-	return advances{Trees: map[AdvanceKey]deadlines.Tree{}, Counters: map[record.KeyDigest]table.Position{}}
+func newAdvances(s *Store) advances {
+	return advances{store: s, Trees: map[AdvanceKey]deadlines.Tree{}, Counters: map[record.KeyDigest]table.Position{}}
 }
 
 // advanceSieve counts advances by the low bits of their keys' positions. Most keys have none, and it spares them the digest and the map.
@@ -37,16 +38,16 @@ type advanceSieve struct {
 }
 
 // sift counts an advance that comes, or with a sign of -1 goes.
-func (s *Store) sift(b record.BudgetDraw, sign int64) {
-	sieve := &s.Advances.sieve
+func (a *advances) sift(b record.BudgetDraw, sign int64) {
+	sieve := &a.sieve
 	if sieve.counts == nil {
-		sieve.counts = make([]uint32, 64*s.Config.Chunks)
+		sieve.counts = make([]uint32, 64*a.store.Config.Chunks)
 	}
 	if name := b.SpelledKey(); name == nil {
 		sieve.unplaced += 3 * sign
 	} else {
 		var key table.Key
-		s.Table.Hash(&key, record.SpaceKeys, name)
+		a.store.Table.Hash(&key, record.SpaceKeys, name)
 		*sieve.countAt(key.Position()) += uint32(3 * sign)
 	}
 }
@@ -55,10 +56,9 @@ func (a *advanceSieve) countAt(at table.Position) *uint32 {
 	return &a.counts[int(at)&(len(a.counts)-1)]
 }
 
-// mayHaveAdvances leaves out the sieve of a draft, which has stand-ins too.
-func (s *Store) mayHaveAdvances(key *table.Key) bool {
-	a := &s.Advances
-	return len(a.Trees) > 0 && (s.isDraft || a.sieve.unplaced != 0 || *a.sieve.countAt(key.Position()) != 0)
+// mayBeOn leaves out the sieve of a draft, which has stand-ins too.
+func (a *advances) mayBeOn(key *table.Key) bool {
+	return len(a.Trees) > 0 && (a.store.isDraft || a.sieve.unplaced != 0 || *a.sieve.countAt(key.Position()) != 0)
 }
 
 // AdvanceKey is a short key behind its length, or else a zero and a KeyDigest, since a record may have only that.
@@ -107,55 +107,55 @@ func (a *advances) Of(key AdvanceKey) deadlines.Tree {
 	return tree
 }
 
-// changeAdvances calls change with the tree of each of a record's advances, even if its hold has lapsed. The sign says whether they come or go.
-func (s *Store) changeAdvances(held record.Remembered, sign int64, change func(tree *deadlines.Tree, amount int64)) {
+// change calls change with the tree of each of a record's advances, even if its hold has lapsed. The sign says whether they come or go.
+func (a *advances) change(held record.Remembered, sign int64, change func(tree *deadlines.Tree, amount int64)) {
 	for b := range held.OpenBudgets {
 		if b.Advanced() > 0 {
 			key := advanceKeyOfDraw(b)
-			s.Advances.changing = s.Advances.Of(key)
-			change(&s.Advances.changing, b.Advanced())
-			s.Advances.Set(key, s.Advances.changing)
-			s.sift(b, sign)
+			a.changing = a.Of(key)
+			change(&a.changing, b.Advanced())
+			a.Set(key, a.changing)
+			a.sift(b, sign)
 		}
 	}
 }
 
-// enterAdvances is for a record that comes into the table, and removeAdvances for one that leaves it.
-func (s *Store) enterAdvances(held record.Remembered, end command.Time) {
-	s.changeAdvances(held, 1, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Add(tree, end, amount) })
+// enter is for a record that comes into the table, and remove for one that leaves it.
+func (a *advances) enter(held record.Remembered, end command.Time) {
+	a.change(held, 1, func(tree *deadlines.Tree, amount int64) { a.store.Deadlines.Add(tree, end, amount) })
 }
 
-func (s *Store) removeAdvances(held record.Remembered, end command.Time) {
-	s.changeAdvances(held, -1, func(tree *deadlines.Tree, amount int64) { s.Deadlines.Remove(tree, end, amount) })
+func (a *advances) remove(held record.Remembered, end command.Time) {
+	a.change(held, -1, func(tree *deadlines.Tree, amount int64) { a.store.Deadlines.Remove(tree, end, amount) })
 }
 
-// gatherAdvances moves a record's nodes down in the pool, for the sweeper.
-func (s *Store) gatherAdvances(held record.Remembered) {
-	s.changeAdvances(held, 0, func(tree *deadlines.Tree, _ int64) { s.Deadlines.Gather(tree, held.End()) })
+// gather moves a record's nodes down in the pool, for the sweeper.
+func (a *advances) gather(held record.Remembered) {
+	a.change(held, 0, func(tree *deadlines.Tree, _ int64) { a.store.Deadlines.Gather(tree, held.End()) })
 }
 
-// AdvancesOn returns a key's tree.
-func (s *Store) AdvancesOn(key []byte) deadlines.Tree {
-	if len(s.Advances.Trees) == 0 {
+// On returns a key's tree.
+func (a *advances) On(key []byte) deadlines.Tree {
+	if len(a.Trees) == 0 {
 		return deadlines.Tree{}
 	}
-	return s.Advances.Of(AdvanceKeyOf(key))
+	return a.Of(AdvanceKeyOf(key))
 }
 
-// LoadAdvances is for a SPEND. If that sees a lapse, the key takes its time, so that no later command finds the hold open.
-func (s *Store) LoadAdvances(c *record.Cell) {
-	if !s.mayHaveAdvances(c.Key) {
+// Load is for a SPEND. If that sees a lapse, the key takes its time, so that no later command finds the hold open.
+func (a *advances) Load(c *record.Cell) {
+	if !a.mayBeOn(c.Key) {
 		c.Advanced = int128.Int{}
 		return
 	}
-	root := s.AdvancesOn(c.Key.Name)
-	c.Advanced = s.Deadlines.SumAfter(root, c.Now)
-	if c.Last < c.Now && c.Advanced != s.Deadlines.SumAfter(root, max(s.Clock, c.Last)) {
+	root := a.On(c.Key.Name)
+	c.Advanced = a.store.Deadlines.SumAfter(root, c.Now)
+	if c.Last < c.Now && c.Advanced != a.store.Deadlines.SumAfter(root, max(a.store.Clock, c.Last)) {
 		c.Change()
 	}
 }
 
 // Suits reports whether a cell holds that kind, or may come to. A missing key whose allowance is held is a budget.
 func (s *Store) Suits(c *record.Cell, kind record.Kind) bool {
-	return c.Kind == kind || !c.Exists() && (kind == record.KindCounter || !s.mayHaveAdvances(c.Key) || !s.Deadlines.SumAfter(s.AdvancesOn(c.Key.Name), c.Now).Positive())
+	return c.Kind == kind || !c.Exists() && (kind == record.KindCounter || !s.Advances.mayBeOn(c.Key) || !s.Deadlines.SumAfter(s.Advances.On(c.Key.Name), c.Now).Positive())
 }

@@ -15,11 +15,11 @@ type holdAudit struct {
 	bareSets       int
 }
 
-// AuditHolds fails unless every counter has on hold just what a load would give it. It reads the whole table.
-func (s *Store) AuditHolds() error {
-	a := holdAudit{store: s}
-	s.WalkAll(a.visit)
-	if a != (holdAudit{store: s}) {
+// Audit fails unless every counter has on hold just what a load would give it. It reads the whole table.
+func (hs *Holds) Audit() error {
+	a := holdAudit{store: hs.store}
+	hs.store.WalkAll(a.visit)
+	if a != (holdAudit{store: hs.store}) {
 		return errors.New("a counter disagrees with the records of its holds")
 	}
 	return nil
@@ -35,7 +35,7 @@ func (a *holdAudit) visit(space table.Space, name, b []byte) {
 	case space == record.SpaceOnce:
 		record := record.DecodeRemembered(b)
 		for budget := range record.HeldBudgets {
-			a.subtractHold(a.store.KeyOfDraw(budget), budget.Hold(record.End()))
+			a.subtractHold(a.store.IDs.KeyOfDraw(budget), budget.Hold(record.End()))
 		}
 	}
 }

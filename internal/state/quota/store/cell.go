@@ -84,7 +84,7 @@ func (s *Store) countExtras(c *record.Cell, extras record.Extras) {
 		s.RemovedKeys++
 	}
 	if c.Stored&record.ExtraOpaque != 0 {
-		s.dropPages(c)
+		s.Pages.drop(c)
 		s.Census.countOpaque(c.Key, len(s.Table.Get(c.Key))-record.PlainValueBytes, -1)
 	}
 	if c.Kind.IsOpaque() {
@@ -119,7 +119,7 @@ func (s *Store) KeepsMark(c *record.Cell) bool {
 	if s.MeetsEndOfCount(c) {
 		return false
 	}
-	return !c.Exists() || c.Kind != record.KindWindow && c.Deadline() > c.Now && !s.MeetsEndOfHold(c)
+	return !c.Exists() || c.Kind != record.KindWindow && c.Deadline() > c.Now && !s.Holds.MeetsEnd(c)
 }
 
 // MeetsEndOfCount reports whether a count of a sliding window ends by the command's time, and had not by the key's or the agreed clock.

@@ -93,9 +93,9 @@ func (s *collector) noteGarbage(space table.Space, name, b []byte) {
 	}
 	if space == record.SpaceOnce && s.wastesNodes() {
 		record := record.DecodeRemembered(b)
-		s.store.gatherAdvances(record)
+		s.store.Advances.gather(record)
 		for part := range record.HeldBudgets {
-			s.holds = append(s.holds, sweptHold{key: s.store.KeyOfDraw(part), Hold: part.Hold(record.End())})
+			s.holds = append(s.holds, sweptHold{key: s.store.IDs.KeyOfDraw(part), Hold: part.Hold(record.End())})
 		}
 	}
 }
@@ -208,7 +208,7 @@ func (s *collector) reclaim(space table.Space, key *table.Key) {
 		c.Value = record.Value{}
 	}
 	if s.store.ForgetIfEnded(&c); c.Holds.Any() {
-		s.store.LapseHolds(&c, s.store.Clock)
+		s.store.Holds.Lapse(&c, s.store.Clock)
 	}
 	c.KnownEnd = command.Never // its stretch has started afresh without it
 	s.store.Put(&c)

@@ -61,12 +61,12 @@ func (c *Copier) walk(dst []byte, owners bool) []byte {
 		switch {
 		case (space == record.SpaceHolds) == owners:
 		case space == record.SpaceHolds && record.IsPageName(name):
-			if m.hasPage(name) {
+			if m.Pages.has(name) {
 				written, data := record.DecodePage(b)
 				dst = entry.AppendPageEntry(dst, name, written, data)
 			}
 		case space == record.SpaceHolds:
-			if h, owner := record.DecodeHold(b), m.Owner(name); owner.Owns(h, m.Clock) || h.IsClosed(m.Clock) {
+			if h, owner := record.DecodeHold(b), m.Holds.Owner(name); owner.Owns(h, m.Clock) || h.IsClosed(m.Clock) {
 				dst = entry.AppendHoldEntry(dst, name, h)
 			}
 		case space == record.SpaceAccounts:

@@ -27,10 +27,10 @@ func (s *Store) ChunkOf(e *entry.Entry) int {
 	var key table.Key
 	switch e.Kind {
 	case record.KindHold, record.KindTombstone:
-		key = s.HoldKey(e.Key, e.Hold)
+		key = s.Holds.Key(e.Key, e.Hold)
 		return s.HoldChunk(&key)
 	case record.KindPage:
-		key = s.PageKey(e.Key, collection.Slot(e.Number))
+		key = s.Pages.Key(e.Key, collection.Slot(e.Number))
 		return s.HoldChunk(&key)
 	case record.KindEvents:
 		return s.Config.EventsChunk(e.Key)

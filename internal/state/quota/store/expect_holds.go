@@ -1,7 +1,6 @@
 package store
 
 import (
-	"iter"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -10,79 +9,45 @@ import (
 )
 
 // ExpectHolds brings in the boxes of the plan's counters, and the nodes that its commands are likely to pass, once their records have been fetched.
-func (s *Store) ExpectHolds() {
-	if s.Deadlines.Usage().Boxes == 0 {
+func (p *lookahead) ExpectHolds() {
+	if p.store.Deadlines.Usage().Boxes == 0 {
 		return
 	}
 	jointEnd := command.Never
-	for i := range s.Lookahead.Parts {
-		switch op := &s.Lookahead.Parts[i].Op; {
+	for i := range p.Parts {
+		switch op := &p.Parts[i].Op; {
 		case op.Kind.IsJoint():
 			if jointEnd = command.Never; op.Kind == command.KindClose {
-				jointEnd = record.DecodeRemembered(s.Table.Get(s.KeyOf(&s.Lookahead.Parts[i-1].Op))).End()
+				jointEnd = record.DecodeRemembered(p.store.Table.Get(p.KeyOf(&p.Parts[i-1].Op))).End()
 			} else {
-				s.expectToNoteEnd(s.KeyOf(&s.Lookahead.Parts[i-1].Op))
+				p.expectToNoteEnd(p.KeyOf(&p.Parts[i-1].Op))
 			}
 		case op.Kind == command.KindDebit && op.Flags.Any(command.FlagHeld|command.FlagActual):
-			s.expectTree(op, jointEnd)
+			p.expectTree(op, jointEnd)
 		case op.Kind == command.KindDebit:
-			s.Deadlines.Expect(record.BoxOf(s.Table.Get(s.KeyOf(op))), 0)
+			p.store.Deadlines.Expect(record.BoxOf(p.store.Table.Get(p.KeyOf(op))), 0)
 		case op.Kind == command.KindReserve:
-			s.expectTree(op, command.Never)
-			s.expectToNoteEnd(s.HoldKeyOf(op))
+			p.expectTree(op, command.Never)
+			p.expectToNoteEnd(p.HoldKeyOf(op))
 		case op.Kind == command.KindSettle:
-			if b := s.Table.Get(s.HoldKeyOf(op)); b != nil {
-				s.expectTree(op, record.DecodeHold(b).Deadline)
+			if b := p.store.Table.Get(p.HoldKeyOf(op)); b != nil {
+				p.expectTree(op, record.DecodeHold(b).Deadline)
 			}
 		}
 	}
-	s.burst.Fetch()
-	s.Deadlines.FetchExpected()
+	p.burst.Fetch()
+	p.store.Deadlines.FetchExpected()
 }
 
-func (s *Store) expectTree(op *command.Op, toward command.Time) {
-	key := s.KeyOf(op)
-	if box := record.BoxOf(s.Table.Get(key)); box != 0 {
-		s.Deadlines.Expect(box, toward)
+func (p *lookahead) expectTree(op *command.Op, toward command.Time) {
+	key := p.KeyOf(op)
+	if box := record.BoxOf(p.store.Table.Get(key)); box != 0 {
+		p.store.Deadlines.Expect(box, toward)
 	} else {
-		s.expectToNoteEnd(key)
+		p.expectToNoteEnd(key)
 	}
 }
 
-func (s *Store) expectToNoteEnd(key *table.Key) {
-	s.burst.Add(uintptr(unsafe.Pointer(s.quietUntil(key.Position()))))
-}
-
-// fetched yields endings, once their records and those of their counters have been brought in.
-func (s *Store) fetched(due dueEndings) iter.Seq[Ending] {
-	return func(yield func(Ending) bool) {
-		if len(due) == 0 {
-			return
-		}
-		const together = 32
-		for room, keys := make([]Ending, together), make([]table.Key, together); len(due) > 0; {
-			some := due.take(room)
-			s.fetchEndings(some, keys)
-			for _, each := range some {
-				if !yield(each) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (s *Store) fetchEndings(block []Ending, keys []table.Key) {
-	for i, each := range block {
-		s.Table.ExpectAt(&keys[i], each.position())
-	}
-	s.Table.FetchExpected()
-	for i, each := range block {
-		s.Table.VisitAt(each.position(), record.SpaceHolds, func(name, _ []byte) {
-			counter, _ := record.SplitHoldName(name)
-			s.Table.Hash(&keys[i], record.SpaceKeys, counter)
-			s.Table.Expect(&keys[i])
-		})
-	}
-	s.Table.FetchExpected()
+func (p *lookahead) expectToNoteEnd(key *table.Key) {
+	p.burst.Add(uintptr(unsafe.Pointer(p.store.quietUntil(key.Position()))))
 }

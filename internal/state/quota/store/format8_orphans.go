@@ -15,12 +15,12 @@ import (
 // orphan back only where it could not go on without it, and takes all the others when format 9 comes into force.
 
 // SetsWithoutStep reports that a SET takes no step, unless it names the moment of its expiry.
-func (s *Store) SetsWithoutStep() bool { return s.Format < format.Nine }
+func (hs *Holds) SetsWithoutStep() bool { return hs.store.Format < format.Nine }
 
 // GenerationAt names a set that begins at that time. Format 9 counts one further, since a
 // key can still have the time at which a SET of format 8 dropped its holds.
-func (s *Store) GenerationAt(now command.Time) uint64 {
-	if s.SetsWithoutStep() {
+func (hs *Holds) GenerationAt(now command.Time) uint64 {
+	if hs.SetsWithoutStep() {
 		return uint64(now) + 1
 	}
 	return uint64(now) + 2
@@ -28,11 +28,11 @@ func (s *Store) GenerationAt(now command.Time) uint64 {
 
 // AdoptOrphan puts a hold that the counter owns in its tree, as a load would, unless that has a node for its end.
 // From format 9 on only a draft can lack one.
-func (s *Store) AdoptOrphan(c *record.Cell, h record.Hold) (wasOrphan bool) {
-	if !s.SetsWithoutStep() && !s.isDraft || s.Deadlines.HasEnd(c.Holds.Tree, h.Deadline) {
+func (hs *Holds) AdoptOrphan(c *record.Cell, h record.Hold) (wasOrphan bool) {
+	if !hs.SetsWithoutStep() && !hs.store.isDraft || hs.store.Deadlines.HasEnd(c.Holds.Tree, h.Deadline) {
 		return false
 	}
-	s.Deadlines.Enter(&c.Holds, h)
+	hs.store.Deadlines.Enter(&c.Holds, h)
 	c.Balance = c.Balance.Sub(int128.Of(h.Amount))
 	return true
 }

@@ -39,41 +39,41 @@ func (s *Store) SetHashKeys(h *HashKeys) {
 }
 
 // Fingerprint tells commands apart. No client is shown one, and none can aim for a collision.
-func (s *Store) Fingerprint(cmd []byte) uint64 {
-	return s.HashKeys.Fingerprints.Sum(cmd) &^ record.FormerBit
+func (h *HashKeys) Fingerprint(cmd []byte) uint64 {
+	return h.Fingerprints.Sum(cmd) &^ record.FormerBit
 }
 
 // IsFingerprintOf reports whether a TH.ONCE id's fingerprint is that command's. Whoever makes the former
 // hash collide gets the id's first reply in place of an error, alike on every replica, and runs nothing.
-func (s *Store) IsFingerprintOf(fingerprint uint64, cmd []byte) bool {
+func (h *HashKeys) IsFingerprintOf(fingerprint uint64, cmd []byte) bool {
 	if fingerprint&record.FormerBit != 0 {
-		return fingerprint == xxh3.HashSeed(cmd, s.HashKeys.formerSeed)|record.FormerBit
+		return fingerprint == xxh3.HashSeed(cmd, h.formerSeed)|record.FormerBit
 	}
-	return fingerprint == s.Fingerprint(cmd)
+	return fingerprint == h.Fingerprint(cmd)
 }
 
 // PositionKeys are those that the table has.
 func (s *Store) PositionKeys() [table.Spaces]keyed.Key { return s.Table.HashKeys() }
 
 // identity is what a session knows a command by, besides its number.
-func (s *Store) identity(cmd command.Command) uint64 {
+func (h *HashKeys) identity(cmd command.Command) uint64 {
 	if cmd.Kind() == command.KindCommit {
 		return record.Le.Uint64(cmd[1:])
 	}
-	return s.Fingerprint(cmd)
+	return h.Fingerprint(cmd)
 }
 
 // IdentityOfCall is the same for every copy of a call.
-func (s *Store) IdentityOfCall(c command.Command) uint64 {
+func (h *HashKeys) IdentityOfCall(c command.Command) uint64 {
 	c.Anonymize()
-	return s.Fingerprint(c.WithoutPlanLists())
+	return h.Fingerprint(c.WithoutPlanLists())
 }
 
 // IdentityUnder spares a chained command the hash, which is a fifth of a session's work on a long one. If a faulty
 // client gives one number to two of them, they conflict, and the second gets the first one's reply on every replica.
-func (s *Store) IdentityUnder(n *command.Numbering, body command.Command) uint64 {
+func (h *HashKeys) IdentityUnder(n *command.Numbering, body command.Command) uint64 {
 	if n.Chained {
 		return 0
 	}
-	return s.identity(body)
+	return h.identity(body)
 }

@@ -75,7 +75,7 @@ func (ld *Loader) Loaded() error {
 }
 
 func (ld *Loader) finishLoad() {
-	unnamed := ld.store.locateCounters(ld.jointNames)
+	unnamed := ld.store.IDs.locateCounters(ld.jointNames)
 	for names := command.NewReader(ld.jointNames); !names.Done(); {
 		ld.loadJointHold(names.Bytes())
 	}
@@ -146,7 +146,7 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 				if err := ld.checkPlan(e, plan); err != nil {
 					return fmt.Errorf("a stored plan: %w", err)
 				}
-				ld.store.PlanSum.Add(e.Remembered().PlanHash(e.Key))
+				ld.store.IDs.PlanSum.Add(e.Remembered().PlanHash(e.Key))
 			}
 			ld.store.Table.Hash(&key, record.SpaceOnce, e.Key)
 			b := batch.Add(&key, record.RememberedBytes+len(e.Reply))
@@ -229,8 +229,8 @@ func (ld *Loader) loadDependent(chunk int, e *entry.Entry) error {
 	if e.Kind == record.KindHold {
 		ld.loadHold(e)
 	} else if e.Kind == record.KindTombstone {
-		key := ld.store.HoldKey(e.Key, e.Hold)
-		ld.store.PutHold(&key, e.HoldRecord(), 0)
+		key := ld.store.Holds.Key(e.Key, e.Hold)
+		ld.store.Holds.Put(&key, e.HoldRecord(), 0)
 	} else if s := ld.sessions.Find(e.Session); s != nil && e.Number > s.Floor {
 		ld.sessions.Restore(s, entry.Outcome{Number: e.Number, Fingerprint: e.Fingerprint, Reply: e.Reply})
 	}
@@ -245,8 +245,8 @@ func (ld *Loader) loadHold(e *entry.Entry) {
 	if !c.Owns(h, ld.store.Clock) {
 		return
 	}
-	key := ld.store.HoldKey(e.Key, e.Hold)
-	ld.store.PutHold(&key, h, 1+c.Holds.Count+ld.holds.count(e.Key))
+	key := ld.store.Holds.Key(e.Key, e.Hold)
+	ld.store.Holds.Put(&key, h, 1+c.Holds.Count+ld.holds.count(e.Key))
 	ld.reenter(&c, h)
 }
 
@@ -254,11 +254,11 @@ func (ld *Loader) loadJointHold(id []byte) {
 	var name table.Key
 	ld.store.Table.Hash(&name, record.SpaceOnce, id)
 	held := record.DecodeRemembered(bytes.Clone(ld.store.Table.Get(&name)))
-	ld.store.relistJointHold(&name, jointSummary{}, ld.store.summarize(&held))
-	ld.store.enterAdvances(held, held.End())
+	ld.store.Lapses.relistJointHold(&name, jointSummary{}, ld.store.IDs.summarize(&held))
+	ld.store.Advances.enter(held, held.End())
 	for b := range held.HeldBudgets {
 		var c record.Cell
-		ld.store.Table.Hash(&ld.store.PartKey, record.SpaceKeys, bytes.Clone(ld.store.KeyOfDraw(b)))
+		ld.store.Table.Hash(&ld.store.PartKey, record.SpaceKeys, bytes.Clone(ld.store.IDs.KeyOfDraw(b)))
 		if ld.store.Load(&c, &ld.store.PartKey); c.Owns(b.Hold(held.End()), ld.store.Clock) {
 			ld.reenter(&c, b.Hold(held.End()))
 		}

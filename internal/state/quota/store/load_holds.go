@@ -62,13 +62,13 @@ func (ld *Loader) enterLoaded(c *record.Cell, h record.Hold) {
 
 // gatherEndings lasts until enterGathered.
 func (ld *Loader) gatherEndings() {
-	ld.store.OpenHolds.Shared.gathering, ld.store.JointHolds.gathering = true, true
+	ld.store.Lapses.OpenHolds.Shared.gathering, ld.store.Lapses.JointHolds.gathering = true, true
 }
 
 // enterGathered ends a load.
 func (ld *Loader) enterGathered() {
-	ld.store.OpenHolds.changeAll((*Endings).sortGathered)
-	ld.store.JointHolds.sortGathered()
+	ld.store.Lapses.OpenHolds.changeAll((*Endings).sortGathered)
+	ld.store.Lapses.JointHolds.sortGathered()
 	counters := ld.holds.counters
 	ld.holds = gatheredHolds{}
 	for i, counter := range counters {

@@ -33,5 +33,7 @@ func (s *Store) WalkAll(visit func(space table.Space, name, b []byte)) {
 
 // ScanPage shows the records that this group serves, from a place on, until visit has had enough.
 func (s *Store) ScanPage(place uint64, visit func(space table.Space, name, b []byte) (enough bool)) (next uint64) {
-	return s.Table.Scan(place, func(space table.Space, name, b []byte) bool { return s.shows(space, name) && visit(space, name, b) })
+	return s.Table.Scan(place, func(space table.Space, name, b []byte) bool {
+		return s.Place.shows(space, name) && visit(space, name, b)
+	})
 }

@@ -126,53 +126,53 @@ func ownerBits(key []byte) uint64 {
 }
 
 // listHold is for an open hold that has just been stored, and is one of so many on its counter.
-func (s *Store) listHold(held *table.Key, h record.Hold, among uint32) {
-	if s.Feed == nil {
+func (ls *Lapses) listHold(held *table.Key, h record.Hold, among uint32) {
+	if ls.store.Feed == nil {
 		return
 	}
 	key, _ := record.SplitHoldName(held.Name)
 	if x := (Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}); among > FewHolds {
-		s.OpenHolds.addOwn(key, h.Generation, x)
+		ls.OpenHolds.addOwn(key, h.Generation, x)
 	} else {
-		s.OpenHolds.Shared.add(x)
+		ls.OpenHolds.Shared.add(x)
 	}
 }
 
 // unlistHold is for a record that is about to be replaced or deleted, if it exists.
-func (s *Store) unlistHold(held *table.Key) {
-	b := s.Table.Get(held)
-	if b == nil || s.Feed == nil {
+func (ls *Lapses) unlistHold(held *table.Key) {
+	b := ls.store.Table.Get(held)
+	if b == nil || ls.store.Feed == nil {
 		return
 	}
-	if h := record.DecodeHold(b); !h.IsTombstone() && h.Deadline > s.Clock {
+	if h := record.DecodeHold(b); !h.IsTombstone() && h.Deadline > ls.store.Clock {
 		key, _ := record.SplitHoldName(held.Name)
-		if x := (Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}); !s.OpenHolds.removeOwn(key, h.Generation, x) {
-			s.unlistShared(x)
+		if x := (Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}); !ls.OpenHolds.removeOwn(key, h.Generation, x) {
+			ls.unlistShared(x)
 		}
 	}
 }
 
 // unlistShared leaves an ending that two holds may share, since that of one may be gone already. One too many only costs a barrier a look.
-func (s *Store) unlistShared(x Ending) {
+func (ls *Lapses) unlistShared(x Ending) {
 	holds := 0
-	if x.time <= s.OpenHolds.disownedUntil && s.Table.IsShared(x.position()) {
-		s.visitHoldsAt(x, func([]byte, record.Hold) { holds++ })
+	if x.time <= ls.OpenHolds.disownedUntil && ls.store.Table.IsShared(x.position()) {
+		ls.visitHoldsAt(x, func([]byte, record.Hold) { holds++ })
 	}
 	if holds <= 1 {
-		s.OpenHolds.Shared.remove(x)
+		ls.OpenHolds.Shared.remove(x)
 	}
 }
 
 // unlistDisowned is for a hold that its counter is about to lose, and whose record stays.
-func (s *Store) unlistDisowned(x Ending) {
-	s.OpenHolds.disownedUntil = max(s.OpenHolds.disownedUntil, x.time)
-	s.unlistShared(x)
+func (ls *Lapses) unlistDisowned(x Ending) {
+	ls.OpenHolds.disownedUntil = max(ls.OpenHolds.disownedUntil, x.time)
+	ls.unlistShared(x)
 }
 
 // visitHoldsAt shows the records that have an ending. There is seldom more than one.
-func (s *Store) visitHoldsAt(x Ending, visit func(holdName []byte, h record.Hold)) {
-	s.EndingsLookedAt++
-	s.Table.VisitAt(x.position(), record.SpaceHolds, func(name, b []byte) {
+func (ls *Lapses) visitHoldsAt(x Ending, visit func(holdName []byte, h record.Hold)) {
+	ls.EndingsLookedAt++
+	ls.store.Table.VisitAt(x.position(), record.SpaceHolds, func(name, b []byte) {
 		key, _ := record.SplitHoldName(name)
 		if h := record.DecodeHold(b); h.Deadline == x.time && ownerBits(key) == x.ownerBits() {
 			visit(name, h)
@@ -182,16 +182,16 @@ func (s *Store) visitHoldsAt(x Ending, visit func(holdName []byte, h record.Hold
 
 // visitEndingsOf shows, in order and once each, the endings that may be of a set's holds, from the agreed clock up to a time.
 // It looks in the shared list, and in own unless that is nil, and visit may change them. Where it finds none, it calls visit with false.
-func (s *Store) visitEndingsOf(key []byte, set *record.HoldSet, own *ownEndings, last command.Time, visit func(x Ending, found bool) (goOn bool)) {
+func (ls *Lapses) visitEndingsOf(key []byte, set *record.HoldSet, own *ownEndings, last command.Time, visit func(x Ending, found bool) (goOn bool)) {
 	owner := ownerBits(key)
-	for next, goOn := (Ending{s.Clock + 1, owner}), true; goOn && next.time <= last; {
-		deadline := s.Deadlines.FirstAfter(set.Tree, next.time-1)
+	for next, goOn := (Ending{ls.store.Clock + 1, owner}), true; goOn && next.time <= last; {
+		deadline := ls.store.Deadlines.FirstAfter(set.Tree, next.time-1)
 		if deadline > last {
 			return
 		} else if deadline > next.time {
 			next = Ending{deadline, owner}
 		}
-		x := s.OpenHolds.Shared.firstFrom(next)
+		x := ls.OpenHolds.Shared.firstFrom(next)
 		if own != nil {
 			if other := own.firstFrom(next); other.before(x) {
 				x = other
@@ -205,25 +205,8 @@ func (s *Store) visitEndingsOf(key []byte, set *record.HoldSet, own *ownEndings,
 	}
 }
 
-// DropHolds forgets a counter's holds, and leaves their records to the sweeper.
-func (s *Store) DropHolds(c *record.Cell) {
-	if s.OpenHolds.Shared.Count > 0 && !s.SetsWithoutStep() { // in format 8 a later set may own them again
-		steps := 0
-		s.visitEndingsOf(c.Key.Name, &c.Holds, nil, c.Holds.Latest, func(x Ending, found bool) bool {
-			if found && s.isOfSet(x, c) {
-				s.unlistDisowned(x)
-			}
-			steps++
-			return steps < 2*FewHolds // one for each hold, and one to leave its deadline
-		})
-	}
-	s.LoseHolds(c.Holds.Count)
-	s.Deadlines.Free(&c.Holds.Tree)
-	c.Holds = record.HoldSet{}
-}
-
-func (s *Store) isOfSet(x Ending, c *record.Cell) (is bool) {
-	s.visitHoldsAt(x, func(name []byte, h record.Hold) {
+func (ls *Lapses) isOfSet(x Ending, c *record.Cell) (is bool) {
+	ls.visitHoldsAt(x, func(name []byte, h record.Hold) {
 		key, _ := record.SplitHoldName(name)
 		is = is || h.Generation == c.Holds.Generation && bytes.Equal(key, c.Key.Name)
 	})
@@ -234,13 +217,13 @@ func (s *Store) isOfSet(x Ending, c *record.Cell) (is bool) {
 type dueEndings []endingsCursor
 
 // dueThrough is for the endings up to a time. Of a counter's own list it takes only those that the counter has until then, and has not passed.
-func (s *Store) dueThrough(last command.Time) (due dueEndings) {
-	due = due.with(s.OpenHolds.Shared.cursor(0, last))
-	for key, l := range s.OpenHolds.own {
+func (ls *Lapses) dueThrough(last command.Time) (due dueEndings) {
+	due = due.with(ls.OpenHolds.Shared.cursor(0, last))
+	for key, l := range ls.OpenHolds.own {
 		if l.Count == 0 || l.Blocks[0][0].time > last {
 			continue
 		}
-		if v := s.ValueOf([]byte(key)); v.Holds.Generation == l.generation {
+		if v := ls.store.ValueOf([]byte(key)); v.Holds.Generation == l.generation {
 			due = due.with(l.cursor(v.Last+1, min(last, v.Deadline()-1)))
 		}
 	}

@@ -36,12 +36,12 @@ func (p *place) hurries() bool {
 func (p *place) Sheds() bool { return p.SheddingLaps > 0 }
 
 // Serves reports whether a key is this group's.
-func (s *Store) Serves(key []byte) bool {
-	return !s.Place.Judges || s.Place.Ownership.Owns(s.Place.Ownership.OfKey(key))
+func (p *place) Serves(key []byte) bool {
+	return !p.Judges || p.Ownership.Owns(p.Ownership.OfKey(key))
 }
 
 // shows reports whether a listing has a record.
-func (s *Store) shows(space table.Space, name []byte) bool {
+func (p *place) shows(space table.Space, name []byte) bool {
 	key, has := entry.KeyOfRecord(space, name)
-	return !has || s.Serves(key)
+	return !has || p.Serves(key)
 }

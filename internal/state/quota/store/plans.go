@@ -19,11 +19,11 @@ func (k *planKey) name(t *table.Table, name []byte) *table.Key {
 }
 
 // EncodedPlan is empty if there is no such plan. It points into the table.
-func (s *Store) EncodedPlan(name []byte) []byte {
-	return record.DecodeRemembered(s.Table.Get(s.PlanKey.name(s.Table, name))).Contents(command.TypePlan)
+func (ids *IDs) EncodedPlan(name []byte) []byte {
+	return record.DecodeRemembered(ids.store.Table.Get(ids.PlanKey.name(ids.store.Table, name))).Contents(command.TypePlan)
 }
 
 // LoadPlan reports whether there is such a plan. It then points into the table.
-func (s *Store) LoadPlan(p *command.Plan, name []byte) (found bool) {
-	return p.Decode(s.EncodedPlan(name))
+func (ids *IDs) LoadPlan(p *command.Plan, name []byte) (found bool) {
+	return p.Decode(ids.EncodedPlan(name))
 }

@@ -17,20 +17,6 @@ func (s *Store) ChangedKey(key *table.Key, v *record.Value) {
 	}
 }
 
-func (s *Store) changedHold(key *table.Key, h record.Hold) {
-	if !changes.Saved {
-		return
-	}
-	s.Changes.Open = entry.AppendHoldEntry(s.Changes.Begin(s.HoldChunk(key), len(key.Name)+entry.HoldEntryBytes), key.Name, h)
-}
-
-func (s *Store) ChangedOnce(key *table.Key, first record.Remembered) {
-	if !changes.Saved {
-		return
-	}
-	s.Changes.Open = entry.AppendOnceEntry(s.Changes.Begin(key.Chunk(), len(key.Name)+entry.OnceEntryBytes+len(first.Reply)), key.Name, first)
-}
-
 // Remove deletes a hold or an id for a command.
 func (s *Store) Remove(space table.Space, key *table.Key) {
 	chunk := key.Chunk()

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
@@ -29,34 +28,31 @@ type Store struct {
 	Claims   claimBoard
 	Feed     *events.Feed // nil without Config.FeedBytes
 	Place    place
-	Accounts Accounts
 	isDraft  bool
+
+	// The records other than keys have a part for each kind.
+	Holds    Holds
+	IDs      IDs
+	Pages    Pages
+	Accounts Accounts
 
 	// Changes lists what commands have changed, for a checkpoint.
 	Changes changes.Log
 	Writes  writeSums
 
 	// Derived, and different from replica to replica.
-	Deadlines       DeadlineTrees
-	Advances        advances
-	RemovedKeys     int64 // records of KindNothing
-	Expiries        expiries
-	dropped         []droppedPages // oldest first
-	PagesPut        int            // since the sweeper last kept pace
-	OpenHolds       OpenHolds      // if there is a feed
-	JointHolds      Endings        // likewise
-	EndingsLookedAt int64          // counts the work of finding lapses
-	SweepMap        sweepMap
-	PlanSum         *atomic.Uint64 // chunks are loaded side by side
-	Census          census
+	Deadlines   DeadlineTrees
+	Advances    advances
+	RemovedKeys int64 // records of KindNothing
+	Expiries    expiries
+	Lapses      Lapses
+	SweepMap    sweepMap
+	Census      census
 
 	// Scratch space.
-	Lookahead         lookahead
-	PartKey, partHold table.Key
-	PlanKey           planKey
-	holdName          []byte
-	Encoded           []byte
-	burst             prefetch.Burst
+	Lookahead lookahead
+	PartKey   table.Key
+	Encoded   []byte
 }
 
 // New returns an empty one, in the newest format.
@@ -65,9 +61,11 @@ func New(config capacity.Config) *Store {
 	ks := &Store{
 		Config: config, Fixed: config.FixedFootprint(), Limits: config.Limits(), Table: records, Format: format.Supported.Newest,
 		Deadlines: DeadlineTrees{deadlines.NewPool(records)}, Census: census{config: config, table: records},
-		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, SweepMap: newSweepMap(config, records), PlanSum: new(atomic.Uint64),
-		Advances: newAdvances(), Changes: changes.NewLog(config.OffHeap),
+		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, SweepMap: newSweepMap(config, records),
+		Changes: changes.NewLog(config.OffHeap),
 	}
+	ks.Holds, ks.IDs, ks.Pages = Holds{store: ks}, IDs{store: ks, PlanSum: new(atomic.Uint64)}, Pages{store: ks}
+	ks.Advances, ks.Lapses, ks.Lookahead = newAdvances(ks), Lapses{store: ks}, lookahead{store: ks}
 	ks.Accounts.store, ks.Accounts.Tiers.Damage = ks, table.Damage("a tier")
 	ks.Accounts.busy = newBusyRecords(config.OffHeap)
 	if config.FeedBytes > 0 {
@@ -83,9 +81,9 @@ func (s *Store) Discard(space table.Space, key *table.Key) {
 		return
 	}
 	if space == record.SpaceHolds {
-		s.unlistHold(key)
+		s.Lapses.unlistHold(key)
 	} else {
-		s.replaceID(key, record.Remembered{})
+		s.IDs.replace(key, record.Remembered{})
 	}
 	s.Table.Delete(key)
 }

@@ -34,9 +34,9 @@ type Sweeper struct {
 // KeepPace sweeps as far as the growth since the last call requires.
 func (s *Sweeper) KeepPace() {
 	s.busy = true
-	if s.store.PagesPut > 0 { // those that take the place of dropped ones show no growth
-		s.Records.sweepDropped(2 * s.store.PagesPut)
-		s.store.PagesPut = 0
+	if s.store.Pages.Added > 0 { // those that take the place of dropped ones show no growth
+		s.Records.sweepDropped(2 * s.store.Pages.Added)
+		s.store.Pages.Added = 0
 	}
 	if grown := s.Records.Pace.charge(s.Records.makeRoom(), s.roomInUse()); grown.MemoryBytes > 0 {
 		s.Records.sweepNodes(1 + int(grown.MemoryBytes/DeadlineBytes))
@@ -127,7 +127,7 @@ func (s *Sweeper) Sweep() (more bool) {
 	yields := s.busy && !pressed && !s.IsNearlyFull() && !s.store.Place.hurries()
 	expiring = expiring && (wantsRoom || !s.busy) // commands take their places, which is cheaper
 	s.busy = false
-	return !yields && (rich || expiring || s.store.Deadlines.HasDropped() || len(s.store.dropped) > 0)
+	return !yields && (rich || expiring || s.store.Deadlines.HasDropped() || len(s.store.Pages.dropped) > 0)
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
@@ -137,7 +137,7 @@ func (s *Sweeper) SweepAll() {
 	s.Records.Pace.OwedLaps, s.sessionsPace.OwedLaps = 1, 1
 	s.SweepWhatIsOwed()
 	s.Records.sweepNodes(math.MaxInt)
-	s.Records.sweepDropped(len(s.store.dropped) * collection.Slots)
+	s.Records.sweepDropped(len(s.store.Pages.dropped) * collection.Slots)
 }
 
 func (ks *Sweeper) IsNearlyFull() bool {

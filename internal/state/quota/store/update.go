@@ -75,7 +75,7 @@ func (u *update) run() error {
 	}
 	u.loader.finishLoad()
 	u.loader.bareSets = 0
-	return u.store.AuditHolds()
+	return u.store.Holds.Audit()
 }
 
 func (u *update) pass(chunks int, apply func(change)) error {
@@ -116,7 +116,7 @@ func (u *update) releaseJointHold(c change) {
 	var key table.Key
 	old := record.DecodeRemembered(u.record(&key, c))
 	for b := range old.HeldBudgets {
-		u.release(bytes.Clone(u.store.KeyOfDraw(b)), b.Hold(old.End()))
+		u.release(bytes.Clone(u.store.IDs.KeyOfDraw(b)), b.Hold(old.End()))
 	}
 }
 
@@ -129,7 +129,7 @@ func (u *update) takeOut(c change) {
 	case c.space == record.SpaceHolds && !record.IsPageName(c.name):
 		u.takeOutHold(c)
 	case c.space == record.SpaceHolds:
-		u.store.deletePage(c.name[record.PageNameBytes:], collection.Slot(record.Le.Uint16(c.name[1:])))
+		u.store.Pages.delete(c.name[record.PageNameBytes:], collection.Slot(record.Le.Uint16(c.name[1:])))
 	}
 }
 
@@ -139,7 +139,7 @@ func (u *update) takeOutID(c change) {
 	if old.Reply == nil {
 		return
 	}
-	u.store.PlanSum.Add(-old.PlanHash(c.name))
+	u.store.IDs.PlanSum.Add(-old.PlanHash(c.name))
 	u.store.Discard(record.SpaceOnce, &key)
 }
 
@@ -181,8 +181,8 @@ func (u *update) moveClock() {
 		u.store.SetFormat(u.store.Format)
 	}
 	u.loader.Resume(to)
-	u.store.OpenHolds.DropThrough(to.Clock)
-	u.store.JointHolds.DropThrough(to.Clock)
+	u.store.Lapses.OpenHolds.DropThrough(to.Clock)
+	u.store.Lapses.JointHolds.DropThrough(to.Clock)
 	u.store.Claims.EndBy(to.Clock)
 	u.loader.sessions.FreeableBytes = 0
 }
@@ -242,9 +242,9 @@ func (u *update) putIn(c change) {
 	case c.Kind == record.KindHold:
 		u.loader.loadHold(c.Entry)
 	case c.Kind == record.KindTombstone:
-		u.store.PutHold(&u.store.PartKey, c.HoldRecord(), 0)
-	case c.Kind == record.KindPage && u.store.hasPage(c.name):
-		u.store.StorePage(&u.store.PartKey, c.Time, c.Data)
+		u.store.Holds.Put(&u.store.PartKey, c.HoldRecord(), 0)
+	case c.Kind == record.KindPage && u.store.Pages.has(c.name):
+		u.store.Pages.Put(&u.store.PartKey, c.Time, c.Data)
 	}
 }
 
@@ -258,15 +258,15 @@ func (u *update) putEvents(c change) {
 // putID follows has. It leaves a joint hold to Loaded, since its counters may come later.
 func (u *update) putID(e *entry.Entry) {
 	held := e.Remembered()
-	u.store.PlanSum.Add(held.PlanHash(e.Key))
+	u.store.IDs.PlanSum.Add(held.PlanHash(e.Key))
 	u.store.Accounts.NoteTier(e.Key, held)
 	if held.CountBudgets() == 0 {
-		u.store.PutRemembered(&u.store.PartKey, held)
+		u.store.IDs.Put(&u.store.PartKey, held)
 		return
 	}
 	b := u.store.spaceToEncode(record.RememberedBytes + len(e.Reply))
 	held.Encode(b)
 	u.store.Table.Put(&u.store.PartKey, b)
-	u.store.countDraws(&u.store.PartKey, held.CountBudgets())
+	u.store.IDs.countDraws(&u.store.PartKey, held.CountBudgets())
 	u.loader.jointNames = command.AppendBytes(u.loader.jointNames, e.Key)
 }

@@ -48,7 +48,7 @@ func (t *Txn) passEnds(c *record.Cell) {
 		return // a write that leaves a missing key missing must not take room
 	}
 	if c.Holds.Any() && c.Holds.Soonest <= c.Now && t.store.HasFeed() {
-		t.store.NoteLapsesOf(c.Key.Name, c.Value, c.Now)
+		t.store.Lapses.NoteOf(c.Key.Name, c.Value, c.Now)
 	}
 	c.HadFunds = c.Deadline() > c.Now && c.HasFunds()
 	if !c.Marked || !t.store.KeepsMark(c) {
@@ -59,7 +59,7 @@ func (t *Txn) passEnds(c *record.Cell) {
 	if c.Deadline() <= c.Now {
 		t.Clear(c)
 	} else if c.Holds.Any() {
-		t.store.LapseHolds(c, c.Now)
+		t.store.Holds.Lapse(c, c.Now)
 	}
 }
 

@@ -17,7 +17,7 @@ const mostReportedOrphans = 100
 
 // noteDrop is for a set that is about to be dropped. After a step, one of the command's own time has only the holds that it disowns.
 func (t *Txn) noteDrop(c *record.Cell) {
-	if !t.store.SetsWithoutStep() || !c.Holds.Borrowed || c.Holds.Generation <= uint64(c.Now) || t.DraftValues != nil || !setsWithoutAnyStep(t.Writing) {
+	if !t.store.Holds.SetsWithoutStep() || !c.Holds.Borrowed || c.Holds.Generation <= uint64(c.Now) || t.DraftValues != nil || !setsWithoutAnyStep(t.Writing) {
 		return
 	}
 	if t.Spoiled == nil {
@@ -85,7 +85,7 @@ func (t *Txn) holdsOfSpoiledSets() map[string][]record.Hold {
 		case space == record.SpaceOnce:
 			record := record.DecodeRemembered(b)
 			for budget := range record.HeldBudgets {
-				note(t.store.KeyOfDraw(budget), budget.Hold(record.End()))
+				note(t.store.IDs.KeyOfDraw(budget), budget.Hold(record.End()))
 			}
 		}
 	}

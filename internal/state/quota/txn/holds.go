@@ -27,7 +27,7 @@ type openedHold struct {
 // AddHold puts a hold in its counter's set.
 func (t *Txn) AddHold(c *record.Cell, deadline command.Time, amount int64) record.Hold {
 	if !c.Holds.Any() {
-		c.Holds.Generation = t.store.GenerationAt(c.Now)
+		c.Holds.Generation = t.store.Holds.GenerationAt(c.Now)
 		t.noteNewSet(c)
 	}
 	h := record.Hold{Deadline: deadline, Amount: amount, Generation: c.Holds.Generation}
@@ -50,7 +50,7 @@ func (t *Txn) dropHolds(c *record.Cell) {
 		return
 	}
 	t.noteDrop(c)
-	t.store.DropHolds(c)
+	t.store.Holds.Drop(c)
 	others := t.opened[:0]
 	for _, h := range t.opened {
 		if !bytes.Equal(h.Key, c.Key.Name) {
@@ -61,7 +61,7 @@ func (t *Txn) dropHolds(c *record.Cell) {
 			t.disown(h)
 			continue
 		}
-		key := t.store.HoldKey(h.Key, h.Name)
+		key := t.store.Holds.Key(h.Key, h.Name)
 		if b := t.store.Get(&key); b != nil && !record.DecodeHold(b).IsTombstone() {
 			t.store.Remove(record.SpaceHolds, &key)
 		}
@@ -74,7 +74,7 @@ func (t *Txn) dropHolds(c *record.Cell) {
 func (t *Txn) disown(h openedHold) {
 	var name table.Key
 	t.store.Hash(&name, record.SpaceOnce, h.Name)
-	held, b := t.store.CopyOfDraw(&name, h.Key)
+	held, b := t.store.IDs.CopyOfDraw(&name, h.Key)
 	if b == nil {
 		return
 	}
@@ -83,7 +83,7 @@ func (t *Txn) disown(h openedHold) {
 }
 
 func (t *Txn) putDisowned(name *table.Key, record record.Remembered) {
-	t.store.PutRemembered(name, record)
+	t.store.IDs.Put(name, record)
 	if !slices.ContainsFunc(t.disowned, func(other []byte) bool { return bytes.Equal(other, name.Name) }) {
 		t.disowned = append(t.disowned, name.Name)
 	}
@@ -120,7 +120,7 @@ func (t *Txn) EndHolds() {
 	for _, id := range t.disowned {
 		t.store.Hash(&t.store.PartKey, record.SpaceOnce, id)
 		if b := t.store.Get(&t.store.PartKey); b != nil {
-			t.store.ChangedOnce(&t.store.PartKey, record.DecodeRemembered(b))
+			t.store.IDs.Changed(&t.store.PartKey, record.DecodeRemembered(b))
 		}
 	}
 	t.opened, t.Drawn, t.disowned = t.opened[:0], t.Drawn[:0], t.disowned[:0]

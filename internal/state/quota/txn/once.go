@@ -70,8 +70,8 @@ const (
 
 // Forget runs TH.FORGET.
 func (t *Txn) Forget(key *table.Key) {
-	first := t.store.OwnRecord(key)
-	if first.Pins(t.store.Clock) && t.store.Format >= format.Nine && t.store.HoldsElsewhere(first) {
+	first := t.store.IDs.OwnRecord(key)
+	if first.Pins(t.store.Clock) && t.store.Format >= format.Nine && t.store.IDs.HoldsElsewhere(first) {
 		t.Out = command.AppendError(t.Out, command.CodeErr, textFrozen)
 		return
 	}

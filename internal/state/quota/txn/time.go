@@ -29,7 +29,7 @@ func (t *Txn) stepOf(op *command.Op) command.Time {
 }
 
 func (t *Txn) stepOfUnusual(op *command.Op) command.Time {
-	if op.Kind == command.KindSet && !t.store.SetsWithoutStep() {
+	if op.Kind == command.KindSet && !t.store.Holds.SetsWithoutStep() {
 		return RemovalStep
 	}
 	if op.UsesBooks() && !t.store.Rules.BooksLeaveKeyAlone { // a change may leave its key missing, as a removal does
@@ -65,7 +65,7 @@ func (t *Txn) TimeOf(p command.Parts, step command.Time) command.Time {
 	latest := ks.Clock
 	for i := range p {
 		if op := &p[i].Op; op.Kind.IsOp() && !op.Kind.NamesID() {
-			latest = max(latest, record.TimeOfValue(ks.Get(ks.KeyOf(op))))
+			latest = max(latest, record.TimeOfValue(ks.Get(ks.Lookahead.KeyOf(op))))
 			if step < RemovalStep {
 				step = t.stepOf(op)
 			}

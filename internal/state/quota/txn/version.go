@@ -16,7 +16,7 @@ func (t *Txn) Version(key *table.Key) command.Version {
 	t.Fetch(&c, key)
 	version := t.versionOfValue(&c)
 	// A lapse changes what the key can give, with no command.
-	left := int128.Int{Lo: uint64(version.Balance[0]), Hi: version.Balance[1]}.Sub(t.store.Deadlines.SumAfter(t.store.AdvancesOn(key.Name), c.Now))
+	left := int128.Int{Lo: uint64(version.Balance[0]), Hi: version.Balance[1]}.Sub(t.store.Deadlines.SumAfter(t.store.Advances.On(key.Name), c.Now))
 	version.Balance = [2]int64{int64(left.Lo), left.Hi}
 	return version
 }
