@@ -60,7 +60,7 @@ func (w *world) commitOf(c command.Command) command.Command {
 	}
 	d, reads := w.draft, eval.ReadsOf(c)
 	d.Begin(w.original.Store(), w.batch.Stamp)
-	d.Load(w.original.Store(), reads, 0)
+	d.Loader.Load(w.original.Store(), reads, 0)
 	d.Start(reads, 0)
 	if w.IntN(3) == 0 {
 		d.Now()

@@ -37,7 +37,7 @@ func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *draft
 	d := draft.New()
 	d.Begin(m.Store(), stamp)
 	for _, c := range commands {
-		d.Load(m.Store(), eval.ReadsOf(c), 0)
+		d.Loader.Load(m.Store(), eval.ReadsOf(c), 0)
 	}
 	return d
 }
@@ -82,7 +82,7 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				apply(m, putting(m, stamp, string(eval.ReadsOf(commands[0])[0].Key), []byte("text"), pick(w, 0, int64(stamp/command.Millisecond)+3)), stamp)
 			}
 			d, undisturbed := draftOf(m, stamp, commands...), true
-			latest := d.LoadedAt + 2*txn.DraftStep // a step for each command behind the first
+			latest := d.Loader.LoadedAt + 2*txn.DraftStep // a step for each command behind the first
 			for _, c := range commands {
 				commit, reply := drafted(d, c)
 				if earliest := max(stamp, d.M.Store.Clock); d.M.Txn.Stamp < earliest || d.M.Txn.Stamp > latest {

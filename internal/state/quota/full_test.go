@@ -28,7 +28,7 @@ func slideList(t *testing.T, m *Machine, dropped, added, serial int) store.Need 
 
 func commitList(t *testing.T, m *Machine, d *draft.Draft, key []byte, list *collection.Collection) store.Need {
 	t.Helper()
-	d.PutCollection(key, record.KindList, list.Pages(), 0)
+	d.Collections.Put(key, record.KindList, list.Pages(), 0)
 	commit, fits := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
 	needed := m.finder.Find(nil, commit, epoch).Greatest()
 	if !fits || apply(m, commit, epoch).NeedsRunner() {
@@ -59,7 +59,7 @@ func moveEntries(t *testing.T, entries int) error {
 	}
 	for move := range 2000 {
 		d := startOn(draft.New(), m, epoch, key)
-		d.PackPages(true)
+		d.Collections.PackPages(true)
 		list, _ := listIn(d, key)
 		from, to := move*397%(half-100), half+move*631%(half-100)
 		list.Apply(collection.Edit{From: from, To: from + 1}, collection.Edit{From: to, To: to, With: []collection.Entry{{Name: fmt.Appendf(nil, "%015d", move)}}})

@@ -19,7 +19,7 @@ func TestAGlanceShowsItsOwnPlaceAndLeavesNoTrace(t *testing.T) {
 	m.committer.AwaitGlance(glance, func(stamp command.Time) {
 		seen++
 		draft.Begin(m.Store(), stamp)
-		draft.Load(m.Store(), reads, 0)
+		draft.Loader.Load(m.Store(), reads, 0)
 	})
 	m.Apply([]command.Command{parse("add n 1"), glance, parse("add n 100")}, epoch, func(int, command.Reply) {})
 	draft.Start(reads, 0)

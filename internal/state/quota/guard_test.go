@@ -119,7 +119,7 @@ func TestTheEndOfALongValueIsCheckedByWhateverReadsIt(t *testing.T) {
 		"a draft": func(m *Machine) {
 			d := draft.New()
 			d.Begin(m.Store(), epoch)
-			d.Load(m.Store(), eval.ReadsOf(parse("get k")), 0)
+			d.Loader.Load(m.Store(), eval.ReadsOf(parse("get k")), 0)
 		},
 		"a commit": func(m *Machine) {
 			m.committer.SpellFacts(nil, &command.Op{Kind: command.KindExpectKey, Key: []byte("k")})

@@ -127,7 +127,7 @@ func TestTheCommitOfARepeatRestsOnItsIDAlone(t *testing.T) {
 		apply(m, parse("set budget 10"), epoch)
 		apply(m, once, epoch)
 		d.Begin(m.Store(), at(100))
-		d.Load(m.Store(), eval.ReadsOf(once), 0)
+		d.Loader.Load(m.Store(), eval.ReadsOf(once), 0)
 		d.Start(eval.ReadsOf(once), 0)
 		commit, _ := d.Commit(nil, once, d.Apply(nil, once))
 		apply(m, parse(meanwhile), at(50))

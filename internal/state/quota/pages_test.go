@@ -18,7 +18,7 @@ import (
 
 func listIn(d *draft.Draft, key []byte) (list *collection.Collection, expiresMs int64) {
 	if kind, _, expiresMs := d.Get(key); kind == record.KindList {
-		return collection.Open(collection.Names, d.Pages(key)), expiresMs
+		return collection.Open(collection.Names, d.Collections.Pages(key)), expiresMs
 	}
 	return collection.Open(collection.Names, nil), 0
 }
@@ -26,7 +26,7 @@ func listIn(d *draft.Draft, key []byte) (list *collection.Collection, expiresMs 
 func startOn(d *draft.Draft, m *Machine, stamp command.Time, key []byte) *draft.Draft {
 	reads := eval.Reads{{Kind: command.KindExpectKey, Key: key}}
 	d.Begin(m.Store(), stamp)
-	d.Load(m.Store(), reads, 0)
+	d.Loader.Load(m.Store(), reads, 0)
 	d.Start(reads, 0)
 	return d
 }
@@ -48,7 +48,7 @@ func (w *world) editList(d *draft.Draft, key []byte) {
 			edit.With = append(edit.With, collection.Entry{Name: make([]byte, pick(w, 10, 1000, 2000))})
 		}
 		list.Apply(edit)
-		d.PutCollection(key, record.KindList, list.Pages(), expiresMs)
+		d.Collections.Put(key, record.KindList, list.Pages(), expiresMs)
 	}
 }
 
@@ -135,7 +135,7 @@ func TestPagesGoWithTheirHeads(t *testing.T) {
 func putOnePage(m *Machine) {
 	key := []byte("a")
 	d := startOn(draft.New(), m, epoch, key)
-	d.PutCollection(key, record.KindList, []*collection.Page{{Data: make([]byte, 1000)}}, 0)
+	d.Collections.Put(key, record.KindList, []*collection.Page{{Data: make([]byte, 1000)}}, 0)
 	commit, _ := d.Commit(nil, command.Op{Kind: command.KindDel, Key: key}.Append(nil), nil)
 	apply(m, commit, epoch)
 }

@@ -63,7 +63,7 @@ var entryKinds = [...]record.Kind{
 
 // pagesOf counts all of a single page when the call first meets it. Otherwise a command counts what it uses.
 func (k *keyspace) pagesOf(name []byte) (pages []*collection.Page, counted bool) {
-	if pages = k.draft.Pages(k.stored(name)); len(pages) != 1 {
+	if pages = k.draft.Collections.Pages(k.stored(name)); len(pages) != 1 {
 		return pages, false
 	}
 	if known := k.whole[string(name)]; known != nil && bytes.Equal(known[0].Data, pages[0].Data) {
@@ -105,18 +105,18 @@ func (k *keyspace) Put(name []byte, v values.Value) {
 	case v.Held:
 		k.draft.Amend(k.stored(name), v.Data, v.ExpiresMs)
 	case v.Type.IsCollection():
-		k.draft.PutCollection(k.stored(name), entryKinds[v.Type], v.Pages, v.ExpiresMs)
+		k.draft.Collections.Put(k.stored(name), entryKinds[v.Type], v.Pages, v.ExpiresMs)
 	default:
 		k.draft.Put(k.stored(name), entryKinds[v.Type], v.Data, v.ExpiresMs)
 	}
 }
 
 func (k *keyspace) Delete(name []byte)       { k.draft.Delete(k.stored(name)) }
-func (k *keyspace) ShowExpiry(name []byte)   { k.draft.ShowExpiry(k.stored(name)) }
-func (k *keyspace) NameEnd()                 { k.draft.NameEnd() }
-func (k *keyspace) EndOfLife(ms int64) int64 { return k.draft.EndOfLife(ms) }
+func (k *keyspace) ShowExpiry(name []byte)   { k.draft.Lives.ShowExpiry(k.stored(name)) }
+func (k *keyspace) NameEnd()                 { k.draft.Lives.NameEnd() }
+func (k *keyspace) EndOfLife(ms int64) int64 { return k.draft.Lives.EndOfLife(ms) }
 func (k *keyspace) MaxValueBytes() int       { return k.draft.MaxValueBytes() }
-func (k *keyspace) MaxCollectionBytes() int  { return k.draft.MaxCollectionBytes() }
+func (k *keyspace) MaxCollectionBytes() int  { return k.draft.Collections.MaxBytes() }
 func (k *keyspace) Spend(steps int)          { k.work += steps * bytesPerStep }
 
 // Items takes an opaque value apart, as the command that reads all of it would.

@@ -127,8 +127,8 @@ const (
 // load needs the machine.
 func (j *job) load(d *draft.Draft, m *quota.Machine, stamp command.Time) {
 	d.Begin(m.Store(), stamp)
-	for n := j.runnable(m, stamp); j.loaded < n && !d.HasCopiedEnough(); j.loaded++ {
-		if j.tooMany = d.Load(m.Store(), j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
+	for n := j.runnable(m, stamp); j.loaded < n && !d.Loader.HasCopiedEnough(); j.loaded++ {
+		if j.tooMany = d.Loader.Load(m.Store(), j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
 			break
 		}
 	}

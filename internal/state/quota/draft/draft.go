@@ -23,7 +23,7 @@ const MaxDraftBytes = 512 << 10
 // Draft is a private copy of a few records, in which a runner runs commands away from
 // the machine. Each sees what those before it wrote, and ends as a commit of its own.
 //
-//	Begin, and Load for each command     with the machine
+//	Begin, and a load for each command    with the machine
 //	Start, then reads and writes, Commit  for each command, on any one goroutine
 //
 // It has an engine of its own, so ordinary commands do in it what they do anywhere.
@@ -35,19 +35,19 @@ type Draft struct {
 	forgets *atomic.Uint64
 	// contents are the opaque values. The table has only their places here.
 	contents      [][]byte
-	pages         draftPages
-	loadedBytes   int
 	maxValueBytes int
-	// stamp is that of the next command, and LoadedAt the latest time for which records were copied.
-	stamp, LoadedAt command.Time
-	standIns        standIns
+	// stamp is that of the next command.
+	stamp command.Time
+
+	Loader      Loader
+	Collections Collections
 
 	// Of the command in hand, whose time is m.stamp.
 	expected eval.Reads
 	facts    []byte // theirs
 	writes   []write
 	usedTime bool
-	lives    draftLives
+	Lives    Lives
 	// repeated means that the part which was applied last was a repeat.
 	repeated bool
 	borrowed borrowedBalances
@@ -73,9 +73,10 @@ type write struct {
 
 // New returns a draft that can be used again and again.
 func New() *Draft {
-	d := &Draft{M: eval.NewEngine(capacity.Config{Chunks: 1}), standIns: standIns{map[string]command.Time{}, map[[2]string]bool{}, map[store.AdvanceKey]advancesSeen{}}}
-	d.M.Txn.DraftValues, d.pages.byKey = d, map[string][]*collection.Page{}
-	d.lives.begun = map[string]bool{}
+	d := &Draft{M: eval.NewEngine(capacity.Config{Chunks: 1})}
+	d.M.Txn.DraftValues, d.Loader = d, newLoader(d)
+	d.Collections = Collections{draft: d, byKey: map[string][]*collection.Page{}}
+	d.Lives, d.borrowed = Lives{draft: d, begun: map[string]bool{}}, borrowedBalances{draft: d}
 	return d
 }
 
@@ -84,76 +85,11 @@ func (d *Draft) Begin(from *store.Store, stamp command.Time) {
 	d.M.Store.Follow(from)
 	d.M.Checker.ForgetPlans()
 	d.inGroup, d.forgets = from.Place.Judges, &from.Place.DraftedForgets
-	d.stamp, d.LoadedAt = min(stamp, command.LatestStamp), 0
+	d.stamp = min(stamp, command.LatestStamp)
 	clear(d.contents)
-	d.pages.begin(from.Config)
-	clear(d.standIns.endingAt)
-	clear(d.standIns.left)
-	clear(d.standIns.advances)
-	d.contents, d.loadedBytes, d.maxValueBytes = d.contents[:0], 0, from.Config.MaxValueBytes()
-}
-
-// Load copies the records of a command, for a Start with the same arguments. If the draft is full
-// before it has them all, it returns those that it took to fill it.
-//
-// Holds are copied as they stand at one time, which for the first command is its own. A later
-// command may run when one more has ended, and then its commit fails.
-func (d *Draft) Load(from *store.Store, reads eval.Reads, ticks int) (tooMany eval.Reads) {
-	earliest := eval.TimeOfReads(from, reads, d.stamp) + command.Time(ticks)*txn.DraftStep
-	d.LoadedAt = max(d.LoadedAt, earliest)
-	d.M.Txn.Stamp = d.LoadedAt
-	defer d.summarizeAdvances(from, reads)
-	for i := range reads {
-		switch op := &reads[i]; op.Kind {
-		case command.KindExpectKey:
-			d.loadKey(from, op.Key, earliest)
-		case command.KindExpectHold:
-			d.loadHold(from, op)
-		case command.KindExpectID:
-			d.loadID(from, op.Key)
-		}
-		if d.loadedBytes > MaxDraftBytes || d.pages.loadedBytes > MaxDraftPagesBytes {
-			return reads[:i+1]
-		}
-	}
-	return nil
-}
-
-// loadKey is for a command that runs at that time or later.
-func (d *Draft) loadKey(from *store.Store, name []byte, earliest command.Time) {
-	key := d.key(name)
-	if d.M.Store.Get(key) != nil {
-		return
-	}
-	var c record.Cell
-	from.Hash(&from.PartKey, record.SpaceKeys, name)
-	if from.Load(&c, &from.PartKey); c.Deadline() <= from.Clock {
-		return
-	}
-	if c.Kind.IsOpaque() {
-		if c.Deadline() <= earliest {
-			c.Data = nil
-		}
-		from.CheckWhole(&from.PartKey)
-		if d.loadedBytes += len(c.Data); c.Kind == record.KindPaged {
-			d.pages.load(from, name, c.Data)
-		}
-		c.Data = d.keep(bytes.Clone(c.Data))
-	}
-	if c.Holds.Any() {
-		d.summarizeHolds(from, name, &c.Value)
-	}
-	d.M.Store.Put(&record.Cell{Value: c.Value, Key: key})
-}
-
-func (d *Draft) loadID(from *store.Store, id []byte) {
-	from.Hash(&from.PartKey, record.SpaceOnce, id)
-	if b := from.Get(&from.PartKey); b != nil {
-		d.M.Store.Hash(&d.M.Store.PartKey, record.SpaceOnce, id)
-		d.M.Store.IDs.Put(&d.M.Store.PartKey, record.DecodeRemembered(b))
-		d.loadedBytes += len(b)
-		d.loadDraws(from, id, record.DecodeRemembered(b))
-	}
+	d.Collections.begin(from.Config)
+	d.Loader.begin()
+	d.contents, d.maxValueBytes = d.contents[:0], from.Config.MaxValueBytes()
 }
 
 // key is valid until the draft's next use.
@@ -187,9 +123,9 @@ func (d *Draft) Start(reads eval.Reads, ticks int) {
 	m.Txn.Stamp, d.leadLeft = eval.TimeOfReads(m.Store, reads, d.stamp)+d.lead, d.lead
 	m.Txn.EndHolds()
 	d.stamp, d.insists, d.repeated = d.stamp+txn.DraftStep, 0, false
-	d.facts, d.pages.putBytes = d.facts[:0], 0
-	d.lives.reset()
-	d.borrowed = borrowedBalances{}
+	d.facts, d.Collections.putBytes = d.facts[:0], 0
+	d.Lives.reset()
+	d.borrowed = borrowedBalances{draft: d}
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.Committer.SpellFacts(d.facts, op)
@@ -269,7 +205,7 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")
 	}
-	d.noteBorrowed(c)
+	d.borrowed.note(c)
 	c = c.WithoutStrict()
 	d.noteDependence(c)
 	d.repeated = d.isRepeat(c)
@@ -311,11 +247,11 @@ func (d *Draft) IsPastGrace(date command.Time) bool {
 func (d *Draft) noteDependence(c command.Command) {
 	isOnce := c.Kind() == command.KindOnce
 	if isOnce {
-		d.noteTimeOfOnce(c)
+		d.Lives.noteTimeOfOnce(c)
 	}
 	for op := range c.Ops() {
 		if !isOnce {
-			d.noteTimeOf(&op)
+			d.Lives.noteTimeOf(&op)
 		}
 		if op.Kind == command.KindWatch {
 			d.expectVersion(op.Key)
@@ -370,7 +306,7 @@ func (d *Draft) expireOpaque(op *command.Op) {
 	case !c.Exists():
 		d.Delete(op.Key)
 	case set == 1 && c.Kind == record.KindPaged:
-		d.PutCollection(op.Key, d.M.Txn.ShownKind(&c), d.Pages(op.Key), c.ExpiresMs)
+		d.Collections.Put(op.Key, d.M.Txn.ShownKind(&c), d.Collections.Pages(op.Key), c.ExpiresMs)
 	case set == 1: // even to what it was, for WATCH
 		d.Put(op.Key, c.Kind, d.ContentsOf(&c.Value), c.ExpiresMs)
 	}
@@ -386,7 +322,7 @@ func (d *Draft) peek(key []byte) (c record.Cell) {
 func (d *Draft) Get(key []byte) (kind record.Kind, data []byte, expiresMs int64) {
 	switch c := d.peek(key); {
 	case c.Kind == record.KindCounter:
-		d.seeBalance(key)
+		d.borrowed.see(key)
 		return record.KindString, c.Balance.AppendDecimal(nil), c.ExpiresMs
 	case c.Kind.IsOpaque():
 		return d.M.Txn.ShownKind(&c), d.ContentsOf(&c.Value), c.ExpiresMs
@@ -433,10 +369,10 @@ func (d *Draft) runPut(put command.Op) {
 	if c.Kind.IsOpaque() {
 		d.contents[record.Le.Uint32(c.Data)] = nil
 	}
-	if put.TTLMs != 0 && (put.TTLMs != c.ExpiresMs || put.TTLMs == d.lives.endMs && len(d.writes) == 1) {
-		d.noteExpiry(put.Key, put.TTLMs)
-	} else if put.TTLMs != 0 && put.TTLMs == d.lives.endMs && !d.lives.begun[string(put.Key)] {
-		d.fixEnds() // it may have kept the old end, or have begun a life that ends with that
+	if put.TTLMs != 0 && (put.TTLMs != c.ExpiresMs || put.TTLMs == d.Lives.endMs && len(d.writes) == 1) {
+		d.Lives.noteExpiry(put.Key, put.TTLMs)
+	} else if put.TTLMs != 0 && put.TTLMs == d.Lives.endMs && !d.Lives.begun[string(put.Key)] {
+		d.Lives.fixEnds() // it may have kept the old end, or have begun a life that ends with that
 	}
 	put.Hold = d.keep(put.Hold)
 	d.M.Evaluator.PutOpaque(&put, d.key(put.Key))
@@ -445,13 +381,13 @@ func (d *Draft) runPut(put command.Op) {
 // putCounter keeps a counter for its last millisecond, in which SET with that expiry would delete it.
 func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
 	if expiresMs != 0 {
-		d.noteExpiry(key, expiresMs)
+		d.Lives.noteExpiry(key, expiresMs)
 	}
 	set := command.Op{Kind: command.KindSet, Key: key, N: n}
 	switch c := d.peek(key); {
 	case expiresMs == 0:
-	case !d.hasFixedEnds():
-		set.TTLMs = expiresMs - d.nowMs()
+	case !d.Lives.hasFixedEnds():
+		set.TTLMs = expiresMs - d.Lives.nowMs()
 	case expiresMs != c.NowMs():
 		set.Flags, set.TTLMs = command.FlagAt, expiresMs
 	default:
@@ -483,7 +419,7 @@ func (d *Draft) keepCounter(key []byte, oldMs, expiresMs int64) {
 	case 0:
 		d.applySilently(command.Op{Kind: command.KindPersist, Key: key})
 	default:
-		d.fixEnds()
+		d.Lives.fixEnds()
 		d.applySilently(command.Op{Kind: command.KindExpire, Key: key, Flags: command.FlagAt, TTLMs: expiresMs})
 	}
 }
@@ -494,96 +430,10 @@ func (d *Draft) Delete(key []byte) { d.applySilently(command.Op{Kind: command.Ki
 func (d *Draft) applySilently(op command.Op) {
 	c, start := op.Append(nil), len(d.M.Txn.Out)
 	if op.Kind == command.KindSet {
-		d.noteBorrowed(c)
+		d.borrowed.note(c)
 	}
 	d.M.Evaluator.Write(d.M.Store.Lookahead.DecodeAlone(c).Parts)
 	d.writes, d.M.Txn.Out = append(d.writes, write{command: c}), d.M.Txn.Out[:start]
-}
-
-// Commit appends the command's commit, or reports false if that would be too large.
-// A commit has its command's number, and then its reply. Otherwise it answers OK.
-func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (commit command.Command, ok bool) {
-	reads := d.expected
-	if _, inner, _ := c.Numbering(); inner.Kind() == command.KindOnce && d.repeated {
-		// Its reply rests on the id alone, so the writers of a busy key cannot keep it failing.
-		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID || command.IsMarkedID(op.Key) })
-	}
-	return d.appendCommit(dst, c, reply, reads, d.writes)
-}
-
-// Abort is Commit without the writes. They stay in the draft, which is then wrong about
-// their keys. If even the reads are too many, the reply stands whatever they find.
-func (d *Draft) Abort(dst []byte, c command.Command, reads eval.Reads, reply command.Reply) command.Command {
-	if commit, ok := d.appendCommit(dst, c, reply, reads, nil); ok {
-		return commit
-	}
-	return d.AbortUnread(dst, c, reads, reply)
-}
-
-// AbortUnread is Abort for a reply that does not depend on any record. It still names one key, the
-// same in every run, so that all replicas put this commit and any other in one order.
-func (d *Draft) AbortUnread(dst []byte, c command.Command, reads eval.Reads, reply command.Reply) command.Command {
-	d.usedTime, d.watched = false, nil
-	commit, _ := d.appendCommit(dst, c, reply, eval.Reads{{Kind: reads[0].Kind, Key: reads[0].Key, N: eval.AnyValue}}, nil)
-	return commit
-}
-
-const (
-	maxCommitBytes = command.MaxCommandBytes - command.MaxNumberingBytes
-	// errorReplyBytes is more than any error takes with which a runner aborts.
-	errorReplyBytes = 512
-)
-
-// appendCommit pools the facts if there is no room to spell them out. So whether
-// reads are too many, which no commit could check, does not depend on a draft that may be old.
-func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads eval.Reads, writes []write) (commit command.Command, ok bool) {
-	if commit, ok = d.appendParts(dst, c, reply, reads, writes); ok {
-		return commit, true
-	}
-	return d.appendParts(dst, c, reply, reads.Pooled(), writes)
-}
-
-func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, reads eval.Reads, writes []write) (commit command.Command, ok bool) {
-	head := command.CommitHead{Stamp: d.M.Txn.Stamp, Timeless: !d.usedTime, Insists: d.insists, Reply: command.AppendOK(nil)}
-	if d.usedTime {
-		head.Lead = d.lead
-	}
-	if d.usedTime && len(writes) > 0 {
-		head.Lives = d.livesOfCommit()
-	}
-	if n, inner, numbered := c.Numbering(); numbered {
-		head.Identity, head.Reply = d.Identity(inner), reply
-		dst = n.Append(dst)
-	}
-	reads = append(slices.Clip(reads), d.watched...)
-	start, ops := len(dst), len(reads)
-	for i := range writes {
-		ops += len(writes[i].pages)
-	}
-	dst = command.AppendCommit(dst, head, ops+len(writes))
-	for _, op := range reads {
-		dst = op.Append(dst)
-	}
-	// Reads that left no room for an error would get one unchecked, from a draft that may be old.
-	readsFit := len(dst)-start-len(head.Reply)+errorReplyBytes <= maxCommitBytes
-	for _, w := range writes {
-		if len(dst)-start > command.MaxCommandBytes {
-			break
-		}
-		if w.command == nil {
-			w.put = d.withLife(w.put)
-			dst, ops = w.appendPuts(dst), ops+1
-		} else {
-			r := command.NewReader(w.command)
-			dst, ops = append(dst, w.command...), ops+r.CountOps()
-		}
-	}
-	return dst, readsFit && ops <= command.MaxOps && len(dst)-start <= maxCommitBytes && len(reply) <= command.MaxCommandBytes
-}
-
-func (d *Draft) Identity(c command.Command) uint64 {
-	d.scratch = append(d.scratch[:0], c...)
-	return d.M.Store.HashKeys.IdentityOfCall(d.scratch)
 }
 
 // Amend is Put for a counter whose new value was worked out from its present one, and spells an integer or is unchanged.

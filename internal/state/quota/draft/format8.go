@@ -13,6 +13,7 @@ import (
 
 // borrowedBalances follows one command of a draft on counters that holds of format 8 have taken below zero.
 type borrowedBalances struct {
+	draft    *Draft
 	seen     [][]byte
 	anyIsSet bool
 }
@@ -21,31 +22,31 @@ type borrowedBalances struct {
 // allowance as a debt. That may be a top-up, which would lose what is held, so the command must be aborted.
 func (d *Draft) SetsBorrowedBalance() bool { return d.borrowed.anyIsSet }
 
-func (d *Draft) isBorrowed(key []byte) bool {
-	c := d.peek(key)
+func (b *borrowedBalances) isBorrowed(key []byte) bool {
+	c := b.draft.peek(key)
 	return c.Holds.Borrowed && c.Balance.Less(int128.Int{})
 }
 
-func (d *Draft) hasSeenBorrowed(key []byte) bool {
-	return slices.ContainsFunc(d.borrowed.seen, func(other []byte) bool { return bytes.Equal(other, key) })
+func (b *borrowedBalances) hasSeen(key []byte) bool {
+	return slices.ContainsFunc(b.seen, func(other []byte) bool { return bytes.Equal(other, key) })
 }
 
-// seeBalance comes before a key's balance is shown.
-func (d *Draft) seeBalance(key []byte) {
-	if d.isBorrowed(key) && !d.hasSeenBorrowed(key) {
-		d.borrowed.seen = append(d.borrowed.seen, bytes.Clone(key))
+// see comes before a key's balance is shown.
+func (b *borrowedBalances) see(key []byte) {
+	if b.isBorrowed(key) && !b.hasSeen(key) {
+		b.seen = append(b.seen, bytes.Clone(key))
 	}
 }
 
-// noteBorrowed comes before any command runs in the draft.
-func (d *Draft) noteBorrowed(c command.Command) {
+// note comes before any command runs in the draft.
+func (b *borrowedBalances) note(c command.Command) {
 	for op := range c.Ops() {
 		if op.Kind == command.KindSet && !op.Flags.Any(command.FlagNX) {
-			watched := slices.ContainsFunc(d.watched, func(w command.Op) bool { return bytes.Equal(w.Key, op.Key) })
-			d.borrowed.anyIsSet = d.borrowed.anyIsSet || d.hasSeenBorrowed(op.Key) || watched && d.isBorrowed(op.Key)
+			watched := slices.ContainsFunc(b.draft.watched, func(w command.Op) bool { return bytes.Equal(w.Key, op.Key) })
+			b.anyIsSet = b.anyIsSet || b.hasSeen(op.Key) || watched && b.isBorrowed(op.Key)
 		}
 		if op.ShowsValue() || record.Needs[op.Kind] == record.KindCounter && op.Kind != command.KindAdd && !op.SetsExpiry() {
-			d.seeBalance(op.Key)
+			b.see(op.Key)
 		}
 	}
 }
