@@ -40,7 +40,7 @@ func (w *world) onAccounts() command.Command {
 			return c.Append(nil)
 		}
 		l := command.Listing{Of: among(w, command.AccountIDs, command.AccountLevels, command.AccountCustomers), Count: 100}
-		if _, items := w.original.List(l, 0); len(items) > 0 && w.IntN(3) == 0 {
+		if _, items := w.original.Browser.List(l, 0); len(items) > 0 && w.IntN(3) == 0 {
 			return l.Removal(among(w, items...))
 		}
 	}

@@ -157,7 +157,7 @@ func (w *world) opening() (commands []command.Command) {
 // run gives the original a command.
 func (w *world) run(c command.Command) logged {
 	l, before := logged{command: c, timing: w.batch}, w.original.ChangedBytes()
-	w.original.ApplyBatches([]quota.Batch{{Commands: []command.Command{c}, Timing: l.timing, Reply: func(_ int, r command.Reply) { l.want = slices.Clone(r) }}})
+	w.original.Applier.ApplyBatches([]quota.Batch{{Commands: []command.Command{c}, Timing: l.timing, Reply: func(_ int, r command.Reply) { l.want = slices.Clone(r) }}})
 	if added := w.original.ChangedBytes() - before; !c.Kind().IsUpkeep() && added > int64(price.MaxChangeBytes(claim.Bare(c).Decoded())) {
 		panic(fmt.Sprintf("%v makes %d bytes of changes, which is more than it weighs", claim.Bare(c), added))
 	}

@@ -73,8 +73,8 @@ func (r *replica) follow(order []logged) (err error) {
 				batches[i].Reply = func(_ int, got command.Reply) { err = cmp.Or(err, l.check(got)) }
 			}
 		}
-		r.ApplyBatches(batches)
-		order, r.redo = order[len(job):], append(r.redo, func(m *quota.Machine) { m.ApplyBatches(unanswered) })
+		r.Applier.ApplyBatches(batches)
+		order, r.redo = order[len(job):], append(r.redo, func(m *quota.Machine) { m.Applier.ApplyBatches(unanswered) })
 		if err == nil {
 			err = r.idle()
 		}

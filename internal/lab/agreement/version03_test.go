@@ -31,7 +31,7 @@ func (v *version03) avoids(c command.Command) bool {
 // leavesHeadOfFeed: a feed that is back at its first size before any event left its head on the disks that had saved in between.
 func (v *version03) leavesHeadOfFeed(c command.Command) bool {
 	first := events.Reading{Count: 1}
-	return bytes.Equal(c, command.ResizeFeed(v.config.FeedBytes)) && v.original.ReadEvents(&first) == nil && len(first.Events) == 0
+	return bytes.Equal(c, command.ResizeFeed(v.config.FeedBytes)) && v.original.Browser.ReadEvents(&first) == nil && len(first.Events) == 0
 }
 
 // reliesOnReleasedKey: a key that a split had released met a condition until the replica had swept it.
@@ -44,7 +44,7 @@ func (v *version03) reliesOnReleasedKey(c command.Command) bool {
 // They were never saved for a key that is too long for a plan, and a raise without the plan outlived them.
 func (v *version03) losesHold(parts command.Parts) (loses bool) {
 	for name := range v.planned {
-		if open, lapsed := v.original.UnclosedHolds([][]byte{[]byte(name)}); open == nil && lapsed == nil {
+		if open, lapsed := v.original.Browser.UnclosedHolds([][]byte{[]byte(name)}); open == nil && lapsed == nil {
 			delete(v.planned, name)
 		}
 	}

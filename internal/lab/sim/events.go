@@ -42,7 +42,7 @@ func (p *process) readFeed(fresh func(*quota.Machine) bool, show func(page strin
 	p.do(func() {
 		p.node.Browse(func(m *quota.Machine) {
 			r := events.Query{Count: events.MaxCount}.Begin(0)
-			if fresh(m) && m.ReadEvents(r) == nil {
+			if fresh(m) && m.Browser.ReadEvents(r) == nil {
 				page := r.Page()
 				show(respOf(page.Reply()))
 			}

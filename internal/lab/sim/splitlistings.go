@@ -116,7 +116,7 @@ func (l *listers) page(cursor uint64, then func(next uint64, names [][]byte)) {
 			return
 		}
 		e.ways[order[at.Number]].browse(at.Cursor, func(m *quota.Machine) func() {
-			next, names := m.Scan(at.Cursor, 16)
+			next, names := m.Browser.Scan(at.Cursor, 16)
 			l.tracef("group %d of %v goes from the cursor %x to %x, with %s", at.Number, order, cursor, at.Next(next), names)
 			return func() {
 				e.browseEach(order[:at.ToConfirm(at.Next(next))], func(*quota.Machine) {}, func() { answered(func() { then(at.Next(next), names) }) })
@@ -153,7 +153,7 @@ func (l *listers) count() {
 		e.browseEach(order, func(m *quota.Machine) {
 			for cursor, more := uint64(0), true; more; more = cursor != 0 {
 				var keys int64
-				cursor, keys = m.CountKeys(cursor, 16)
+				cursor, keys = m.Browser.CountKeys(cursor, 16)
 				total += int(keys)
 			}
 		}, func() { answered(func() { l.judgeCount(began, total) }) })
@@ -227,7 +227,7 @@ func (e *edge) browse(cursor uint64, read func(*quota.Machine) (arrive func())) 
 			}
 			var arrive func()
 			l.process.node.Browse(func(m *quota.Machine) {
-				if m.Reached(cursor) {
+				if m.Browser.Reached(cursor) {
 					arrive = read(m)
 				}
 			}, func(sound bool) {

@@ -68,7 +68,7 @@ func (j *job) runTasks(m *quota.Machine, trace tracelog.Log) {
 
 func (j *job) applyBatches(m *quota.Machine, trace tracelog.Log) {
 	if len(j.batches) > 0 {
-		m.ApplyBatches(j.batches)
+		m.Applier.ApplyBatches(j.batches)
 		j.batches = emptied(j.batches)
 		if trace.On() {
 			trace.Print(tracelog.Applied, slog.Any("size", m.Footprint()))

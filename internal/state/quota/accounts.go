@@ -7,9 +7,9 @@ import (
 )
 
 // runAccount runs a command on an account, unless it has an id and has been held up beyond its grace.
-func (m *Machine) runAccount(j *job) {
-	t, op := m.txn, &j.Parts[0].Op
-	now := max(t.Stamp, m.store.Clock)
+func (a *Applier) runAccount(j *job) {
+	t, op := a.txn, &j.Parts[0].Op
+	now := max(t.Stamp, a.store.Clock)
 	at := account.Moment{Now: int64(now / command.Millisecond)}
 	if op.N&command.AccountHasID != 0 {
 		earliest, latest := t.ArrivalOf(j.Body())
@@ -23,7 +23,7 @@ func (m *Machine) runAccount(j *job) {
 		at.Earliest, at.Latest = int64(earliest/command.Millisecond), int64(latest/command.Millisecond)
 	}
 	var outcome account.Outcome
-	if t.Out, outcome = m.accounts.Run(t.Out, op, at); outcome != account.NoVerdict && t.Tallies() {
+	if t.Out, outcome = a.accounts.Run(t.Out, op, at); outcome != account.NoVerdict && t.Tallies() {
 		tenant := t.Usage.Of(op.Key)
 		if tenant.CountVerdict(outcome == account.Granted); outcome == account.Refused {
 			tenant.CountRefusedKey(op.Key)

@@ -50,7 +50,7 @@ func tellAccounts(t *testing.T, m *Machine, story string) {
 func listAccounts(m *Machine, l command.Listing, now command.Time) (items []command.Reply, names []string) {
 	for more := true; more; more = l.Cursor != 0 {
 		var page [][]byte
-		l.Cursor, page = m.List(l, now)
+		l.Cursor, page = m.Browser.List(l, now)
 		for _, item := range page {
 			_, rest, _ := command.Reply(item).Next()
 			name, _, _ := rest.Next()
@@ -163,7 +163,7 @@ func TestAccountsAreNoKeysAndNoPlans(t *testing.T) {
 	apply(m, command.Op{Kind: command.KindDel, Key: []byte("a/")}.Append(nil), epoch)
 	apply(m, command.DeletePlan([]byte("pro")).Append(nil), epoch)
 	tellAccounts(t, m, "1 th.begin a x => [1\n1 th.begin a y => [0 \"calls\"\n1 th.tier list => [\"pro\"]")
-	_, keys := m.Scan(0, 100)
+	_, keys := m.Browser.Scan(0, 100)
 	for _, of := range []command.Listed{command.IDs, command.Plans} {
 		if _, names := listAccounts(m, command.Listing{Of: of}, epoch); len(names)+len(keys) > 0 || m.Keys() != 0 {
 			t.Errorf("%q and %q are shown, of %d keys", names, keys, m.Keys())

@@ -3,13 +3,37 @@ package quota
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/accounts"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
+
+// Applier runs a machine's commands. It takes them apart in groups, and gives each to the part that knows its kind.
+type Applier struct {
+	store     *store.Store
+	txn       *txn.Txn
+	checker   *money.Checker
+	evaluator *eval.Evaluator
+	committer *eval.Committer
+	sessions  *replies.Sessions
+	sweeper   *store.Sweeper
+	finder    *room.Finder
+	accounts  *accounts.Keeper
+
+	// Scratch space for the commands in hand.
+	jobs  []job
+	burst prefetch.Burst
+}
 
 // job is a command that is about to run.
 type job struct {
@@ -27,189 +51,191 @@ type Batch struct {
 	Reply func(i int, r command.Reply)
 }
 
-// Apply is ApplyBatches for one.
-func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i int, r command.Reply)) {
-	m.ApplyBatches([]Batch{{Commands: cmds, Timing: txn.Timing{Stamp: stamp}, Reply: reply}})
-}
-
 // ApplyBatches runs commands in order. It also reclaims what has ended, as fast as
 // they add (see sweeper).
 //
 // A lookup among millions of keys misses the cache twice, which takes longer than all
 // the rest. So commands go in groups whose misses overlap, however short the batches are.
-func (m *Machine) ApplyBatches(batches []Batch) {
-	m.txn.Usage, m.jobs = m.store.Config.Usage.Sheet(), m.jobs[:0]
-	m.store.Lookahead.Reset()
-	m.checker.ForgetPlans()
-	m.store.Accounts.Tiers.Recheck()
+func (a *Applier) ApplyBatches(batches []Batch) {
+	a.txn.Usage, a.jobs = a.store.Config.Usage.Sheet(), a.jobs[:0]
+	a.store.Lookahead.Reset()
+	a.checker.ForgetPlans()
+	a.store.Accounts.Tiers.Recheck()
 	fetched := 0
 	for b := range batches {
 		batch := &batches[b]
 		for i, c := range batch.Commands {
 			if fetched--; fetched <= 0 {
-				fetched = m.fetchCommands(batches[b:], i)
+				fetched = a.fetchCommands(batches[b:], i)
 			}
 			if c.Kind().IsUpkeep() {
-				m.runGroup(batches) // so that replies keep their order
-				m.applyUpkeep(batch, i)
-			} else if m.prepare(batch, b, i); len(m.jobs) == store.GroupCommands || len(m.store.Lookahead.Parts) >= store.GroupParts {
-				m.runGroup(batches)
+				a.runGroup(batches) // so that replies keep their order
+				a.applyUpkeep(batch, i)
+			} else if a.prepare(batch, b, i); len(a.jobs) == store.GroupCommands || len(a.store.Lookahead.Parts) >= store.GroupParts {
+				a.runGroup(batches)
 			}
 		}
 	}
-	m.runGroup(batches)
-	m.sweeper.KeepPaceOfSessions()
+	a.runGroup(batches)
+	a.sweeper.KeepPaceOfSessions()
 }
 
 // fetchCommands asks for the bytes of some commands, from the i-th of the first batch on. Another core read them last.
-func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
+func (a *Applier) fetchCommands(batches []Batch, i int) (fetched int) {
 	const most = 2 * store.GroupCommands
 	for b := 0; b < len(batches) && fetched < most; b, i = b+1, 0 {
 		commands := batches[b].Commands[i:]
 		for _, c := range commands[:min(len(commands), most-fetched)] {
-			m.burst.AddBytes(c)
+			a.burst.AddBytes(c)
 			fetched++
 		}
 	}
-	m.sessions.ExpectLogs(&m.burst, fetched)
-	m.burst.Fetch()
+	a.sessions.ExpectLogs(&a.burst, fetched)
+	a.burst.Fetch()
 	return fetched
 }
 
 // runGroup runs the jobs that have been prepared.
-func (m *Machine) runGroup(batches []Batch) {
-	m.store.Lookahead.FetchExpected()
-	m.store.Lookahead.ExpectHolds()
-	m.accounts.Fetch()
-	for i := range m.jobs {
-		j := &m.jobs[i]
+func (a *Applier) runGroup(batches []Batch) {
+	a.store.Lookahead.FetchExpected()
+	a.store.Lookahead.ExpectHolds()
+	a.accounts.Fetch()
+	for i := range a.jobs {
+		j := &a.jobs[i]
 		batch := &batches[j.batch]
-		m.txn.Stamp, m.txn.Out = min(batch.Stamp+batch.Delay, command.LatestStamp), m.txn.Out[:0]
-		m.txn.Late = txn.Lateness{By: batch.Delay, DatedHere: !j.Numbered}
-		m.txn.Answers, m.store.Writes.Ordered = batch.Reply != nil, j.Mode == command.ModeWrite
-		if batch.Perishable && m.store.Clock > m.txn.ProposedAt()+txn.PerishSpan {
-			m.txn.Out = append(m.txn.Out, command.TenantHurried...)
-		} else if j.conditional && !m.meetsConditions(batch.Commands[j.index], j) {
-			m.txn.Out = append(m.txn.Out, command.TenantHurried...)
+		a.txn.Stamp, a.txn.Out = min(batch.Stamp+batch.Delay, command.LatestStamp), a.txn.Out[:0]
+		a.txn.Late = txn.Lateness{By: batch.Delay, DatedHere: !j.Numbered}
+		a.txn.Answers, a.store.Writes.Ordered = batch.Reply != nil, j.Mode == command.ModeWrite
+		if batch.Perishable && a.store.Clock > a.txn.ProposedAt()+txn.PerishSpan {
+			a.txn.Out = append(a.txn.Out, command.TenantHurried...)
+		} else if j.conditional && !a.meetsConditions(batch.Commands[j.index], j) {
+			a.txn.Out = append(a.txn.Out, command.TenantHurried...)
 		} else {
-			m.run(j)
+			a.run(j)
 		}
-		if m.txn.Answers {
-			batch.Reply(j.index, m.txn.Out)
+		if a.txn.Answers {
+			batch.Reply(j.index, a.txn.Out)
 		}
 	}
-	m.jobs = m.jobs[:0]
-	m.store.Lookahead.Reset()
-	m.accounts.Reset()
-	m.sweeper.KeepPace()
+	a.jobs = a.jobs[:0]
+	a.store.Lookahead.Reset()
+	a.accounts.Reset()
+	a.sweeper.KeepPace()
 }
 
 // prepare makes a job of the i-th command of the b-th batch.
-func (m *Machine) prepare(batch *Batch, b, i int) {
-	jobs, c := slices.Grow(m.jobs, 1)[:len(m.jobs)+1], batch.Commands[i]
-	j := &jobs[len(m.jobs)]
+func (a *Applier) prepare(batch *Batch, b, i int) {
+	jobs, c := slices.Grow(a.jobs, 1)[:len(a.jobs)+1], batch.Commands[i]
+	j := &jobs[len(a.jobs)]
 	var conditions claim.Conditions
 	if j.batch, j.index, j.conditional = b, i, c.Kind() == command.KindConditional; j.conditional {
 		conditions, c = claim.Unwrap(c)
 	}
 	// A read changes nothing, so only the replica that answers it runs it.
-	if m.store.Lookahead.Decode(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
+	if a.store.Lookahead.Decode(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
 		return
 	}
 	j.closesNames = conditions.ClosesNames
 	if j.Kind() == command.KindAccount {
-		m.accounts.Expect(&j.Parts[0].Op)
+		a.accounts.Expect(&j.Parts[0].Op)
 	} else {
-		m.store.Lookahead.NoteNames(j.Parts)
+		a.store.Lookahead.NoteNames(j.Parts)
 	}
-	m.jobs = jobs
+	a.jobs = jobs
 }
 
-func (m *Machine) run(j *job) {
+func (a *Applier) run(j *job) {
 	switch {
-	case m.store.Place.Judges && m.misplacement(j) != nil:
-		m.runMisplaced(j)
+	case a.store.Place.Judges && a.misplacement(j) != nil:
+		a.runMisplaced(j)
 	case j.Mode == command.ModeRead && !j.Numbered:
-		m.runRead(j)
-	case j.Mode == command.ModeAdd && m.meetsDeadline(m.store.Lookahead.KeyOf(&j.Parts[0].Op)):
+		a.runRead(j)
+	case j.Mode == command.ModeAdd && a.meetsDeadline(a.store.Lookahead.KeyOf(&j.Parts[0].Op)):
 		// This comes before the check for duplicates. Two copies of one add may
 		// carry stamps on either side of a deadline, and each must get the same
 		// reply whichever runs first.
-		m.txn.Out = command.AppendAgain(m.txn.Out)
+		a.txn.Out = command.AppendAgain(a.txn.Out)
 	case j.Numbered:
-		m.runNumbered(j)
+		a.runNumbered(j)
 	default:
-		m.change(j)
+		a.change(j)
 	}
 }
 
-func (m *Machine) runRead(j *job) {
-	stamp := m.txn.Stamp
-	if m.txn.Stamp = m.txn.TimeOfJob(j.Parts); m.evaluator.NeedsRunner(j.Parts) {
-		m.txn.Out = command.AppendNeedsRunner(m.txn.Out)
-	} else if !m.evaluator.Read(j.Parts) {
-		m.txn.Out = command.AppendAgain(m.txn.Out[:0])
+func (a *Applier) runRead(j *job) {
+	stamp := a.txn.Stamp
+	if a.txn.Stamp = a.txn.TimeOfJob(j.Parts); a.evaluator.NeedsRunner(j.Parts) {
+		a.txn.Out = command.AppendNeedsRunner(a.txn.Out)
+	} else if !a.evaluator.Read(j.Parts) {
+		a.txn.Out = command.AppendAgain(a.txn.Out[:0])
 	}
-	m.txn.Stamp = stamp
+	a.txn.Stamp = stamp
 }
 
-func (m *Machine) meetsDeadline(key *table.Key) bool {
-	if record.IsPlainCounter(m.store.Get(key)) {
+func (a *Applier) meetsDeadline(key *table.Key) bool {
+	if record.IsPlainCounter(a.store.Get(key)) {
 		return false
 	}
 	var c record.Cell
-	return !m.txn.Look(&c, key)
+	return !a.txn.Look(&c, key)
 }
 
 // change runs an add or a write.
-func (m *Machine) change(j *job) {
+func (a *Applier) change(j *job) {
 	switch {
 	case j.Mode == command.ModeAdd:
-		m.evaluator.BlindAdd(&j.Parts[0].Op)
+		a.evaluator.BlindAdd(&j.Parts[0].Op)
 	case j.Kind() == command.KindAccount:
-		m.runAccount(j)
-	case m.txn.HasHeldUpPart(j.Parts):
-		m.txn.Out = append(m.txn.Out, command.HeldUp...)
+		a.runAccount(j)
+	case a.txn.HasHeldUpPart(j.Parts):
+		a.txn.Out = append(a.txn.Out, command.HeldUp...)
 	default:
-		m.runWrite(j)
+		a.runWrite(j)
 	}
 }
 
-func (m *Machine) runWrite(j *job) {
-	stamp, kind := m.txn.Stamp, j.Kind()
-	m.txn.Writing, m.txn.IsAlone = j.Parts, kind != command.KindMulti && kind != command.KindCommit
-	m.txn.SparesTombstones = !m.txn.IsAlone && !j.closesNames && m.store.Rules.LeavesNamesOpen(j.Parts)
-	switch m.txn.Stamp = m.txn.TimeOfJob(j.Parts); {
-	case m.evaluator.NeedsRunner(j.Parts):
-		m.txn.Out = command.AppendNeedsRunner(m.txn.Out)
+func (a *Applier) runWrite(j *job) {
+	stamp, kind := a.txn.Stamp, j.Kind()
+	a.txn.Writing, a.txn.IsAlone = j.Parts, kind != command.KindMulti && kind != command.KindCommit
+	a.txn.SparesTombstones = !a.txn.IsAlone && !j.closesNames && a.store.Rules.LeavesNamesOpen(j.Parts)
+	switch a.txn.Stamp = a.txn.TimeOfJob(j.Parts); {
+	case a.evaluator.NeedsRunner(j.Parts):
+		a.txn.Out = command.AppendNeedsRunner(a.txn.Out)
 	case kind == command.KindCommit:
-		m.committer.Commit(j.Parts)
+		a.committer.Commit(j.Parts)
 	default:
-		m.evaluator.Write(j.Parts)
+		a.evaluator.Write(j.Parts)
 	}
-	if m.txn.Stamp = stamp; !m.txn.IsAlone {
-		m.txn.EndHolds()
+	if a.txn.Stamp = stamp; !a.txn.IsAlone {
+		a.txn.EndHolds()
 	}
 }
 
 // applyUpkeep runs a batch's i-th command, which is a valid one of a kind that IsUpkeep.
-func (m *Machine) applyUpkeep(batch *Batch, i int) {
+func (a *Applier) applyUpkeep(batch *Batch, i int) {
 	if c := batch.Commands[i]; c.Kind() == command.KindClaims {
-		m.store.ApplyClaims(c)
-	} else if bytes, _ := c.FeedBytes(); m.store.HasFeed() {
-		m.resizeFeed(bytes)
+		a.store.ApplyClaims(c)
+	} else if bytes, _ := c.FeedBytes(); a.store.HasFeed() {
+		a.resizeFeed(bytes)
 	}
 	if batch.Reply != nil {
-		batch.Reply(i, command.AppendOK(m.txn.Out[:0]))
+		batch.Reply(i, command.AppendOK(a.txn.Out[:0]))
 	}
 }
 
 // meetsConditions reports whether a command of KindConditional may run. That depends only on the agreed
 // clock and on the records that it writes, so commands that commute without their conditions still do.
-func (m *Machine) meetsConditions(wrapped command.Command, j *job) bool {
+func (a *Applier) meetsConditions(wrapped command.Command, j *job) bool {
 	conditions, _ := claim.Unwrap(wrapped)
-	if conditions.Before != 0 && m.store.Clock >= conditions.Before {
+	if conditions.Before != 0 && a.store.Clock >= conditions.Before {
 		return false
 	}
-	return !conditions.Relies() || m.finder.HasPaid(&conditions, j.Parts, m.txn.TimeOfJob(j.Parts))
+	return !conditions.Relies() || a.finder.HasPaid(&conditions, j.Parts, a.txn.TimeOfJob(j.Parts))
+}
+
+// resizeFeed drives no sweeping. The room comes in one leap, for which commands would have to wait, and it never becomes garbage.
+func (a *Applier) resizeFeed(bytes int64) {
+	before := a.store.GrownFeed()
+	a.store.Feed.Resize(min(bytes, capacity.MostFeedBytes))
+	a.sweeper.Waive(a.store.GrownFeed().Minus(before))
 }

@@ -211,7 +211,7 @@ func BenchmarkScan(b *testing.B) {
 			m, cursor, keys := filled(), uint64(0), 0
 			for b.Loop() {
 				var page [][]byte
-				cursor, page = m.Scan(cursor, count)
+				cursor, page = m.Browser.Scan(cursor, count)
 				keys += len(page)
 			}
 			b.ReportMetric(float64(keys)/float64(b.N), "keys/op")

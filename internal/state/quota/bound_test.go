@@ -113,7 +113,7 @@ func TestScanAndConcurrentLoad(t *testing.T) {
 	seen, total := map[string]bool{}, 0
 	for cursor, first := uint64(0), true; first || cursor != 0; first = false {
 		var found [][]byte
-		cursor, found = m.Scan(cursor, 10)
+		cursor, found = m.Browser.Scan(cursor, 10)
 		for _, key := range found {
 			seen[string(key)], total = true, total+1
 		}

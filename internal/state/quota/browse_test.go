@@ -22,7 +22,7 @@ func TestAScanDoesNotShowWhichKeysShareAChunk(t *testing.T) {
 	var order []int
 	for cursor, first := uint64(0), true; first || cursor != 0; first = false {
 		var page [][]byte
-		cursor, page = m.Scan(cursor, 500)
+		cursor, page = m.Browser.Scan(cursor, 500)
 		for _, key := range page {
 			order = append(order, m.ChunkOf(&entry.Entry{Kind: record.KindCounter, Key: key}))
 		}

@@ -20,7 +20,7 @@ func machineIn(f format.Number) *Machine {
 // applyLate runs a command whose batch was stamped at one time, and runs at another.
 func applyLate(m *Machine, c command.Command, stampMs, runsMs int64) (reply command.Reply) {
 	timing := txn.Timing{Stamp: at(stampMs), Delay: at(runsMs) - at(stampMs)}
-	m.ApplyBatches([]Batch{{Commands: []command.Command{c}, Timing: timing, Reply: func(_ int, r command.Reply) { reply = slices.Clone(r) }}})
+	m.Applier.ApplyBatches([]Batch{{Commands: []command.Command{c}, Timing: timing, Reply: func(_ int, r command.Reply) { reply = slices.Clone(r) }}})
 	return reply
 }
 

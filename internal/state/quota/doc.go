@@ -2,7 +2,8 @@
 // command on counters, rate limits, holds, TH.ONCE ids and client sessions. It does
 // no I/O, reads no clock, and depends on no scheduling.
 //
-// A [Machine] applies batches of commands and barriers, and joins these packages. Each uses only those above it:
+// A [Machine] passes barriers, and is saved and loaded. Its [Applier] runs batches of commands, and its [Browser]
+// answers scans and listings. It joins these packages, each of which uses only those above it:
 //
 //	deadlines  the amounts that a counter has on hold, by their ends
 //	record     what each kind of record holds

@@ -102,7 +102,7 @@ func closeOf(hold command.Command) command.Command {
 func allListed(m *Machine, l command.Listing, now command.Time) (all [][]byte) {
 	for more := true; more; more = l.Cursor != 0 {
 		var items [][]byte
-		l.Cursor, items = m.List(l, now)
+		l.Cursor, items = m.Browser.List(l, now)
 		all = append(all, items...)
 	}
 	return all

@@ -33,7 +33,7 @@ func feedEntryBytes(m *Machine) (bytes int64) {
 func feedOf(t *testing.T, m *Machine) (lines []string, dropped bool) {
 	r := events.Query{Count: 1 << 30}.Begin(0)
 	for !r.Done() {
-		if err := m.ReadEvents(r); err != nil {
+		if err := m.Browser.ReadEvents(r); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -158,7 +158,7 @@ func TestFormat7SavesNoEvents(t *testing.T) {
 	for _, line := range []string{"debit k 1", "add j -1", "set i 1", "reserve i h 1 1"} {
 		apply(m, parse(line), epoch)
 	}
-	if m.Barrier(at(5)); feedEntryBytes(m) != 0 || m.ReadEvents(events.Query{}.Begin(0)) != errNoFeed {
+	if m.Barrier(at(5)); feedEntryBytes(m) != 0 || m.Browser.ReadEvents(events.Query{}.Begin(0)) != errNoFeed {
 		t.Errorf("it saves %v", entries(stateOf(m)))
 	}
 }

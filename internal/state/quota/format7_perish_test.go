@@ -14,7 +14,7 @@ func TestABatchThatHasPerishedDoesNothing(t *testing.T) {
 		m := NewMachine(capacity.Config{Chunks: 1})
 		m.SetFormat(format.First)
 		m.Barrier(epoch + age)
-		m.ApplyBatches([]Batch{{Commands: []command.Command{parse("add k 1")}, Timing: txn.Timing{Stamp: epoch, Perishable: true}}})
+		m.Applier.ApplyBatches([]Batch{{Commands: []command.Command{parse("add k 1")}, Timing: txn.Timing{Stamp: epoch, Perishable: true}}})
 		if got := apply(m, parse("incrby k 0"), epoch+age).String(); got != want {
 			t.Errorf("after %v the balance is %s", age, got)
 		}

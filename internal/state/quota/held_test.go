@@ -14,7 +14,7 @@ import (
 func allHoldsOf(m *Machine, now command.Time) (items [][]byte) {
 	for l, more := (command.Listing{Of: command.Holds}), true; more; more = l.Cursor != 0 {
 		var page [][]byte
-		l.Cursor, page = m.List(l, now)
+		l.Cursor, page = m.Browser.List(l, now)
 		items = append(items, page...)
 	}
 	return items

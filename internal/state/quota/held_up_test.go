@@ -41,7 +41,7 @@ func TestALateReserveDependsOnNoID(t *testing.T) {
 		apply(m, parse("set "+key+" 9"), epoch)
 		apply(m, parse("once id 2000 incrby other 1"), epoch)
 		var got command.Reply
-		m.ApplyBatches([]Batch{{
+		m.Applier.ApplyBatches([]Batch{{
 			Commands: []command.Command{parse("reserve " + key + " h 1 60000")},
 			Timing:   txn.Timing{Stamp: at(500), Delay: command.Second},
 			Reply:    func(_ int, r command.Reply) { got = slices.Clone(r) },

@@ -28,7 +28,7 @@ func intOf(r command.Reply) int64 {
 func listedHolds(m *Machine, key string, stamp command.Time) (count, amount int64) {
 	for l := (command.Listing{Of: command.Holds, Prefix: []byte(key), Count: 100}); ; {
 		var items [][]byte
-		l.Cursor, items = m.List(l, stamp)
+		l.Cursor, items = m.Browser.List(l, stamp)
 		for _, item := range items {
 			if command.IsRemnant(item) {
 				continue

@@ -25,11 +25,11 @@ func TestListedItemsAreLiveAndCanBeRemoved(t *testing.T) {
 	for of, want := range map[command.Listed]string{command.IDs: `["a:live" 40] 1`, command.Holds: `["a:k" "open" 3 40] [1 10]`} {
 		l := command.Listing{Of: of, Prefix: []byte("a:"), Count: 100}
 		var got []string
-		next, items := m.List(l, at(10))
+		next, items := m.Browser.List(l, at(10))
 		for _, item := range items {
 			got = append(got, fmt.Sprint(command.Reply(item), " ", apply(m, l.Removal(item), at(10))))
 		}
-		if _, left := m.List(l, at(10)); next != 0 || !slices.Equal(got, []string{want}) || len(left) > 0 {
+		if _, left := m.Browser.List(l, at(10)); next != 0 || !slices.Equal(got, []string{want}) || len(left) > 0 {
 			t.Errorf("listed and removed %q, leaving %d; want %s", got, len(left), want)
 		}
 	}
@@ -58,7 +58,7 @@ func TestTheAdvanceOfALongKeyIsListedWithoutItsCounterOrItsPeriods(t *testing.T)
 		m = restore(t, m.store.Config, snapshot(m))
 	}
 	m.Barrier(at(1))
-	_, items := m.List(command.Listing{Of: command.Holds, Count: 100}, at(1))
+	_, items := m.Browser.List(command.Listing{Of: command.Holds, Count: 100}, at(1))
 	if len(items) != 1 || apply(m, command.ReleaseOf(items[0]), at(1)).String() != "[1]" {
 		t.Fatalf("the holds are %q", items)
 	}

@@ -118,7 +118,7 @@ func TestTheHeldOverdraftOfALongKeyThatIsGoneIsPurged(t *testing.T) {
 		}
 		m.Barrier(at(5))
 		sweepAll(m)
-		_, items := m.List(command.Listing{Of: command.Holds, Count: 100}, at(5))
+		_, items := m.Browser.List(command.Listing{Of: command.Holds, Count: 100}, at(5))
 		if len(items) != 1 {
 			t.Fatalf("%d holds are listed", len(items))
 		}

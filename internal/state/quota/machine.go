@@ -2,12 +2,10 @@ package quota
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/accounts"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/money"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
@@ -20,24 +18,20 @@ type Config = capacity.Config
 // Machine is the replicated state: keys, holds, TH.ONCE ids and client sessions. It joins the
 // parts that doc.go lists. It is for one goroutine, except that calls of Load may overlap.
 type Machine struct {
+	Applier Applier
+	Browser Browser
+
 	store     *store.Store
 	txn       *txn.Txn
-	checker   *money.Checker
-	evaluator *eval.Evaluator
 	committer *eval.Committer
 	sessions  *replies.Sessions
 	sweeper   *store.Sweeper
 	loader    *store.Loader
 	finder    *room.Finder
-	accounts  *accounts.Keeper
 
 	// spareVitals is what those should be, and damage is why the machine may not be used any more. See Guard.
 	spareVitals vitals
 	damage      error
-
-	// Scratch space for the commands in hand.
-	jobs  []job
-	burst prefetch.Burst
 }
 
 // NewMachine returns an empty machine, in the newest format.
@@ -46,12 +40,17 @@ func NewMachine(config capacity.Config) *Machine {
 		config.SessionHorizon = command.DefaultSessionHorizon
 	}
 	e := eval.NewEngine(config)
-	m := &Machine{store: e.Store, txn: e.Txn, checker: e.Checker, evaluator: e.Evaluator, committer: e.Committer}
+	m := &Machine{store: e.Store, txn: e.Txn, committer: e.Committer}
 	m.sessions = replies.New(config, m.store, &m.store.Changes)
 	m.sweeper = store.NewSweeper(m.store, m.sessions)
 	m.loader = store.NewLoader(m.store, m.sessions, m.sweeper)
 	m.finder = room.NewFinder(m.store, m.sessions)
-	m.accounts = accounts.NewKeeper(m.store)
+	keeper := accounts.NewKeeper(m.store)
+	m.Applier = Applier{
+		store: m.store, txn: m.txn, checker: e.Checker, evaluator: e.Evaluator, committer: m.committer,
+		sessions: m.sessions, sweeper: m.sweeper, finder: m.finder, accounts: keeper,
+	}
+	m.Browser = Browser{store: m.store, txn: m.txn, sessions: m.sessions, accounts: keeper}
 	m.spareVitals = m.vitals()
 	m.Confine(config.Room())
 	return m
@@ -87,4 +86,9 @@ func (m *Machine) Barrier(stamp command.Time) {
 	m.txn.ForgetEndedSets()
 	m.store.Claims.EndBy(m.store.Clock)
 	m.store.Writes.AtBarrier = store.WriteSum{Era: m.sessions.Era, Sum: m.store.Writes.Sum}
+}
+
+// Apply is [Applier.ApplyBatches] for one batch.
+func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i int, r command.Reply)) {
+	m.Applier.ApplyBatches([]Batch{{Commands: cmds, Timing: txn.Timing{Stamp: stamp}, Reply: reply}})
 }

@@ -15,7 +15,9 @@ import (
 
 // work counts the endings that a machine looks at, and the records and deadlines that it frees.
 func work(m *Machine, step func()) int64 {
-	size := func() int64 { return m.store.Records() + m.store.Deadlines.Usage().Leaves - m.store.Lapses.EndingsLookedAt }
+	size := func() int64 {
+		return m.store.Records() + m.store.Deadlines.Usage().Leaves - m.store.Lapses.EndingsLookedAt
+	}
 	before := size()
 	step()
 	return before - size()

@@ -5,63 +5,63 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
 )
 
-func (m *Machine) withdraw(s *replies.Session, number uint64) {
-	p := m.sessions.PageFor(s, number)
+func (a *Applier) withdraw(s *replies.Session, number uint64) {
+	p := a.sessions.PageFor(s, number)
 	if reply := p.OutcomeOf(number); reply != nil {
-		m.txn.Out = append(m.txn.Out, reply...)
+		a.txn.Out = append(a.txn.Out, reply...)
 		return
 	}
-	if m.txn.Out = append(m.txn.Out, command.Withdrawn...); p.Find(number, replies.Withdrawn) == nil {
-		m.sessions.Sequence.Add(number, replies.Withdrawn, m.txn.Out)
+	if a.txn.Out = append(a.txn.Out, command.Withdrawn...); p.Find(number, replies.Withdrawn) == nil {
+		a.sessions.Sequence.Add(number, replies.Withdrawn, a.txn.Out)
 	}
 }
 
 // runNumbered runs a command unless its session has done so before.
-func (m *Machine) runNumbered(j *job) {
-	s, refusal := m.sessions.SessionFor(&j.Numbering, m.txn.Stamp, m.store.Clock)
+func (a *Applier) runNumbered(j *job) {
+	s, refusal := a.sessions.SessionFor(&j.Numbering, a.txn.Stamp, a.store.Clock)
 	if s == nil {
-		m.txn.Out = command.AppendError(m.txn.Out, command.CodeSessionExpired, refusal)
+		a.txn.Out = command.AppendError(a.txn.Out, command.CodeSessionExpired, refusal)
 		return
 	}
 	// An acknowledgement alone comes from an owner beyond its share, and prolongs nothing.
 	doesNothing := string(j.Body()) == command.DoNothing
 	onlyAcknowledges := doesNothing && !j.Numbering.Chained
-	if now := max(m.txn.Stamp, m.store.Clock); !onlyAcknowledges && now > s.LastActive {
+	if now := max(a.txn.Stamp, a.store.Clock); !onlyAcknowledges && now > s.LastActive {
 		s.LastActive = now
 		s.Seal()
 	}
 	switch {
 	case onlyAcknowledges:
-		m.change(j)
+		a.change(j)
 	case doesNothing:
-		m.withdraw(s, j.Numbering.Number)
+		a.withdraw(s, j.Numbering.Number)
 	default:
-		m.runOnce(s, j)
+		a.runOnce(s, j)
 	}
 }
 
-func (m *Machine) runOnce(s *replies.Session, j *job) {
-	number, fingerprint := j.Numbering.Number, m.store.HashKeys.IdentityUnder(&j.Numbering, j.Body())
-	if first := m.sessions.FirstReply(s, number, fingerprint); first != nil {
-		m.txn.Out = append(m.txn.Out, first...)
+func (a *Applier) runOnce(s *replies.Session, j *job) {
+	number, fingerprint := j.Numbering.Number, a.store.HashKeys.IdentityUnder(&j.Numbering, j.Body())
+	if first := a.sessions.FirstReply(s, number, fingerprint); first != nil {
+		a.txn.Out = append(a.txn.Out, first...)
 		return
 	}
 	switch {
-	case m.store.Place.Judges && m.store.Place.Refusal != nil:
-		if m.txn.Out = append(m.txn.Out, m.store.Place.Refusal...); m.txn.Out.IsWrongGroup() {
+	case a.store.Place.Judges && a.store.Place.Refusal != nil:
+		if a.txn.Out = append(a.txn.Out, a.store.Place.Refusal...); a.txn.Out.IsWrongGroup() {
 			return
 		}
-	case !m.sessions.Sequence.HasRunAll(number, j.Predecessors):
-		m.txn.Out = append(m.txn.Out, command.ChainBroken...)
+	case !a.sessions.Sequence.HasRunAll(number, j.Predecessors):
+		a.txn.Out = append(a.txn.Out, command.ChainBroken...)
 		return
 	case j.Mode == command.ModeRead:
-		m.runRead(j)
+		a.runRead(j)
 	default:
-		m.change(j)
+		a.change(j)
 	}
-	if m.txn.Out.NeedsRunner() && j.Numbering.Chained {
-		m.txn.Out = append(m.txn.Out[:0], command.ChainBroken...)
-	} else if !m.txn.Out.NeedsRunner() && !m.txn.Out.IsAgain() {
-		m.sessions.Sequence.Add(number, fingerprint, m.txn.Out)
+	if a.txn.Out.NeedsRunner() && j.Numbering.Chained {
+		a.txn.Out = append(a.txn.Out[:0], command.ChainBroken...)
+	} else if !a.txn.Out.NeedsRunner() && !a.txn.Out.IsAgain() {
+		a.sessions.Sequence.Add(number, fingerprint, a.txn.Out)
 	}
 }

@@ -58,7 +58,7 @@ func TestARetryGetsItsReplyBeforeItsSlotOrItsKeyIsLookedAt(t *testing.T) {
 	p.cede()
 	before := entries(snapshot(p.Machine))
 	for want, c := range map[string]command.Command{"6": incr, "OK": add, "WRONGGROUP": late} {
-		p.expect(p.RememberedOr(c, command.WrongGroup(0)), want)
+		p.expect(p.Applier.RememberedOr(c, command.WrongGroup(0)), want)
 		p.expect(apply(p.Machine, c, at(1)), want)
 	}
 	p.expect(apply(p.Machine, onKey(command.KindDebit, "a"), at(1)), "WRONGGROUP")
@@ -70,10 +70,10 @@ func TestARetryGetsItsReplyBeforeItsSlotOrItsKeyIsLookedAt(t *testing.T) {
 	p.expect(apply(p.Machine, numbered(onKey(command.KindIncrBy, "b"), p.session, 4, 3), at(20)), "1")
 	p.Barrier(0)
 	sweepAll(p.Machine)
-	p.expect(p.RememberedOr(incr, command.WrongGroup(0)), "UNKNOWN")
+	p.expect(p.Applier.RememberedOr(incr, command.WrongGroup(0)), "UNKNOWN")
 	p.Barrier(at(3_600_000))
 	sweepAll(p.Machine)
-	p.expect(p.RememberedOr(incr, command.WrongGroup(0)), "UNKNOWN")
+	p.expect(p.Applier.RememberedOr(incr, command.WrongGroup(0)), "UNKNOWN")
 }
 
 func TestWhatATrialHasRefusedDoesNotRunOnceThatIsUndone(t *testing.T) {
@@ -115,7 +115,7 @@ func TestFrozenKeysAreKeptAndReleasedOnesFreed(t *testing.T) {
 	p.cede()
 	expectRecords(p.Machine, 202, 4)
 	expectRecords(restore(t, p.store.Config, snapshot(p.Machine)), 202, 4)
-	if _, listed := p.Scan(0, 1000); len(listed) == 0 || slices.ContainsFunc(listed, func(key []byte) bool { return slices.Contains(key, 'a') }) {
+	if _, listed := p.Browser.Scan(0, 1000); len(listed) == 0 || slices.ContainsFunc(listed, func(key []byte) bool { return slices.Contains(key, 'a') }) {
 		t.Errorf("it lists %s", listed)
 	}
 

@@ -49,7 +49,7 @@ func recordedIn(f format.Number) *Machine {
 func scanned(m *Machine) (pages []string) {
 	for cursor := uint64(0); pages == nil || cursor != 0; {
 		var keys [][]byte
-		cursor, keys = m.Scan(cursor, 1)
+		cursor, keys = m.Browser.Scan(cursor, 1)
 		slices.SortFunc(keys, bytes.Compare)
 		if len(keys) > 0 || cursor == 0 {
 			pages = append(pages, fmt.Sprintf("%s %d", keys, cursor))

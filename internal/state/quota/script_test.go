@@ -48,7 +48,7 @@ func (s *script) run(line string) {
 	case "reload":
 		s.Machine = restore(s.t, s.store.Config, snapshot(s.Machine))
 	case "books":
-		_, items := s.List(command.Listing{Of: command.Books, Prefix: []byte(rest), Count: 100}, s.stamp)
+		_, items := s.Browser.List(command.Listing{Of: command.Books, Prefix: []byte(rest), Count: 100}, s.stamp)
 		for _, item := range items {
 			fmt.Fprintf(&s.out, "books: %v\n", command.Reply(item))
 		}

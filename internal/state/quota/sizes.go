@@ -53,3 +53,6 @@ func (m *Machine) Summarize(s *room.Summary) {
 	m.finder.Summarize(s)
 	s.Contests, s.ChangedBytes, s.SessionsFullness, s.WantsBarrier = m.committer.Contests, m.ChangedBytes(), m.SessionsFullness(), m.WantsBarrier()
 }
+
+// Sessions counts the client sessions, including those that have ended and are not yet swept.
+func (m *Machine) Sessions() int { return len(m.sessions.ByID) }

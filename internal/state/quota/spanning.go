@@ -12,16 +12,16 @@ import (
 // A group refuses the close of a joint hold whose keys are in several slots, so a first split must find those that are open.
 
 // SpanningHolds is Scan for the names of the joint holds that have not been closed, and may have keys in several slots.
-func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (next uint64, names [][]byte) {
+func (br *Browser) SpanningHolds(store *slot.Store, cursor uint64, count int) (next uint64, names [][]byte) {
 	var noLimits money.DrawOrder
-	noLimits.Arrange(m.store, nil)
-	next = m.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
+	noLimits.Arrange(br.store, nil)
+	next = br.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
 		if space != record.SpaceOnce {
 			return 0
 		}
 		// A record has only a hash of its limits' keys, which may be anywhere.
 		held := record.DecodeRemembered(b)
-		if !held.IsOpenHold() || held.End()+record.LapsedLife <= m.store.Clock || held.Fingerprint == noLimits.Hash && m.budgetsShareASlot(held, store) {
+		if !held.IsOpenHold() || held.End()+record.LapsedLife <= br.store.Clock || held.Fingerprint == noLimits.Hash && br.budgetsShareASlot(held, store) {
 			return 0
 		}
 		names = append(names, bytes.Clone(name))
@@ -30,27 +30,27 @@ func (m *Machine) SpanningHolds(store *slot.Store, cursor uint64, count int) (ne
 	return next, names
 }
 
-func (m *Machine) budgetsShareASlot(held record.Remembered, store *slot.Store) bool {
+func (br *Browser) budgetsShareASlot(held record.Remembered, store *slot.Store) bool {
 	found := slot.Any
 	var b record.BudgetDraw
 	for left, rest := held.Draws(); left > 0; left-- {
 		b, rest = record.CutBudgetDraw(rest)
-		if b == nil || m.store.IDs.KeyOfDraw(b) == nil {
+		if b == nil || br.store.IDs.KeyOfDraw(b) == nil {
 			return false
 		}
-		found = found.With(store.OfKey(m.store.IDs.KeyOfDraw(b)))
+		found = found.With(store.OfKey(br.store.IDs.KeyOfDraw(b)))
 	}
 	return found != slot.Crossed
 }
 
 // UnclosedHolds returns those of some joint holds that are still open, and those that have lapsed.
-func (m *Machine) UnclosedHolds(names [][]byte) (open, lapsed [][]byte) {
+func (br *Browser) UnclosedHolds(names [][]byte) (open, lapsed [][]byte) {
 	var key table.Key
 	for _, name := range names {
-		m.store.Hash(&key, record.SpaceOnce, name)
-		switch record := record.DecodeRemembered(m.store.Get(&key)); {
+		br.store.Hash(&key, record.SpaceOnce, name)
+		switch record := record.DecodeRemembered(br.store.Get(&key)); {
 		case !record.IsOpenHold():
-		case record.End() > m.store.Clock:
+		case record.End() > br.store.Clock:
 			open = append(open, name)
 		default:
 			lapsed = append(lapsed, name)

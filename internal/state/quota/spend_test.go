@@ -133,7 +133,7 @@ func BenchmarkSpend(b *testing.B) {
 func listedPeriods(m *Machine) map[int64][]int64 {
 	periods := map[int64][]int64{}
 	for l := (command.Listing{Of: command.Books, Prefix: []byte("b"), Count: 100}); ; {
-		next, items := m.List(l, command.LatestStamp)
+		next, items := m.Browser.List(l, command.LatestStamp)
 		for _, item := range items {
 			for element := range command.Reply(item).Elements() {
 				if figures, ok := element.Ints(nil); ok {

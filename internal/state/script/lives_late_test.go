@@ -31,7 +31,7 @@ func TestALateCommitFailsRatherThanCutALifeThoughItsScriptInsists(t *testing.T) 
 		j.load(w.draft, m, epoch)
 		j.run(w)
 		ran := false
-		m.ApplyBatches([]quota.Batch{{
+		m.Applier.ApplyBatches([]quota.Batch{{
 			Commands: []command.Command{j.tasks[0].commit},
 			Timing:   txn.Timing{Stamp: epoch.PlusMs(c.pausedMs), Delay: command.Time(c.delayMs) * command.Millisecond},
 			Reply:    func(_ int, r command.Reply) { ran = !r.NeedsRunner() },

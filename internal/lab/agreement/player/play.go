@@ -3,6 +3,7 @@ package player
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ var tenants = must(tenant.NewSet([]tenant.Tenant{
 
 type player struct {
 	*quota.Machine
+	applier applier
+	browser browser
 	history History
 	config  quota.Config
 	record  Record
@@ -41,6 +44,22 @@ type player struct {
 	cut        moment
 	cutInForce Step
 	redo       []Step
+}
+
+type applier interface{ ApplyBatches([]quota.Batch) }
+
+type browser interface {
+	Scan(cursor uint64, count int) (next uint64, keys [][]byte)
+	List(l command.Listing, stamp command.Time) (next uint64, items [][]byte)
+	ReadEvents(*events.Reading) error
+}
+
+// partOf returns a part of a machine, or the machine itself in a commit where that has the part's methods.
+func partOf[T any](m *quota.Machine, field string) T {
+	if whole, ok := any(m).(T); ok {
+		return whole
+	}
+	return reflect.ValueOf(m).Elem().FieldByName(field).Addr().Interface().(T)
 }
 
 // Play runs a history. A panic ends it, and is its last observation.
@@ -65,6 +84,7 @@ func Play(h History) (record Record) {
 
 func (p *player) open() {
 	p.Machine = quota.NewMachine(p.config)
+	p.applier, p.browser = partOf[applier](p.Machine, "Applier"), partOf[browser](p.Machine, "Browser")
 	p.SetSecrets(p.history.Secrets())
 	p.SetFormat(p.cutInForce.Format)
 	p.SetTenants(tenants)
@@ -106,7 +126,7 @@ func (p *player) apply(batches []Batch, forTheFirstTime bool) {
 			}
 		}
 	}
-	p.ApplyBatches(job)
+	p.applier.ApplyBatches(job)
 }
 
 func (p *player) pass(barrier Step) {
@@ -120,7 +140,7 @@ func (p *player) own(ownership string) { p.SetOwnership(must(slot.ParseOwnership
 func (p *player) readEvents() {
 	r := events.Reading{Count: 1 << 20, Place: p.readTo}
 	for more := true; more; more = !r.Done() {
-		check(p.ReadEvents(&r))
+		check(p.browser.ReadEvents(&r))
 	}
 	var lines []string
 	for _, e := range r.Events {
@@ -148,10 +168,10 @@ func (p *player) count() {
 }
 
 func (p *player) browse(stamp command.Time) {
-	p.note("the keys", allPages(func(cursor uint64) (uint64, [][]byte) { return p.Scan(cursor, 5) }))
+	p.note("the keys", allPages(func(cursor uint64) (uint64, [][]byte) { return p.browser.Scan(cursor, 5) }))
 	for _, of := range []command.Listed{command.IDs, command.Holds, command.Plans, command.Books} {
 		p.note(fmt.Sprint("listing ", of), allPages(func(cursor uint64) (uint64, [][]byte) {
-			return p.List(command.Listing{Of: of, Cursor: cursor, Count: 5}, stamp)
+			return p.browser.List(command.Listing{Of: of, Cursor: cursor, Count: 5}, stamp)
 		}))
 	}
 }

@@ -166,7 +166,7 @@ func (s *Server) page(ctx context.Context, cursor uint64, work func(m *quota.Mac
 	}
 	var reached bool
 	err := s.browse(ctx, func(m *quota.Machine, stamp command.Time) {
-		if reached = m.Reached(cursor); reached {
+		if reached = m.Browser.Reached(cursor); reached {
 			work(m, stamp)
 		}
 	})
@@ -190,7 +190,7 @@ func (s *Server) Scan(ctx context.Context, cursor uint64, count int) (next uint6
 		}
 	}
 	for {
-		err = s.page(ctx, cursor, func(m *quota.Machine, _ command.Time) { next, keys = m.Scan(cursor, min(count, mostAtOnce)) })
+		err = s.page(ctx, cursor, func(m *quota.Machine, _ command.Time) { next, keys = m.Browser.Scan(cursor, min(count, mostAtOnce)) })
 		// Only a flush waits to catch up. Anybody can make up another cursor, and others wait for its turn.
 		if err != errBehind || !command.IsFresh(cursor) || ctx.Err() != nil {
 			return next, keys, err
@@ -204,7 +204,7 @@ func (s *Server) List(ctx context.Context, l command.Listing) (next uint64, item
 	l.Count = min(l.Count, mostAtOnce)
 	var tooOld error
 	err = s.page(ctx, l.Cursor, func(m *quota.Machine, stamp command.Time) {
-		if next, items = m.List(l, stamp); l.Of.IsOfAccounts() && m.Store().Format < format.Ten {
+		if next, items = m.Browser.List(l, stamp); l.Of.IsOfAccounts() && m.Store().Format < format.Ten {
 			tooOld = command.ErrFormat10
 		}
 	})
@@ -217,7 +217,7 @@ func (s *Server) Events(ctx context.Context, q events.Query) (events.Page, error
 	// A replica that is cut off must not pass for one with no news.
 	r, err := q.Begin(events.FeedOf(s.Presence().Cluster)), s.whyNoFence()
 	for steps := 0; err == nil && !r.Done() && steps < mostSteps; steps++ {
-		if failed := s.browse(ctx, func(m *quota.Machine, _ command.Time) { err = m.ReadEvents(r) }); failed != nil {
+		if failed := s.browse(ctx, func(m *quota.Machine, _ command.Time) { err = m.Browser.ReadEvents(r) }); failed != nil {
 			return events.Page{}, failed
 		}
 	}
@@ -234,8 +234,8 @@ func (s *Server) Keys(ctx context.Context) (keys int64, err error) {
 	for cursor, more := uint64(0), true; err == nil && more; more = cursor != 0 {
 		var found, records int64
 		err = s.browse(ctx, func(m *quota.Machine, _ command.Time) {
-			records = m.RecordsToCount()
-			cursor, found = m.CountKeys(cursor, mostAtOnce)
+			records = m.Browser.RecordsToCount()
+			cursor, found = m.Browser.CountKeys(cursor, mostAtOnce)
 		})
 		if records > mostCounted {
 			return 0, errUncounted

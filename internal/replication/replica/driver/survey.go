@@ -137,7 +137,7 @@ func (s *Server) awaitCloses(ctx, patience context.Context, store *slot.Store) (
 		var still [][]byte
 		for names := range slices.Chunk(open, mostAtOnce) {
 			err = errors.Join(err, s.browse(ctx, func(m *quota.Machine, _ command.Time) {
-				open, lapsed := m.UnclosedHolds(names)
+				open, lapsed := m.Browser.UnclosedHolds(names)
 				still, unclosed = append(still, open...), append(unclosed, lapsed...)
 			}))
 		}
@@ -151,7 +151,7 @@ func (s *Server) findSpanningHolds(ctx context.Context, store *slot.Store) (name
 	for cursor, more := uint64(0), true; err == nil && more; more = cursor != 0 {
 		err = s.browse(ctx, func(m *quota.Machine, _ command.Time) {
 			var page [][]byte
-			cursor, page = m.SpanningHolds(store, cursor, mostAtOnce)
+			cursor, page = m.Browser.SpanningHolds(store, cursor, mostAtOnce)
 			names = append(names, page...)
 		})
 	}

@@ -23,7 +23,7 @@ func (in *intake) turnAway(c *admit.Command) (turnedAway bool) {
 	default:
 		cmd, reply := bytes.Clone(cmd), refusal
 		in.queue.Fly(cost)
-		in.executor.Do(func(m *quota.Machine) { reply = m.RememberedOr(cmd, reply) }, func() {
+		in.executor.Do(func(m *quota.Machine) { reply = m.Applier.RememberedOr(cmd, reply) }, func() {
 			if in.queue.Fly(-cost); in.host.Ended() {
 				reply = replyLoading // the machine may be what is wrong
 			}

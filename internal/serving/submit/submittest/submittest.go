@@ -75,14 +75,14 @@ func (b *Backend) Now() time.Time     { return b.options.Now() }
 func (b *Backend) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byte, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	next, keys := b.machine.Scan(cursor, count)
+	next, keys := b.machine.Browser.Scan(cursor, count)
 	return next, keys, nil
 }
 
 func (b *Backend) List(_ context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	next, items = b.machine.List(l, command.Time(b.Now().UnixNano()))
+	next, items = b.machine.Browser.List(l, command.Time(b.Now().UnixNano()))
 	return next, items, nil
 }
 
@@ -92,7 +92,7 @@ func (b *Backend) Events(_ context.Context, q events.Query) (events.Page, error)
 	defer b.mu.Unlock()
 	b.machine.Barrier(command.Time(b.Now().UnixNano()))
 	r := q.Begin(0)
-	err := b.machine.ReadEvents(r)
+	err := b.machine.Browser.ReadEvents(r)
 	return r.Page(), err
 }
 
