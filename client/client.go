@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -33,7 +33,7 @@ type commands struct {
 }
 
 type connection struct {
-	edge      *edge.Edge
+	uplink    *uplink.Uplink
 	exchanges sync.Pool
 	closed    atomic.Bool
 }
@@ -45,21 +45,21 @@ type connection struct {
 //
 // For a store with several groups, give edges, or put "/" between the groups' replicas.
 func Dial(ctx context.Context, addresses []string, options ...Option) (*Client, error) {
-	s := settings{edge: edge.Config{Replicas: addresses, Program: frame.Program{Version: moduleVersion()}}}
+	s := settings{uplink: uplink.Config{Replicas: addresses, Program: frame.Program{Version: moduleVersion()}}}
 	for _, option := range options {
 		option(&s)
 	}
-	e, err := edge.New(s.edge)
+	u, err := uplink.New(s.uplink)
 	if err != nil {
 		return nil, &Error{Kind: ErrInvalid, cause: err}
 	}
 	if !s.lazy {
-		if err := e.WaitReady(ctx); err != nil {
-			e.Close()
+		if err := u.WaitReady(ctx); err != nil {
+			u.Close()
 			return nil, dialError(err)
 		}
 	}
-	return &Client{commands{connection: &connection{edge: e}}}, nil
+	return &Client{commands{connection: &connection{uplink: u}}}, nil
 }
 
 // Once returns calls that run once for the id, from whichever process they are
@@ -84,13 +84,13 @@ func (c *Client) TopUp(ctx context.Context, id, key string, n int64) error {
 }
 
 // Ready reports whether the client is connected to a replica that can serve.
-func (c *Client) Ready() bool { return c.edge.Ready() }
+func (c *Client) Ready() bool { return c.uplink.Ready() }
 
 // Close ends the connections. Calls in progress return at once, writes perhaps
 // with [ErrUnknown], and later ones return [ErrClosed]. The error is always nil.
 func (c *Client) Close() error {
 	c.closed.Store(true)
-	c.edge.Close()
+	c.uplink.Close()
 	return nil
 }
 

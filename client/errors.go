@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 

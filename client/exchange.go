@@ -23,7 +23,7 @@ func (c commands) begin() *exchange {
 	x, _ := c.exchanges.Get().(*exchange)
 	if x == nil {
 		x = &exchange{answered: make(chan struct{}, 1)}
-		x.source = c.edge.Open(x.deliver)
+		x.source = c.uplink.Open(x.deliver)
 	}
 	x.command = x.command[:0]
 	if c.once {

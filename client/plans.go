@@ -152,7 +152,7 @@ func (c *Client) BooksOf(ctx context.Context, key string) ([]Usage, error) {
 // The zero time is now. n is at most 1,000. It reads through the whole store, as Books does.
 func (c *Client) TopSpenders(ctx context.Context, prefix string, at time.Time, n int) (top []Usage, err error) {
 	if at.IsZero() {
-		at = c.edge.Now()
+		at = c.uplink.Now()
 	}
 	q, err := c.query(ctx, prefix, at, n)
 	if err != nil {
@@ -188,7 +188,7 @@ func (c *connection) list(ctx context.Context, l command.Listing) (next uint64, 
 	if c.closed.Load() {
 		return 0, nil, &Error{Kind: ErrClosed}
 	}
-	next, items, err = c.edge.List(ctx, l)
+	next, items, err = c.uplink.List(ctx, l)
 	return next, items, c.listingError(err)
 }
 

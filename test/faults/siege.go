@@ -14,9 +14,9 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/hostile"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 

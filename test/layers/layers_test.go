@@ -84,7 +84,7 @@ func isForTests(pkg string) bool {
 // Whatever the Go client depends on ends up in other people's programs.
 func TestTheGoClientIsSmall(t *testing.T) {
 	allowed := []string{
-		"internal/serving/admit", "internal/serving/submit", "internal/state/command", "internal/serving/edge", "internal/serving/edge/upstream",
+		"internal/serving/admit", "internal/serving/submit", "internal/state/command", "internal/serving/uplink", "internal/serving/uplink/upstream",
 		"internal/serving/route", "internal/state/slot", "internal/serving/books", "internal/state/events", "internal/state/account",
 		"internal/serving/front/native/frame", "internal/base/health", "internal/base/latency", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
 		"internal/base/format", "internal/base/prefetch",
@@ -100,12 +100,13 @@ func TestTheGoClientIsSmall(t *testing.T) {
 func TestLowerLayersKnowNothingOfHigherOnes(t *testing.T) {
 	g := read(t)
 	for pkg, forbidden := range map[string][]string{
+		"client":                        {"internal/serving/edge", "internal/process", "internal/replication", "internal/state/quota"},
 		"internal/state/command":        {"internal"},
 		"internal/state/account":        {"internal/state/quota", "internal/state/table", "internal/replication", "internal/serving"},
 		"internal/state/table":          {"internal/state/command", "internal/state/quota"},
 		"internal/state/quota":          {"internal/replication/paxos", "internal/replication/storage", "internal/state/script", "internal/process/auth", "internal/serving/front"},
 		"internal/replication/paxos":    {"internal/state/command", "internal/state/quota", "internal/state/table", "internal/replication/storage", "internal/replication/peer"},
-		"internal/replication/replica":  {"internal/serving/front", "internal/serving/edge", "internal/serving/session", "internal/process/server"},
+		"internal/replication/replica":  {"internal/serving/front", "internal/serving/edge", "internal/serving/uplink", "internal/serving/session", "internal/process/server"},
 		"internal/serving/front/native": {"internal/state/quota", "internal/replication/paxos"},
 		"internal/serving/front/web":    {"internal/state/quota", "internal/replication/paxos"},
 		"internal/serving/front/envoy":  {"internal/state/quota", "internal/replication/paxos"},

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 )
 
-// edgeLoop is the edge.Loop of an edge process.
+// edgeLoop is the uplink.Loop of an edge process.
 type edgeLoop struct{ *poll.Loop }
 
 func (l edgeLoop) Drive(turn func() (time.Duration, bool)) { l.Loop.Drive(turn) }
 
-func (l edgeLoop) Serve(socket net.Conn, serve func(edge.Conn)) {
+func (l edgeLoop) Serve(socket net.Conn, serve func(uplink.Conn)) {
 	conn := l.AdoptLink(socket)
 	conn.Run(func() {
 		conn.Prefer()

@@ -25,6 +25,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -370,10 +371,10 @@ func TestAScriptThatIsLoadedAnywhereIsKnownEverywhere(t *testing.T) {
 func TestOneUserOfAnEdgeCannotPushOutAnothersScripts(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTenancy(t, "light", "heavy"), t.Context()
-	impostor, err := edge.New(edge.Config{Replicas: c.Addrs(), Credentials: func() (string, string, error) { return "heavy", tenantSecret, nil }})
+	impostor, err := edge.New(uplink.Config{Replicas: c.Addrs(), Credentials: func() (string, string, error) { return "heavy", tenantSecret, nil }})
 	must(t, err)
-	defer impostor.Close()
-	eventually(t, "the impostor is connected", func() bool { _, err := impostor.Keys(ctx); return err == nil })
+	defer impostor.Uplink.Close()
+	eventually(t, "the impostor is connected", func() bool { _, err := impostor.Uplink.Keys(ctx); return err == nil })
 
 	loader, caller, heavy := c.connectAs("light", c.Edges[0], 0), c.connectAs("light", c.Edges[1], 0), c.connectAs("heavy", c.Edges[0], 0)
 	round := 0

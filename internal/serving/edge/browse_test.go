@@ -13,12 +13,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
 )
 
 func TestAnEdgesUsersHaveRoomOfTheirOwnForScripts(t *testing.T) {
-	e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: new(library.Library)})}})
+	e := start(t, uplink.Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: new(library.Library)})}})
 	waitUntilUsable(t, e)
 	source := []byte("return 1")
 	e.SpreadScript(t.Context(), submit.ScriptNews{User: "light", Source: source})
@@ -39,7 +40,7 @@ func TestAFloodOfQuestionsAboutScriptsGetsNoCountRefused(t *testing.T) {
 		<-answer
 		return nil, false
 	}}
-	e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: slow})}})
+	e := start(t, uplink.Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: slow})}})
 	own := &library.Library{Fetch: e.FetchScript}
 	waitUntilUsable(t, e)
 	var flooding sync.WaitGroup
@@ -50,7 +51,7 @@ func TestAFloodOfQuestionsAboutScriptsGetsNoCountRefused(t *testing.T) {
 	}
 	<-asked
 	time.Sleep(100 * time.Millisecond) // for the others to arrive, if they may
-	if _, err := e.Keys(t.Context()); err != nil {
+	if _, err := e.Uplink.Keys(t.Context()); err != nil {
 		t.Error(err)
 	}
 }
@@ -58,17 +59,17 @@ func TestAFloodOfQuestionsAboutScriptsGetsNoCountRefused(t *testing.T) {
 func TestBrowsingWaitsForAReplicaAsLongAsACommandWould(t *testing.T) {
 	var ready atomic.Bool
 	ready.Store(true)
-	e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{})}})
-	await(t.Context(), e.Ready) // or it would wait for the map of groups instead
+	e := start(t, uplink.Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{})}})
+	uplink.Await(t.Context(), e.Uplink.Ready) // or it would wait for the map of groups instead
 	ready.Store(false)
-	await(t.Context(), func() bool { return !e.Ready() })
+	uplink.Await(t.Context(), func() bool { return !e.Uplink.Ready() })
 	began := time.Now()
-	if _, err := e.Keys(t.Context()); err == nil || time.Since(began) < timeouts.DefaultDeadline {
+	if _, err := e.Uplink.Keys(t.Context()); err == nil || time.Since(began) < timeouts.DefaultDeadline {
 		t.Errorf("with no replica ready, it returned %v after %v", err, time.Since(began))
 	}
 	began = time.Now()
 	time.AfterFunc(100*time.Millisecond, func() { ready.Store(true) })
-	if _, err := e.Keys(t.Context()); err != nil && time.Since(began) < timeouts.DefaultDeadline {
+	if _, err := e.Uplink.Keys(t.Context()); err != nil && time.Since(began) < timeouts.DefaultDeadline {
 		t.Errorf("a short stall gave %v", err)
 	}
 }

@@ -17,9 +17,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -62,13 +64,13 @@ func replicas(t testing.TB, n int) (addresses []string) {
 	return addresses
 }
 
-func start(t testing.TB, config Config) *Edge {
+func start(t testing.TB, config uplink.Config) *Edge {
 	config.Tuning = patient
 	e, err := New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(e.Close)
+	t.Cleanup(e.Uplink.Close)
 	return e
 }
 
@@ -122,7 +124,7 @@ type caller struct {
 
 func newCaller(e *Edge) caller {
 	c := caller{replies: make(chan command.Reply, 1)}
-	c.source = e.Open(func(replies submit.Pack) {
+	c.source = e.Uplink.Open(func(replies submit.Pack) {
 		_, reply, _, _ := replies.Next()
 		c.replies <- slices.Clone(reply)
 	})
@@ -158,22 +160,22 @@ func countUnder(t *testing.T, e *Edge, disturb func(progress func())) {
 	}
 	disturb(func() {
 		goal := answered.Load() + 300
-		await(t.Context(), func() bool { return answered.Load() >= goal || t.Failed() })
+		uplink.Await(t.Context(), func() bool { return answered.Load() >= goal || t.Failed() })
 	})
 	stop.Store(true)
 	callers.Wait()
 }
 
 func waitUntilUsable(t *testing.T, e *Edge) {
-	await(t.Context(), func() bool {
-		return !slices.ContainsFunc(e.Stats().Replicas, func(r ReplicaStats) bool { return !r.Usable })
+	uplink.Await(t.Context(), func() bool {
+		return !slices.ContainsFunc(e.Stats().Replicas, func(r uplink.ReplicaStats) bool { return !r.Usable })
 	})
 }
 
 func TestCountsStayExactAsRepliesAreLost(t *testing.T) {
 	var w wires
 	addresses := replicas(t, 3)
-	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	e := start(t, uplink.Config{Replicas: addresses, Dial: w.dial})
 	countUnder(t, e, func(progress func()) {
 		for _, address := range addresses {
 			waitUntilUsable(t, e)
@@ -191,16 +193,16 @@ func TestCountsStayExactAsRepliesAreLost(t *testing.T) {
 func TestCountsStayExactThroughTwoTiers(t *testing.T) {
 	var w wires
 	addresses := replicas(t, 3)
-	a, b := start(t, Config{Replicas: addresses}), start(t, Config{Replicas: addresses})
-	frontEnds := []string{serve(t, a, a.Ready, resp.Config{}), serve(t, b, b.Ready, resp.Config{})}
-	outer := start(t, Config{Replicas: frontEnds, Dial: w.dial})
+	a, b := start(t, uplink.Config{Replicas: addresses}), start(t, uplink.Config{Replicas: addresses})
+	frontEnds := []string{serve(t, a.Uplink, a.Uplink.Ready, resp.Config{}), serve(t, b.Uplink, b.Uplink.Ready, resp.Config{})}
+	outer := start(t, uplink.Config{Replicas: frontEnds, Dial: w.dial})
 	countUnder(t, outer, func(progress func()) {
 		waitUntilUsable(t, outer)
 		w.deafen(frontEnds[0])
 		progress()
 		w.cut(frontEnds[0])
 		progress()
-		if err := b.Drain(t.Context()); err != nil {
+		if err := b.Uplink.Drain(t.Context()); err != nil {
 			t.Error(err)
 		}
 		progress()
@@ -212,20 +214,20 @@ func TestCountsStayExactThroughTwoTiers(t *testing.T) {
 
 func TestDrainFinishesWhatItTookAndTakesNoMore(t *testing.T) {
 	var ready atomic.Bool
-	e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{})}})
+	e := start(t, uplink.Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{})}})
 	early := newCaller(e)
 	early.send("k")
 	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
-	if e.Drain(brief) == nil {
+	if e.Uplink.Drain(brief) == nil {
 		t.Error("drained with a command unanswered")
 	}
 	if got := newCaller(e).incr("k"); !strings.HasPrefix(got, "LOADING") {
 		t.Errorf("a late command got %s", got)
 	}
 	ready.Store(true)
-	if err := e.Drain(t.Context()); err != nil || e.Ready() {
-		t.Errorf("drain: %v; ready: %v", err, e.Ready())
+	if err := e.Uplink.Drain(t.Context()); err != nil || e.Uplink.Ready() {
+		t.Errorf("drain: %v; ready: %v", err, e.Uplink.Ready())
 	}
 	if got := (<-early.replies).String(); got != "1" {
 		t.Errorf("the early command got %s", got)
@@ -235,7 +237,7 @@ func TestDrainFinishesWhatItTookAndTakesNoMore(t *testing.T) {
 func TestAnEdgeTellsALullFromAnOutage(t *testing.T) {
 	var w wires
 	addresses := replicas(t, 1)
-	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	e := start(t, uplink.Config{Replicas: addresses, Dial: w.dial})
 	staysSteady := func() bool {
 		later := time.Now().Add(time.Minute)
 		return e.Progress().Steady(later, later)
@@ -262,7 +264,7 @@ func TestAnEdgeTellsALullFromAnOutage(t *testing.T) {
 			t.Fatal("it does not wait for a reply that was lost")
 		}
 	}
-	if !e.Ready() {
+	if !e.Uplink.Ready() {
 		t.Error("it began to wait only when it gave up on the replica")
 	}
 	w.cut(addresses[0])
@@ -284,15 +286,17 @@ func TestTimeInWhichAnEdgeDidNotRunIsNoOutage(t *testing.T) {
 		{"it looked all along", []time.Duration{0, 25, 150, 300, 325}, true},
 		{"held up, and then it found nothing", []time.Duration{0, 1, 900, 901}, true},
 	} {
-		e := unstarted(1)
+		// No replica has been heard, so the cluster owes an answer all along.
+		group := &uplink.Group{Group: route.NewGroup("", session.Config{Replicas: 1})}
+		o, s := newObserver(), &uplink.State{Start: time.Now(), Router: route.New([]*route.Group{group.Group}, ""), Groups: []*uplink.Group{group}}
 		var looksAgain bool
 		for _, ms := range c.turns {
-			looksAgain = e.noteProgress(at(ms).Sub(e.start), false)
+			looksAgain = o.noteProgress(s, at(ms).Sub(s.Start), false)
 		}
-		if steady := e.Progress().Steady(at(0), at(5000)); steady == c.outage || looksAgain == c.outage {
+		if steady := o.progress.Steady(at(0), at(5000)); steady == c.outage || looksAgain == c.outage {
 			t.Errorf("%s: steady is %v, and it looks again: %v", c.name, steady, looksAgain)
 		}
-		if e.noteProgress(at(5000).Sub(e.start), true); e.Progress().Steady(at(0), at(5000)) == c.outage {
+		if o.noteProgress(s, at(5000).Sub(s.Start), true); o.progress.Steady(at(0), at(5000)) == c.outage {
 			t.Errorf("%s: a late answer changes what is said of a call that waited", c.name)
 		}
 	}
@@ -301,25 +305,25 @@ func TestTimeInWhichAnEdgeDidNotRunIsNoOutage(t *testing.T) {
 func TestCloseAnswersWhatIsDue(t *testing.T) {
 	var w wires
 	addresses := replicas(t, 1)
-	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	e := start(t, uplink.Config{Replicas: addresses, Dial: w.dial})
 	waitUntilUsable(t, e)
 	w.deafen(addresses[0])
 	c := newCaller(e)
 	c.send("k")
-	await(t.Context(), func() bool { return e.Stats().Packs > 0 })
-	e.Close()
+	uplink.Await(t.Context(), func() bool { return e.Stats().Packs > 0 })
+	e.Uplink.Close()
 	if got := <-c.replies; got.Code() != command.CodeUnknown {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestBrowsingReachesAReplica(t *testing.T) {
-	e := start(t, Config{Replicas: append([]string{"127.0.0.1:1"}, replicas(t, 1)...)})
+	e := start(t, uplink.Config{Replicas: append([]string{"127.0.0.1:1"}, replicas(t, 1)...)})
 	newCaller(e).incr("only")
-	if n, err := e.Keys(t.Context()); n != 1 || err != nil {
+	if n, err := e.Uplink.Keys(t.Context()); n != 1 || err != nil {
 		t.Errorf("Keys: %d, %v", n, err)
 	}
-	if _, keys, err := e.Scan(t.Context(), 0, 100); fmt.Sprintf("%s", keys) != "[only]" {
+	if _, keys, err := e.Uplink.Scan(t.Context(), 0, 100); fmt.Sprintf("%s", keys) != "[only]" {
 		t.Errorf("Scan: %s, %v", keys, err)
 	}
 	if dead := e.Stats().Replicas[0]; dead.Usable || dead.Health != "down" {
@@ -331,14 +335,14 @@ func TestBrowsingReachesAReplica(t *testing.T) {
 func TestBrowsingLeavesAReplicaThatIsSilent(t *testing.T) {
 	var w wires
 	addresses := replicas(t, 2)
-	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	e := start(t, uplink.Config{Replicas: addresses, Dial: w.dial})
 	newCaller(e).incr("only")
 	waitUntilUsable(t, e)
 	w.deafen(addresses[0])
-	if n, err := e.Keys(t.Context()); n != 1 || err != nil {
+	if n, err := e.Uplink.Keys(t.Context()); n != 1 || err != nil {
 		t.Errorf("Keys: %d, %v", n, err)
 	}
-	if _, keys, err := e.Scan(t.Context(), 0, 100); fmt.Sprintf("%s", keys) != "[only]" {
+	if _, keys, err := e.Uplink.Scan(t.Context(), 0, 100); fmt.Sprintf("%s", keys) != "[only]" {
 		t.Errorf("Scan: %s, %v", keys, err)
 	}
 }
@@ -353,10 +357,10 @@ func (stuckBrowser) Keys(ctx context.Context) (int64, error) {
 
 func TestBrowsingDoesNotWaitForAReplicaThatIsStuck(t *testing.T) {
 	store := submittest.New(submittest.Options{})
-	e := start(t, Config{Replicas: []string{serve(t, stuckBrowser{store}, always, resp.Config{}), serve(t, store, always, resp.Config{})}})
+	e := start(t, uplink.Config{Replicas: []string{serve(t, stuckBrowser{store}, always, resp.Config{}), serve(t, store, always, resp.Config{})}})
 	newCaller(e).incr("only")
 	waitUntilUsable(t, e)
-	if n, err := e.Keys(t.Context()); n != 1 || err != nil {
+	if n, err := e.Uplink.Keys(t.Context()); n != 1 || err != nil {
 		t.Errorf("Keys: %d, %v", n, err)
 	}
 }
@@ -379,11 +383,11 @@ func TestTLSChecksTheReplica(t *testing.T) {
 	}
 	ours, theirs := issue(), issue()
 	addresses := []string{serve(t, submittest.New(submittest.Options{}), always, resp.Config{TLS: ours.Server()})}
-	if got := newCaller(start(t, Config{Replicas: addresses, TLS: ours.Client()})).incr("k"); got != "1" {
+	if got := newCaller(start(t, uplink.Config{Replicas: addresses, TLS: ours.Client()})).incr("k"); got != "1" {
 		t.Errorf("got %s", got)
 	}
-	stranger := start(t, Config{Replicas: addresses, TLS: theirs.Client()})
-	await(t.Context(), func() bool { return stranger.Ready() || stranger.Stats().Replicas[0].Problem != "" })
+	stranger := start(t, uplink.Config{Replicas: addresses, TLS: theirs.Client()})
+	uplink.Await(t.Context(), func() bool { return stranger.Uplink.Ready() || stranger.Stats().Replicas[0].Problem != "" })
 	if problem := stranger.Stats().Replicas[0].Problem; !strings.Contains(problem, "certificate") {
 		t.Errorf("with another authority, the problem is %q", problem)
 	}
@@ -392,14 +396,14 @@ func TestTLSChecksTheReplica(t *testing.T) {
 // BenchmarkManySources has each of 15,000 sources keep one command in flight. The
 // replicas' front ends and state machine run in the same process, and are included.
 func BenchmarkManySources(b *testing.B) {
-	e := start(b, Config{Replicas: replicas(b, 5)})
+	e := start(b, uplink.Config{Replicas: replicas(b, 5)})
 	var left atomic.Int64
 	left.Store(int64(b.N))
 	var callers sync.WaitGroup
 	for i := range 15_000 {
 		callers.Go(func() {
 			answered := make(chan struct{}, 1)
-			source := e.Open(func(submit.Pack) { answered <- struct{}{} })
+			source := e.Uplink.Open(func(submit.Pack) { answered <- struct{}{} })
 			pack := submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: fmt.Append(nil, "key", i), N: 1}.Append(nil))
 			for left.Add(-1) >= 0 {
 				source.Submit(pack, submit.Terms{})

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -39,9 +40,9 @@ func TestACountThatBringsNewsOfASplitTakesInTheChild(t *testing.T) {
 		Ownership: &slot.Ownership{Store: store, Version: 5, Born: born, Ranges: slot.Set{slot.Part(1, 2)}}}
 	parent := &slot.Ownership{Store: store, Version: 6, Ranges: slot.Set{slot.Part(0, 2)},
 		Children: []slot.Child{{Born: born, State: slot.Released, Ranges: child.Ownership.Ranges, Addresses: []string{serveCounted(t, child, child)}}}}
-	e := start(t, Config{Replicas: []string{serveCounted(t, &submit.Presence{Cluster: 7, Serves: true}, &submit.Presence{Cluster: 7, Serves: true, Ownership: parent})}})
+	e := start(t, uplink.Config{Replicas: []string{serveCounted(t, &submit.Presence{Cluster: 7, Serves: true}, &submit.Presence{Cluster: 7, Serves: true, Ownership: parent})}})
 	waitUntilUsable(t, e)
-	if keys, err := e.Keys(t.Context()); keys != 20 && err != errGroupDown {
+	if keys, err := e.Uplink.Keys(t.Context()); keys != 20 && err != uplink.ErrGroupDown {
 		t.Errorf("it counts %d keys: %v", keys, err)
 	}
 }
@@ -61,9 +62,9 @@ func TestAScanDoesNotEndAtAnEdgeThatHasMissedTheSplitOfAnEarlierGroup(t *testing
 	child := owning(slot.ChildName(7, born), slot.Ownership{Version: 5, Born: born, Ranges: slot.Set{slot.Part(1, 4)}})
 	first := serveCounted(t, owning(7, slot.Ownership{Version: 1, Ranges: slot.Set{slot.Part(0, 2)}}), owning(7, slot.Ownership{Version: 6, Ranges: slot.Set{slot.Part(0, 4)},
 		Children: []slot.Child{{Born: born, State: slot.Released, Ranges: child.Ownership.Ranges, Addresses: []string{serveCounted(t, child, child)}}}}))
-	e := start(t, Config{Replicas: []string{first + "/" + serveCounted(t, second, second)}})
+	e := start(t, uplink.Config{Replicas: []string{first + "/" + serveCounted(t, second, second)}})
 	waitUntilUsable(t, e)
-	if next, _, err := e.Scan(t.Context(), inSecondGroup, 10); next == 0 && err == nil {
+	if next, _, err := e.Uplink.Scan(t.Context(), inSecondGroup, 10); next == 0 && err == nil {
 		t.Error("it ends without the child's keys")
 	}
 }

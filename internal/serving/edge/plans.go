@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -19,21 +20,20 @@ func (e *Edge) RepairPlans() {
 	var seen sightings
 	for tick := time.Tick(timeouts.PlansApart / 10); ; {
 		select {
-		case <-e.life.Done():
+		case <-e.Uplink.Life().Done():
 			return
 		case <-tick:
 		}
-		e.mu.Lock()
-		differences := e.router.PlanDifferences()
-		e.mu.Unlock()
+		var differences []uint64
+		e.Uplink.Between(func(s *uplink.State) { differences = s.Router.PlanDifferences() })
 		lasting := seen.note(time.Now(), differences)
 		if lasting == nil {
 			continue
 		}
-		e.config.Log.Warn("the groups have different plans; giving each the newest")
+		e.log.Warn("the groups have different plans; giving each the newest")
 		lasting.dueAt = time.Time{} // what is left after that has no versions, and needs an admin
-		if err := e.levelPlans(e.life); err != nil {
-			e.config.Log.Error("the groups' plans could not be made alike", "cause", err)
+		if err := e.levelPlans(e.Uplink.Life()); err != nil {
+			e.log.Error("the groups' plans could not be made alike", "cause", err)
 			lasting.dueAt = time.Now().Add(timeouts.PlansAgain)
 		}
 	}
@@ -70,14 +70,13 @@ func (all *sightings) note(now time.Time, differences []uint64) *sighting {
 
 // levelPlans goes on past a group that is down, since the others can still give each other theirs.
 func (e *Edge) levelPlans(ctx context.Context) error {
-	e.mu.Lock()
-	repair := e.router.BeginRepair()
-	e.mu.Unlock()
-	pages, unlisted := overGroups(ctx, e.known, each(func(g *group) page { return e.plansOf(ctx, g) }))
+	var repair *route.Repair
+	e.Uplink.Between(func(s *uplink.State) { repair = s.Router.BeginRepair() })
+	pages, unlisted := e.Uplink.EachGroup(ctx, func(g *uplink.Group) uplink.Page { return e.plansOf(ctx, g) })
 	failure := unlisted
 	levelled := map[string]bool{}
 	for _, p := range pages {
-		for _, name := range p.items {
+		for _, name := range p.Items {
 			if !levelled[string(name)] && !e.levelPlan(ctx, repair, name) {
 				failure = errPlansNotLevel
 			}
@@ -88,37 +87,33 @@ func (e *Edge) levelPlans(ctx context.Context) error {
 		failure = errPlansNotLevel
 	}
 	if unlisted == nil && ctx.Err() == nil {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		repair.End()
+		e.Uplink.Between(func(*uplink.State) { repair.End() })
 	}
 	return failure
 }
 
 // plansOf returns all their names as one page.
-func (e *Edge) plansOf(ctx context.Context, g *group) (all page) {
-	for more := true; more && all.err == nil; more = all.number != 0 {
-		l := command.Listing{Of: command.Plans, Count: 100, Cursor: all.number}
+func (e *Edge) plansOf(ctx context.Context, g *uplink.Group) (all uplink.Page) {
+	for more := true; more && all.Err == nil; more = all.Number != 0 {
+		l := command.Listing{Of: command.Plans, Count: 100, Cursor: all.Number}
 		asking, cancel := context.WithTimeout(ctx, timeouts.NativeBrowse)
-		p := e.browse(asking, g, func(ctx context.Context, c *upstream.Client) (p page) {
-			p.number, p.items, p.err = c.List(ctx, l)
+		p := e.Uplink.Ask(asking, g, func(ctx context.Context, c *upstream.Client) (p uplink.Page) {
+			p.Number, p.Items, p.Err = c.List(ctx, l)
 			return p
 		})
 		cancel()
-		for _, item := range p.items {
-			all.items = append(all.items, command.ListedName(item))
+		for _, item := range p.Items {
+			all.Items = append(all.Items, command.ListedName(item))
 		}
-		all.number, all.err = p.number, p.err
+		all.Number, all.Err = p.Number, p.Err
 	}
 	return all
 }
 
 func (e *Edge) levelPlan(ctx context.Context, repair *route.Repair, name []byte) (ok bool) {
 	done := make(chan bool, 1)
-	e.mu.Lock()
-	repair.Level(e.now(), name, func(ok bool) { done <- ok })
-	e.mu.Unlock()
-	e.inbox.loop.Wake()
+	e.Uplink.Between(func(s *uplink.State) { repair.Level(s.Elapsed(), name, func(ok bool) { done <- ok }) })
+	e.Uplink.Wake()
 	select {
 	case ok = <-done:
 	case <-ctx.Done():

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,8 +14,10 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
 )
@@ -41,7 +44,7 @@ func serveScripts(t *testing.T, scripts *library.Library) (login func(user strin
 	}
 	address := serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: scripts, Users: users})
 	return func(user string) *Edge {
-		e := start(t, Config{Replicas: []string{address}, Credentials: func() (string, string, error) { return user, secret, nil }})
+		e := start(t, uplink.Config{Replicas: []string{address}, Credentials: func() (string, string, error) { return user, secret, nil }})
 		waitUntilUsable(t, e)
 		return e
 	}
@@ -131,10 +134,10 @@ func TestScriptsWaitForAReplicaAsLongAsACommandWould(t *testing.T) {
 		var ready atomic.Bool
 		ready.Store(true)
 		replicas := new(library.Library)
-		e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{Scripts: replicas})}})
-		await(t.Context(), e.Ready)
+		e := start(t, uplink.Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{Scripts: replicas})}})
+		uplink.Await(t.Context(), e.Uplink.Ready)
 		ready.Store(false)
-		await(t.Context(), func() bool { return !e.Ready() })
+		uplink.Await(t.Context(), func() bool { return !e.Uplink.Ready() })
 		began := time.Now()
 		time.AfterFunc(100*time.Millisecond, func() { ready.Store(true) })
 		if !succeeds(e, replicas) && time.Since(began) < timeouts.DefaultDeadline {
@@ -149,8 +152,9 @@ func edgeOfLibraries(t *testing.T, libraries ...*library.Library) *Edge {
 	for _, l := range libraries {
 		addresses = append(addresses, serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: l}))
 	}
-	e := start(t, Config{Replicas: addresses})
-	for deadline := time.Now().Add(20 * time.Second); len(e.browsable(e.groups[0])) < len(libraries); time.Sleep(time.Millisecond) {
+	e := start(t, uplink.Config{Replicas: addresses})
+	isUnheard := func(l session.LinkStats) bool { return l.Health > session.Silent }
+	for deadline := time.Now().Add(20 * time.Second); slices.ContainsFunc(e.Stats().Links, isUnheard); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("some replicas are never reached")
 		}

@@ -3,13 +3,14 @@ package edge
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink"
 )
 
 // Stats is an edge's view of itself, for INFO and the metrics.
 type Stats struct {
 	session.Stats
 	NotReady health.Reason
-	Replicas []ReplicaStats
+	Replicas []uplink.ReplicaStats
 	// The figures above are the sums of the Groups'. Fault says what is wrong with the set.
 	Groups []GroupStats
 	Fault  error
@@ -23,33 +24,21 @@ type GroupStats struct {
 	Ready bool
 }
 
-// ReplicaStats is what an edge knows of one replica.
-type ReplicaStats struct {
-	Address string
-	// Health is "healthy", "slow", "shedding", "silent", "not ready" or "down".
-	Health string
-	// Usable is whether the replica is connected, ready and answering.
-	Usable bool
-	Sent   uint64
-	// Problem says why a replica is down.
-	Problem string
-}
-
 // Stats returns the figures as of now.
-func (e *Edge) Stats() Stats {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	stats := Stats{NotReady: e.NotReady(), Fault: e.router.View().Fault}
-	for _, g := range e.groupsInUse() {
-		own := GroupStats{Stats: g.Client().Stats(e.now()), Ready: g.ready()}
-		own.Commands, own.Shed = own.Commands+g.Refused(), own.Shed+g.Refused()
-		if ownership := g.Ownership(); ownership.IsGroup() {
-			own.Slots = ownership.Slots()
+func (e *Edge) Stats() (stats Stats) {
+	e.Uplink.Between(func(s *uplink.State) {
+		stats = Stats{NotReady: e.NotReady(), Fault: s.Router.View().Fault}
+		for _, g := range e.Uplink.GroupsInUse() {
+			own := GroupStats{Stats: g.Client().Stats(s.Elapsed()), Ready: g.Ready()}
+			own.Commands, own.Shed = own.Commands+g.Refused(), own.Shed+g.Refused()
+			if ownership := g.Ownership(); ownership.IsGroup() {
+				own.Slots = ownership.Slots()
+			}
+			stats.add(&own.Stats)
+			stats.Replicas = append(stats.Replicas, g.Replicas(own.Links)...)
+			stats.Groups = append(stats.Groups, own)
 		}
-		stats.add(&own.Stats)
-		stats.Replicas = append(stats.Replicas, g.replicaStats(own.Links)...)
-		stats.Groups = append(stats.Groups, own)
-	}
+	})
 	return stats
 }
 
@@ -63,22 +52,4 @@ func (s *Stats) add(g *session.Stats) {
 	s.Overloaded, s.RoundTrip = s.Overloaded || g.Overloaded, max(s.RoundTrip, g.RoundTrip)
 	s.Waits.Add(g.Waits)
 	s.Links = append(s.Links, g.Links...)
-}
-
-func (g *group) replicaStats(links []session.LinkStats) (replicas []ReplicaStats) {
-	for i, l := range g.links {
-		seen := links[i]
-		if l.unlisted && seen.Health >= session.NotReady {
-			continue // nobody is to be alarmed by that
-		}
-		replica := ReplicaStats{
-			Address: l.address, Health: seen.Health.String(), Usable: seen.Health < session.Silent,
-			Sent: seen.Sent,
-		}
-		if problem := l.problem.Load(); problem != nil {
-			replica.Problem = (*problem).Error()
-		}
-		replicas = append(replicas, replica)
-	}
-	return replicas
 }

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 

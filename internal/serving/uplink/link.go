@@ -1,4 +1,4 @@
-package edge
+package uplink
 
 import (
 	"context"
@@ -12,9 +12,9 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -26,18 +26,18 @@ var (
 
 // link is the way to one replica.
 type link struct {
-	group   *group
+	group   *Group
 	replica int
 	address string
 	// client is nil while the session client thinks that the link is down. It is set
-	// by the loop, under Edge.mu.
+	// by the loop, under Uplink.mu.
 	client *upstream.Client
 	// epoch is the latest that its present connection has told of.
 	epoch uint64
 	// told is its last list of voters. unlisted means that it is not known to lead to one of the newest.
 	told     *frame.VoterList
 	unlisted bool
-	// hangUp is nil for an address that the edge was given. dropped means that it has been called, and ended that it has had its effect.
+	// hangUp is nil for an address that the uplink was given. dropped means that it has been called, and ended that it has had its effect.
 	hangUp         func()
 	dropped, ended bool
 	// problem is why the latest connection failed or ended.
@@ -62,8 +62,8 @@ func (l *link) trouble() error {
 	return errConnecting
 }
 
-func (e *Edge) refusedByAll() bool {
-	for _, l := range e.links {
+func (u *Uplink) refusedByAll() bool {
+	for _, l := range u.links {
 		if _, refused := errors.AsType[*upstream.RefusedError](l.trouble()); !refused {
 			return false
 		}
@@ -72,11 +72,11 @@ func (e *Edge) refusedByAll() bool {
 }
 
 // keepConnected dials a replica again and again, with jittered pauses.
-func (e *Edge) keepConnected(ctx context.Context, l *link) {
-	log := e.config.Log.With("replica", l.address)
+func (u *Uplink) keepConnected(ctx context.Context, l *link) {
+	log := u.config.Log.With("replica", l.address)
 	for pause := timeouts.FirstReplicaRedial; ; pause = min(2*pause, timeouts.LongestReplicaRedial) {
 		began := time.Now()
-		err := e.connect(ctx, l, log)
+		err := u.connect(ctx, l, log)
 		if ctx.Err() != nil {
 			return
 		}
@@ -96,46 +96,46 @@ func (e *Edge) keepConnected(ctx context.Context, l *link) {
 }
 
 // connect returns why a connection could not be made, or has ended.
-func (e *Edge) connect(ctx context.Context, l *link, log *slog.Logger) (err error) {
+func (u *Uplink) connect(ctx context.Context, l *link, log *slog.Logger) (err error) {
 	dialling, cancel := context.WithTimeout(ctx, timeouts.ReplicaDial)
 	defer cancel()
 	var user, password string
-	if e.config.Credentials != nil {
-		if user, password, err = e.config.Credentials(); err != nil {
+	if u.config.Credentials != nil {
+		if user, password, err = u.config.Credentials(); err != nil {
 			return err
 		}
 	}
-	socket, err := e.dial(dialling, l.address)
+	socket, err := u.dial(dialling, l.address)
 	if err != nil {
 		return err
 	}
-	e.inbox.loop.Serve(socket, func(conn Conn) {
+	u.inbox.loop.Serve(socket, func(conn Conn) {
 		var client *upstream.Client
 		var pong upstream.Pong
 		conn.Aside(func() {
-			if err = e.secure(dialling, conn, l.address); err == nil {
-				client, pong, err = upstream.Open(dialling, conn, user, password, e.config.Program)
+			if err = u.secure(dialling, conn, l.address); err == nil {
+				client, pong, err = upstream.Open(dialling, conn, user, password, u.config.Program)
 			}
 			if err == nil {
 				log.Info("connected to replica")
 			}
 		})
 		if err == nil {
-			err = e.listen(ctx, l, client, pong)
+			err = u.listen(ctx, l, client, pong)
 		}
 	})
 	return err
 }
 
-func (e *Edge) dial(ctx context.Context, address string) (net.Conn, error) {
-	if e.config.Dial != nil {
-		return e.config.Dial(ctx, "tcp", address)
+func (u *Uplink) dial(ctx context.Context, address string) (net.Conn, error) {
+	if u.config.Dial != nil {
+		return u.config.Dial(ctx, "tcp", address)
 	}
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-func (e *Edge) secure(ctx context.Context, conn Conn, address string) error {
-	config := e.config.TLS
+func (u *Uplink) secure(ctx context.Context, conn Conn, address string) error {
+	config := u.config.TLS
 	if config == nil {
 		return nil
 	}
@@ -151,32 +151,32 @@ func (e *Edge) secure(ctx context.Context, conn Conn, address string) error {
 }
 
 // listen posts what one connection says, from its start to its end.
-func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pong upstream.Pong) error {
+func (u *Uplink) listen(ctx context.Context, l *link, client *upstream.Client, pong upstream.Pong) error {
 	defer context.AfterFunc(ctx, client.Close)()
-	if e.servesOldFormat(pong) {
+	if u.servesOldFormat(pong) {
 		client.Close()
 		return fmt.Errorf("it runs an earlier release in format %d, which this one cannot use: finish the replicas' upgrade, or use version 0.3 here until then", pong.Format)
 	}
 	client.OnSlots = func(o *slot.Ownership) {
-		e.news.posted.Add(1)
-		e.inbox.post(func(time.Duration) {
-			e.news.handled++
+		u.news.posted.Add(1)
+		u.inbox.post(func(time.Duration) {
+			u.news.handled++
 			l.group.HearSlots(l.replica, o)
 		})
 	}
-	client.OnVoters = func(list *frame.VoterList) { e.inbox.post(func(now time.Duration) { l.hearVoters(now, list) }) }
+	client.OnVoters = func(list *frame.VoterList) { u.inbox.post(func(now time.Duration) { l.hearVoters(now, list) }) }
 	l.connected.Store(true)
 	l.problem.Store(nil)
-	e.inbox.post(func(now time.Duration) { l.comeUp(now, client, pong) })
-	defer e.inbox.post(l.goDown)
+	u.inbox.post(func(now time.Duration) { l.comeUp(now, client, pong) })
+	defer u.inbox.post(l.goDown)
 	return client.Listen(timeouts.ReplicaGone,
-		func(replies submit.Pack) { e.inbox.postReplies(l, replies, client.Queued()) },
+		func(replies submit.Pack) { u.inbox.postReplies(l, replies, client.Queued()) },
 		func(pong upstream.Pong) {
-			if e.servesOldFormat(pong) {
+			if u.servesOldFormat(pong) {
 				client.Close() // its next hello will be refused
 				return
 			}
-			e.inbox.post(func(now time.Duration) { l.hearPong(now, pong) })
+			u.inbox.post(func(now time.Duration) { l.hearPong(now, pong) })
 		})
 }
 
@@ -205,7 +205,7 @@ func (l *link) goDown(now time.Duration) {
 
 // servesOldFormat reports a server that would take commands below format 9, and so give plans no versions. A Go client
 // cannot go by the first format, which an edge with groups names too. But a cluster in that one has no plans.
-func (e *Edge) servesOldFormat(pong upstream.Pong) bool {
-	isEdge := e.config.Program.Edge != ""
+func (u *Uplink) servesOldFormat(pong upstream.Pong) bool {
+	isEdge := u.config.Program.Edge != ""
 	return pong.Ready && (pong.Format == format.Eight || pong.Format == format.First && isEdge)
 }

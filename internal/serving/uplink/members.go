@@ -1,4 +1,4 @@
-package edge
+package uplink
 
 import (
 	"cmp"
@@ -11,15 +11,15 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 )
 
-// After a change of members the replicas say where the voters are. An edge adds links to those, and drops them again when they
+// After a change of members the replicas say where the voters are. An uplink adds links to those, and drops them again when they
 // are no longer named. It keeps the addresses that it was given, since those may be other names for the same machines.
 
-func (g *group) hasList(l *link) bool {
-	return l.told != nil && l.told.Cluster == g.cluster && g.cluster != 0 && !g.Dropped()
+func (g *Group) hasList(l *link) bool {
+	return l.told != nil && l.told.Cluster == g.Cluster && g.Cluster != 0 && !g.Dropped()
 }
 
 // newestLists returns what the links have been told of the latest epoch of the cluster in use.
-func (g *group) newestLists() (newest *frame.VoterList, all []string) {
+func (g *Group) newestLists() (newest *frame.VoterList, all []string) {
 	var epoch uint64
 	for _, l := range g.links {
 		if t := l.told; g.hasList(l) && t.Epoch >= epoch {
@@ -44,7 +44,7 @@ func (l *link) vet(pong session.Pong) session.Pong {
 }
 
 // followVoters runs in a turn.
-func (e *Edge) followVoters(g *group) {
+func (u *Uplink) followVoters(g *Group) {
 	if !slices.ContainsFunc(g.links, g.hasList) {
 		return // which keeps the links that have led to a restored cluster
 	}
@@ -64,16 +64,16 @@ func (e *Edge) followVoters(g *group) {
 	}
 	for _, address := range wanted {
 		if !slices.ContainsFunc(g.links, func(l *link) bool { return l.address == address && !l.dropped }) {
-			e.addLink(g, address, slices.Contains(newest.Present, address))
+			u.addLink(g, address, slices.Contains(newest.Present, address))
 		}
 	}
 	g.Input().List(func(replica int) bool { return !g.links[replica].unlisted })
 }
 
 // votersAreChanging reports that a group is about to have other voters, or has only just got them.
-func (e *Edge) votersAreChanging(g *group) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+func (u *Uplink) votersAreChanging(g *Group) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	tellsOfAChange := func(l *link) bool {
 		return g.hasList(l) && l.client != nil && (len(l.told.Planned) > 0 || l.told.Epoch > g.epoch)
 	}
@@ -81,29 +81,29 @@ func (e *Edge) votersAreChanging(g *group) bool {
 }
 
 // addLink takes the place of one that has ended, if there is any. If there is no room, the next that ends will make some.
-func (e *Edge) addLink(g *group, address string, votes bool) {
+func (u *Uplink) addLink(g *Group, address string, votes bool) {
 	replica := slices.IndexFunc(g.links, func(l *link) bool { return l.ended })
-	if replica < 0 && len(g.links) == g.Client().Room() || e.life.Err() != nil {
+	if replica < 0 && len(g.links) == g.Client().Room() || u.life.Err() != nil {
 		return
 	}
 	if replica < 0 {
 		replica, g.links = len(g.links), append(g.links, nil)
 	}
-	ctx, hangUp := context.WithCancel(cmp.Or(g.life, e.life))
+	ctx, hangUp := context.WithCancel(cmp.Or(g.life, u.life))
 	l := &link{group: g, replica: replica, address: address, hangUp: hangUp, unlisted: !votes}
 	g.links[replica] = l
 	g.Repoint(replica, address)
-	e.running.Go(func() {
-		e.keepConnected(ctx, l)
-		e.inbox.post(func(time.Duration) { l.ended, g.heard, g.retold = true, true, true })
+	u.running.Go(func() {
+		u.keepConnected(ctx, l)
+		u.inbox.post(func(time.Duration) { l.ended, g.heard, g.retold = true, true, true })
 	})
 }
 
 // VotersHTTP returns the HTTP ports of a lone cluster's voters, once those have been changed.
-func (e *Edge) VotersHTTP() []string {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if newest, _ := e.groups[0].newestLists(); newest != nil && len(e.groupsInUse()) == 1 {
+func (u *Uplink) VotersHTTP() []string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if newest, _ := u.state.Groups[0].newestLists(); newest != nil && len(u.GroupsInUse()) == 1 {
 		return newest.HTTP
 	}
 	return nil

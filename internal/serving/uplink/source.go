@@ -1,4 +1,4 @@
-package edge
+package uplink
 
 import (
 	"sync/atomic"
@@ -11,18 +11,18 @@ import (
 
 var replyDraining = command.AppendError(nil, command.CodeLoading, "shutting down; the command did not run")
 
-// source is one conversation with the edge.
+// source is one conversation with the uplink.
 type source struct {
-	edge    *Edge
+	uplink  *Uplink
 	closed  atomic.Bool
 	deliver func(replies submit.Pack)
 	queue   route.Source // the loop's
 }
 
-// Open starts a conversation. deliver is called from the edge's one loop, so
+// Open starts a conversation. deliver is called from the uplink's one loop, so
 // every other source waits for it.
-func (e *Edge) Open(deliver func(replies submit.Pack)) submit.Source {
-	s := &source{edge: e, deliver: deliver}
+func (u *Uplink) Open(deliver func(replies submit.Pack)) submit.Source {
+	s := &source{uplink: u, deliver: deliver}
 	s.queue.Deliver = s.answer
 	return s
 }
@@ -31,7 +31,7 @@ func (s *source) Submit(commands submit.Pack, terms submit.Terms) {
 	if terms.At.IsZero() {
 		terms.At = time.Now()
 	}
-	if terms.Epoch = s.edge.start; !s.edge.inbox.submit(terms.At.Sub(terms.Epoch), s, commands, &terms) {
+	if terms.Epoch = s.uplink.state.Start; !s.uplink.inbox.submit(terms.At.Sub(terms.Epoch), s, commands, &terms) {
 		s.refuse(commands)
 	}
 }
@@ -43,14 +43,14 @@ func (s *source) refuse(commands submit.Pack) {
 }
 
 func (s *source) Overloaded(within time.Duration) bool {
-	return s.queue.Overloaded(s.edge.view.Load(), within)
+	return s.queue.Overloaded(s.uplink.view.Load(), within)
 }
 
-func (s *source) Queued() time.Duration { return s.queue.Queued(s.edge.view.Load()) }
+func (s *source) Queued() time.Duration { return s.queue.Queued(s.uplink.view.Load()) }
 
 func (s *source) Close() {
 	if !s.closed.Swap(true) {
-		s.edge.inbox.leave(func(time.Duration) { s.edge.router.Close(&s.queue) })
+		s.uplink.inbox.leave(func(time.Duration) { s.uplink.state.Router.Close(&s.queue) })
 	}
 }
 

@@ -1,4 +1,4 @@
-package edge
+package uplink
 
 import (
 	"sync"
@@ -23,7 +23,7 @@ const (
 type event struct {
 	start, end int // of its pack, in the mail's bytes
 
-	// A source has submitted commands at postedAt. isRefused means that the edge was draining by then.
+	// A source has submitted commands at postedAt. isRefused means that the uplink was draining by then.
 	source    *source
 	isRefused bool
 	postedAt  time.Duration

@@ -1,14 +1,14 @@
-package edge
+package uplink
 
 import (
 	"crypto/tls"
 	"net"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 )
 
-// Loop runs an edge's turns and its links. An edge process has all that on the thread of its front ends.
+// Loop runs an uplink's turns and its links. An edge process has all that on the thread of its front ends.
 type Loop interface {
 	// Drive calls turn after each Wake, and otherwise after the wait that it last returned, until it returns false.
 	Drive(turn func() (wait time.Duration, more bool))
@@ -28,7 +28,7 @@ type Conn interface {
 	Secure(*tls.Config) error
 }
 
-// goroutines is the Loop inside somebody else's program, where an edge must hold no thread.
+// goroutines is the Loop inside somebody else's program, where an uplink must hold no thread.
 type goroutines chan struct{}
 
 func newGoroutines() goroutines { return make(goroutines, 1) }
