@@ -91,21 +91,20 @@ func TestMetrics(t *testing.T) {
 	}
 }
 
-func TestAlertsPointIntoTheRunbook(t *testing.T) {
-	runbook := strings.ToLower(read(t, "../docs/operating/runbook.md"))
-	for _, link := range regexp.MustCompile(`runbook.md#(.*)`).FindAllStringSubmatch(read(t, "monitoring/alerts.yaml"), -1) {
-		if !strings.Contains(runbook, "\n## "+strings.ReplaceAll(link[1], "-", " ")+"\n") {
-			t.Errorf("the runbook has no section for %s", link[0])
+func TestEachAlertLinksToItsOwnEntryInTheRunbook(t *testing.T) {
+	runbook := read(t, "../docs/operating/runbook.md")
+	alerts := strings.Split(read(t, "monitoring/alerts.yaml"), "- alert: ")[1:]
+	for _, alert := range alerts {
+		name := strings.Fields(alert)[0]
+		if !strings.Contains(runbook, "\n### "+name+"\n") {
+			t.Errorf("the runbook has no entry for %s", name)
+		}
+		if !strings.Contains(alert, "runbook: docs/operating/runbook.md#"+strings.ToLower(name)+"\n") {
+			t.Errorf("%s does not link to its entry", name)
 		}
 	}
-}
-
-func TestEveryAlertLinksToAPageThatNamesIt(t *testing.T) {
-	for _, alert := range strings.Split(read(t, "monitoring/alerts.yaml"), "- alert: ")[1:] {
-		name, link := strings.Fields(alert)[0], regexp.MustCompile(`runbook: (.*)#`).FindStringSubmatch(alert)
-		if link == nil || !strings.Contains(read(t, "../"+link[1]), "`"+name+"`") {
-			t.Errorf("%s links to no page that says what to do about it", name)
-		}
+	if entries := strings.Count(runbook, "\n### Tallyhouse"); entries != len(alerts) {
+		t.Errorf("the runbook has %d entries for %d alerts", entries, len(alerts))
 	}
 }
 

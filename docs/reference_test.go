@@ -79,21 +79,31 @@ func TestTheFlagsAreTheBinarys(t *testing.T) {
 		}
 	}
 	lab := slices.Index(commands, "demo")
-	expectGenerated(t, "reference/flags.md", helpPage(t, commands[:lab]))
-	expectGenerated(t, "internals/bench.md", helpPage(t, commands[lab:]))
+	expectGenerated(t, "reference/flags.md", helpPage(t, commands[:lab], withoutAdvice))
+	expectGenerated(t, "internals/bench.md", helpPage(t, commands[lab:], func(text string) string { return text }))
+}
+
+// withoutAdvice keeps only the first paragraph of a command's description, since the guides and the runbook
+// give the rest. A description that defines a format, in indented lines, stays whole.
+func withoutAdvice(text string) string {
+	description, usage, _ := strings.Cut(text, "\nUsage:\n")
+	if first, _, more := strings.Cut(description, "\n\n"); more && !strings.Contains(description, "\n  ") {
+		description = first + "\n"
+	}
+	return description + "\nUsage:\n" + usage
 }
 
 var flagLine = regexp.MustCompile(`^ +(?:-\w, )?(--[a-z0-9-]+)`)
 
 // helpPage has the commands' help. Where a flag's line repeats an earlier command's, it only names the flag.
-func helpPage(t *testing.T, commands []string) string {
+func helpPage(t *testing.T, commands []string, shorten func(string) string) string {
 	var page strings.Builder
 	described := map[string]bool{}
 	for _, command := range commands {
 		text, _, _ := strings.Cut(help(t, command), "\nGlobal Flags:")
 		var own strings.Builder
 		var shared []string
-		for line := range strings.Lines(text) {
+		for line := range strings.Lines(shorten(text)) {
 			words := strings.Join(strings.Fields(line), " ")
 			switch match := flagLine.FindStringSubmatch(line); {
 			case match == nil:
@@ -148,13 +158,22 @@ func scrape(t *testing.T, p *local.Process) map[string]string {
 	rows := map[string]string{}
 	for _, match := range family.FindAllStringSubmatch(string(text), -1) {
 		name, meaning, kind, samples := match[1], match[2], match[3], match[4]
-		rows[name] = fmt.Sprintf("| `%s` | %s | %s | %s |\n", name, kind, describeLabels(samples), meaning)
+		if strings.HasSuffix(name, "_total") != (kind == "counter") {
+			t.Errorf("%s is a %s, but the reference says that counters, and only they, end in _total", name, kind)
+		}
+		if kind == "histogram" {
+			meaning = "Histogram. " + meaning
+		}
+		if labels := describeLabels(samples); labels != "" {
+			meaning += " By " + labels + "."
+		}
+		rows[name] = fmt.Sprintf("| `%s` | %s |\n", name, meaning)
 	}
 	return rows
 }
 
 // openLabels have values that depend on the cluster or its traffic, so only their names are listed.
-var openLabels = []string{"version", "kind", "peer", "replica", "user", "tenant", "domain", "rule", "answer", "outcome"}
+var openLabels = []string{"version", "kind", "group", "peer", "replica", "user", "tenant", "domain", "rule", "answer", "outcome"}
 
 func describeLabels(samples string) string {
 	values := map[string][]string{}
@@ -186,7 +205,7 @@ func callAsEnvoy(t *testing.T, edge *local.Process) {
 	must(t, err)
 }
 
-const metricsHead = "\n## %s\n\n| name | type | labels | meaning |\n|---|---|---|---|\n"
+const metricsHead = "\n## %s\n\n| name | meaning |\n|---|---|\n"
 
 func TestTheMetricsAreTheBinarys(t *testing.T) {
 	// A lone replica would have no metrics of its peers.

@@ -151,7 +151,7 @@ These also drove real processes from outside, once each, with short scripts that
 | promise | check | result |
 |---|---|---|
 | A command that is refused, or misses its deadline in the queue, charges nothing ([overload](../docs/concepts/overload.md)). | 48 pipelines with deadlines of 1 to 250 ms, at the replicas and an edge, through 56 freezes of one to three replicas and 27 kills. Then everything is killed, and every counter read. | Held. 1,243,961 commands ran and 2,861,818 were refused. 165,158 counters were exact, and the 1,718 with lost replies were in range. |
-| Rot under a running replica is repaired ([runbook](../docs/operating/runbook.md#a-disk-is-rotting)). | In the same run, 292 bits are flipped in one replica's saved state, with a scrub every 3 s. | Held. It ran on, and afterwards started from its own disk with every counter right. |
+| Rot under a running replica is repaired ([runbook](../docs/operating/runbook.md#tallyhouserepaireddamage)). | In the same run, 292 bits are flipped in one replica's saved state, with a scrub every 3 s. | Held. It ran on, and afterwards started from its own disk with every counter right. |
 
 The rest ran at **6bad6ab**, before checkpoints, admission and the connection loop were replaced. [Entry 62](62-storms-measured.md) of the journal has later storms.
 

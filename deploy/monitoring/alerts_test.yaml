@@ -174,7 +174,7 @@ tests:
           - exp_labels: {severity: ticket, tenant: acme}
             exp_annotations:
               summary: The tenant acme has used 90% of its share.
-              runbook: docs/operating/runbook.md#the-bound-is-full
+              runbook: docs/operating/runbook.md#tallyhousetenantnearlyfull
 
   - name: a replica runs short of room and keeps restarting, and an edge has bad rules
     interval: 1m

@@ -118,8 +118,8 @@ func scrapeCommands(m Scrape, s replica.Status) {
 	m.Counter("commands_failed_total", failed, s.CommandsOOM, "reason", "oom")
 	m.Counter("commands_failed_total", failed, s.CommandsUnknown, "reason", "unknown")
 	m.Counter("scripts_total", "Scripts, and commands on strings, hashes, lists and sorted sets, that were run here.", s.Calls)
-	m.Counter("script_conflicts_total", "Runs of those that found their keys changed, and were repeated.", s.CallConflicts)
-	m.Counter("scripts_aborted_total", "Those that passed a limit, and wrote nothing.", s.CallsAborted)
+	m.Counter("script_conflicts_total", "Runs of scripts that found their keys changed, and were repeated.", s.CallConflicts)
+	m.Counter("scripts_aborted_total", "Scripts that passed a limit, and wrote nothing.", s.CallsAborted)
 	m.Counter("commands_applied_total", "Commands applied here, whichever replica received them.", s.CommandsApplied)
 	m.Durations("command_duration_seconds", "Time from a command's arrival at this replica to its answer.",
 		latency.BoundsMicros[:], s.Latency[:], s.LatencySumMicros)
@@ -129,7 +129,7 @@ func scrapeBounds(m Scrape, s replica.Status) {
 	m.Gauge("keys", "Keys stored.", float64(s.Keys))
 	m.Gauge("fullness_ratio", "Share of the room for keys that is taken, leaving out tenants' shares. At 1, new keys outside those get OOM.", s.Fullness)
 	m.Gauge("room_for_shares_bytes", "The most that the tenants' shares may add up to.", float64(s.RoomForSharesBytes))
-	m.Flag("shares_overbooked", "Whether the tenants' shares add up to more than that, so that no room is kept for any.", s.SharesOverbooked)
+	m.Flag("shares_overbooked", "Whether the tenants' shares add up to more than there is room for, so that no room is kept for any.", s.SharesOverbooked)
 	m.Gauge("sessions_fullness_ratio", "Share of the room for client sessions that is taken. One user may take half.", s.SessionsFullness)
 	const refusing = "Whether this replica, ready or not, has no room for new keys, or for new client sessions."
 	m.Flag("refusing", refusing, s.RefusesNewKeys(), "what", "new_keys")

@@ -56,7 +56,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		}),
 		reportsLost: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tallyhouse_envoy_reports_lost_total",
-			Help: "Reports of usage that may never be charged, by reason: no_room, refused, unread, unknown or stopped.",
+			Help: "Reports of usage that may never be charged.",
 		}, []string{"reason"}),
 		unknownFields: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tallyhouse_envoy_unknown_fields_total",
