@@ -13,12 +13,14 @@ An entry tells what was true when it was written, and a later one may replace it
 | Collisions | Fast and classic ballots overlap, so commands that commute go on. | The protocol as published, where one collision stops all; a coordinator in every quorum, which is one sequence again. | [2](02-overlapping-ballots.md), [27](27-ballots-compared.md) |
 | Commands that commute | No reply or digest keeps a trace of their order, or of when a replica swept. | The obvious code, such as removing a counter at zero, or an add that records its time. | [13](13-making-commands-commute.md) |
 | A command's time | The votes check its stamp, and a late batch runs at a later time. | Asking a majority for the time first: one more round trip, and no help for a batch that is held up afterwards. | [1300](1300-the-vote-is-the-question-for-the-time.md) |
+| Finding conflicts | The proposer describes its batch's keys. | Every replica decoding every command, which took a third more of the protocol's time; trusting an edge's description, which could make replicas differ. | [6402](6402-the-proposer-describes-its-batch.md) |
+| Slow replicas | Of five, proposers keep to the pace of the fourth. | The pace of the third, which stopped service for seconds after a failure; a plain pause, which would stop everybody for two that restart. | [6403](6403-an-understudy.md) |
 | A start after a reboot | A bare majority waits for the others, or for an operator. | Serving at once, which let one old disk undo a debit. | [134](134-one-old-disk-undid-a-debit.md) |
 | Changing the voters | One barrier ends an epoch, and the next begins from there. | Joint quorums, which add a second set to every fast quorum. | [1890](1890-changing-the-voters.md) |
 | Many gateways | Stateless edges batch for them, since packets are the first limit. | Direct connections alone: on the machines measured, a bare echo had a p99 of about a second at 60,000 lone requests a second. | [3](03-edges.md) |
 | A request's path | One thread reads the sockets, runs the protocol and writes. | A debit that met 14 goroutines. That version took twice the cores, though its peak was higher. | [64](64-one-thread-for-the-request-path.md) |
 | Applying commands | One executor, on a thread beside the protocol's. | Applying on the protocol's thread, which missed ten times as often in one run; several executors, which lost to the cost of handing commands between cores. | [87](87-the-executor.md), [1831](1831-more-threads-for-the-executor.md) |
-| Overload | A user's commands are refused once its queue has stayed old, and patience is declared. | Seven triggers; one forecast for the process; a backlog's growth, which bounded retries keep level; guessing loaders from their timing. | [75](75-overload-without-guessing.md), [6700](6700-overload-goes-by-age.md) |
+| Overload | Replicas measure their queue, a user's commands are refused once its own has stayed old, and patience is declared. | Seven triggers; inferring the queue from round trips, which left answers late; guessing loaders from their timing. | [6700](6700-overload-goes-by-age.md), [6702](6702-patience-is-declared.md), [7500](7500-the-queue-is-measured.md) |
 | A connection's order | The edge keeps it, in packs whose commands name their predecessors. | One stream in strict order, where one slow command holds up all; the order of a lane alone, which the model refutes. | [6501](6501-the-edge-keeps-the-whole-order.md) |
 | The slowest requests | A thread that waits for a core claims an idle one. | Spinning, and quicker paces, which cost cores and left p99 as it was or worse. | [6801](6801-a-core-for-each-thread.md) |
 | Keys in memory | Slabs under an extendible index, with no pause that grows with the keys. | Go's map, which the collector scans; hashed pages, which waste room; a log, which needs compacting. | [10](10-the-table.md) |
@@ -29,12 +31,11 @@ An entry tells what was true when it was written, and a later one may replace it
 | A tenant's share | Each proposer claims a cap on what it has unsettled. | Estimates in a proposer's memory, which a restart lost; refusing in the state machine, which makes each tenant one hot key. | [1320](1320-claims-on-a-share.md) |
 | Scripts | One replica runs a script, and proposes what it did. | Running it on every replica: quicker for one caller, but long loops delayed everybody. | [90](90-where-scripts-run.md) |
 | Plans and allowances | A plan is an id that never ends, and its use is a record beside the key. | A file on each replica, which they reload at different moments; a key for each period, which a command cannot name. | [1930](1930-where-plans-and-books-live.md) |
-| A hold on an allowance | It is an advance, stored only in the hold's record. | Taking it from the counter, so that a balance meant two things. That lost money and made it. | [3030](3030-a-held-allowance-is-an-advance.md) |
-| A settle with no room | It closes its name, or is refused. | Answering without a tombstone, after four mends of that; a pool of tombstones, which one tenant could fill. | [5150](5150-a-settle-closes-its-name-or-is-refused.md) |
+| Accounts | The store keeps each customer's terms, in one record for each level, and a command names one path. | Sending every limit with each call, which peaks at under half the rate; tiers by number, which a restore could confuse. | [5401](5401-accounts-as-a-pure-package.md), [7100](7100-accounts-in-the-machine.md) |
+| Accounts behind Envoy | An edge keeps each call's end before it first tries it. | Keeping it only after a failure, where the estimate overtakes the real cost; one sender for all, which manages 20,000 a second. | [7301](7301-accounts-behind-envoy.md) |
 | More than one cluster | Groups own hash slots, as part of their state. In a split, a command stays with the parent until that answers. | Slots in a flag, which replicas could differ on; sending it to the child at once, which charged twice in the model. | [1720](1720-fixed-groups.md), [1910](1910-the-split.md) |
 | Upgrades | An operator activates a format, and a barrier brings it into force. | Stopping all five; activating automatically, which closes the way back unattended. | [106](106-upgrades-without-a-stop.md) |
-| Old formats | Old data recovers in its own format, and clients are refused until a newer one is activated. | Serving on, with wrong answers that could not be mended; converting each folder alone, which loses acknowledged commands. | [5050](5050-no-service-in-old-formats.md) |
-| Replaying old logs | The prices of records are frozen literals, which the layout must fit. | Prices worked out from the layout, where one byte less refused an acknowledged add; a second engine for old logs. | [5400](5400-format-9-recorded-and-priced.md) |
+| Old formats | Old data recovers in its own format, at frozen prices, and clients wait until a newer one is activated. | Serving on, with wrong answers that could not be mended; converting each folder alone, which loses acknowledged commands; a second engine for old logs. | [5050](5050-no-service-in-old-formats.md), [5400](5400-format-9-recorded-and-priced.md) |
 | Judging a history | The order of a counter's commands is read off its balances. | A general search, which did not finish in 30 seconds with 25 replies lost. | [22](22-judging-histories.md) |
 
 ## Adding an entry
@@ -331,6 +332,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1490: [An operator follows the pages](1490-an-operator-follows-the-pages.md)
 - 1971: [Backups in S3](1971-backups-in-s3.md)
 - 1973: [Import, and the release](1973-import-and-the-release.md)
+- 7960: [A shorter manual](7960-a-shorter-manual.md)
+- 8600: [The manual, cut again](8600-the-manual-cut-again.md)
 
 ## Testing
 
@@ -421,6 +424,5 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 
 - 5301: [Rounds of the check from outside for 0.4](5301-rounds-of-the-check-from-outside-for-0.4.md)
 - 5570: [A record of each Envoy rule](5570-a-record-of-each-envoy-rule.md)
-- 7960: [A shorter manual](7960-a-shorter-manual.md)
 
 <!-- End of the generated part. -->
