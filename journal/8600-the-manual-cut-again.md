@@ -5,8 +5,8 @@ After [the last cut](7960-a-shorter-manual.md) and the pages on accounts, the us
 
 | option | words | verdict |
 |---|---|---|
-| Say each thing once. The reference of commands, the guides and the concepts each explained holds, cursors, retries and a full store. Two pages were about tenants. | most of the 12,300 | Done. |
-| Leave out what an error or a log line says when it happens, what the internals already had, and inner workings on which no user can act. | the rest | Done. |
+| Say each thing once. The reference of commands, the guides and the concepts each explained holds, cursors, retries and a full store. Two pages were about tenants. | 12,300, with the next two | Done. |
+| Leave out what an error or a log line says when it happens, what the internals already had, and inner workings on which no user can act. | not counted apart | Done. |
 | Print only the first paragraph of each command's help on the page of flags, since the runbook has the same advice. `--help` keeps it all. | 550 of those | Done. |
 | Shorten the help itself. | | No. It is what an operator has at a terminal, and it was not wordy. |
 | Move more to the internals. | 20 | Only one command for developers moved. |
