@@ -22,6 +22,9 @@ const (
 // A gateway has been sending for longer when a storm makes it deep. And gateways that
 // reconnect with all that they have kept do so together.
 type Pipe struct {
+	// OnlyStores says that it has so far only stored values. No gateway does that, so such pipes are nobody's rivals.
+	OnlyStores bool
+
 	state pipeState
 	// backlog is what was owed when the input began, and the input.
 	backlog Backlog
@@ -81,7 +84,7 @@ func (p *Pipe) Add(more Backlog) {
 func (p *Pipe) Judge(now time.Duration, all *Pipes, user string, unread bool) bool {
 	p.activeAt = now
 	if p.state != conversing && p.backlog.isDeep() {
-		if p.state, p.deepAt, p.user = conversing, now, user; all.claim(now, p) {
+		if p.state, p.deepAt, p.user = conversing, now, user; p.OnlyStores || all.claim(now, p) {
 			p.state = piping
 		}
 	}

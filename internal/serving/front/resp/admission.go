@@ -45,6 +45,8 @@ type admission struct {
 	// piping is the pipe's latest judgement.
 	pipe   admit.Pipe
 	piping bool
+	// hasAsked means that it has forwarded some command that does more than store values.
+	hasAsked bool
 
 	// stale means that the input is too old for its deadline. Refusing it unread is
 	// several times cheaper than having the backend do so. refused counts the
@@ -92,7 +94,16 @@ func (a *admission) terms(user *auth.User, arrivedAt time.Duration) submit.Terms
 // judgePipe is for a connection that has said nothing of how long it waits.
 func (a *admission) judgePipe(user *auth.User, pipes *admit.Pipes) {
 	if user != nil && a.deadline == 0 && !a.patient && user.Deadline() == 0 && !user.Patient() {
+		a.pipe.OnlyStores = !a.hasAsked
 		a.piping = a.pipe.Judge(sinceStart(), pipes, user.Name(), a.reading.Unread())
+	}
+}
+
+// noteCommand comes before a command is forwarded.
+func (a *admission) noteCommand(cmd *commandSpec, user *auth.User, pipes *admit.Pipes) {
+	if !a.hasAsked && cmd.flags&stores == 0 {
+		a.hasAsked = true
+		a.judgePipe(user, pipes)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -144,6 +145,36 @@ func TestANewConnectionThatGrowsDeepIsPatient(t *testing.T) {
 	asked := get(admit.DeepPipeline+1, true)
 	answer(asked[:admit.DeepPipeline])
 	answer(append(asked[admit.DeepPipeline:], get(1, true)...))
+}
+
+// The others begin when the first has been a pipe for over a second, and so has its user's place.
+func TestAPipelineThatOnlyStoresValuesIsPatientBesideAnother(t *testing.T) {
+	backend := &metered{Backend: &manual{}}
+	onFakeClock(t, Config{Backend: backend}, func(t *testing.T, _ *Server, dial func() *wire) {
+		key := 0
+		isPatient := func(w *wire, format string, commands int) bool {
+			for range commands {
+				key++
+				w.send(fmt.Sprintf(format, key))
+			}
+			synctest.Wait()
+			terms, _ := backend.seen()
+			return terms.Patient
+		}
+		const deep = admit.DeepPipeline + 1
+		first, second := dial(), dial()
+		for _, commands := range []int{deep, 1, 1} {
+			if time.Sleep(600 * time.Millisecond); !isPatient(first, "INCR k%d", commands) {
+				t.Fatal("the first was not patient")
+			}
+		}
+		if !isPatient(second, "SET k%d 1", deep) || !isPatient(dial(), "TH.GRANT k%d welcome 1", deep) {
+			t.Error("one that stores was not patient")
+		}
+		if isPatient(dial(), "INCR k%d", deep) || isPatient(second, "INCR k%d", 1) {
+			t.Error("one that counts was patient")
+		}
+	})
 }
 
 func TestInputThatIsTooOldIsRefusedInItsPlace(t *testing.T) {

@@ -36,7 +36,12 @@ const (
 	beforeAuth              // may be sent without a credential
 	inMulti                 // is answered on the spot even inside a transaction
 	quick                   // is answered at once, or leaves the loop by itself
+	stores                  // is one of storing
 )
+
+// storing are the commands of which a load of data consists. A gateway also counts, or reads.
+var storing = strings.Fields(`set setex psetex setnx mset msetnx msetex hset hmset hsetnx lpush rpush sadd zadd
+	del unlink expire pexpire expireat pexpireat persist th.account th.grant`)
 
 func forwarded(plain *syntax.Command) *commandSpec {
 	cmd := &commandSpec{name: plain.Name, arity: plain.Arity, plain: plain, syntax: plain.Syntax, summary: plain.Summary}
@@ -135,6 +140,9 @@ func init() {
 	for _, cmd := range commands {
 		cmd.upperName = strings.ToUpper(cmd.name)
 		byLength[len(cmd.name)] = append(byLength[len(cmd.name)], cmd)
+	}
+	for _, name := range storing {
+		lookup([]byte(name)).flags |= stores
 	}
 }
 

@@ -83,6 +83,7 @@ func wrap(t testing.TB, conn net.Conn) *wire {
 // the host can move. Its connections are pipes, since a bubble cannot wait for sockets.
 func onFakeClock(t *testing.T, config Config, test func(t *testing.T, s *Server, dial func() *wire)) {
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(-sinceStart()) // a bubble begins years before the process
 		config.Browser = constant(nil)
 		s := NewServer(config)
 		defer s.Close()
