@@ -8,6 +8,8 @@ const (
 	// A stall is forgotten by a fadeShare'th of the time that passes. Its backlog gets
 	// younger faster than that if the load is under 94% of what the cluster can do.
 	fadeShare = 16
+	// A silence in which fewer than leastBacklog commands would have come may only have been idle time.
+	leastBacklog = 512
 )
 
 // arrears is how old one user's queue would be if it had gone on asking as usual: the time that has passed, less
@@ -23,6 +25,9 @@ type arrears struct {
 	// usual is the commands that came in a second before the queue stood. It is the mean of so many intervals, for a new user.
 	usual  float64
 	learnt int
+	// hasStopped means that nothing was answered for a while, and that the queue has not been young since.
+	// What leaves then is a backlog, which can go at many times the rate at which it came.
+	hasStopped bool
 }
 
 // follow takes an interval, and the age that the user's queue had in it.
@@ -31,8 +36,9 @@ func (a *arrears) follow(w *interval, t *tally, age time.Duration) {
 	if w.overtime > 0 {
 		lost = max(lost, w.overtime)
 	}
+	a.hasStopped = inTrip(a.usual, w.overtime) >= leastBacklog || a.hasStopped && age > standingAge
 	switch taken := w.perSecond(t.taken); {
-	case w.wasGrowing() && taken > a.usual:
+	case w.wasGrowing() && taken > a.usual && !a.hasStopped:
 		// The wait for more credit is a stall, for as long as more credit gets more done.
 		lost, a.usual = max(w.length(), age-a.age), (a.usual+taken)/2
 	case age <= standingAge && w.overtime == 0:

@@ -287,7 +287,7 @@ func (q *Queue) sweep(visit func(*Source)) {
 func (q *Queue) Tend(now time.Duration, refusal command.Reply) {
 	if ended := q.credit.tend(now, q.queued); ended != nil {
 		q.judge(ended)
-		q.known.forgetIdle(now)
+		q.known.forgetIdle(ended.began) // after a pause of the process, its input may be still unread
 		q.spares.giveBack(now)
 	}
 	if now-q.sweptAt >= SweepEvery {
