@@ -20,6 +20,9 @@ func Slice[T any](s []T) {
 	Span{uintptr(unsafe.Pointer(unsafe.SliceData(s))), min(uintptr(len(s))*unsafe.Sizeof(s[0]), mostBytes)}.Fetch()
 }
 
+// Run asks for all of some bytes, of which there must be one.
+func Run(first, bytes uintptr) { lines(first, first+bytes-1) }
+
 // Room is Slice for a buffer that will be filled from its start.
 func Room[T any](s []T) { Slice(s[:cap(s)]) }
 

@@ -16,29 +16,45 @@ func (t *Table) Name(k *Key, space Space, name []byte) {
 	k.Name, k.space, k.longBytes, k.version = name, space, 0, 0
 }
 
-// NameLong is Name for a value of about so many bytes, which may take several cache lines.
+// NameLong is Name for a value of about so many bytes. Fetch brings in only the start of its record, and Approach the rest.
 func (t *Table) NameLong(k *Key, space Space, name []byte, valueBytes int) {
 	k.Name, k.space, k.longBytes, k.version = name, space, uint16(wideHeaderBytes+len(name)+valueBytes), 0
 }
 
 // Fetch hashes the names of some keys together, and brings in what finding them will read.
 func (t *Table) Fetch(keys []Key) {
+	first := len(t.expected)
+	for i := range keys {
+		t.Expect(&keys[i])
+	}
+	t.hashNames(t.expected[first:])
+	t.FetchExpected()
+}
+
+// FetchEach is Fetch for keys that lie apart. It is quickest if neighbours have names of about the same length.
+func (t *Table) FetchEach(keys []*Key) {
+	t.hashNames(keys)
+	t.fetch(keys)
+}
+
+func (t *Table) hashNames(keys []*Key) {
 	var lanes keyed.Lanes
-	expected := slices.Grow(t.expected, len(keys))
 	for len(keys) > 0 {
 		some := keys[:min(len(keys), keyed.LaneCount)]
-		for i := range some {
-			lanes.Set(i, t.hashKeys[some[i].space%Spaces], some[i].Name)
+		for i, k := range some {
+			lanes.Set(i, t.hashKeys[k.space%Spaces], k.Name)
 		}
 		lanes.Hash(len(some))
-		for i := range some {
-			some[i].position, expected = t.PositionOfHash(lanes.Sum(i)), append(expected, &some[i])
+		for i, k := range some {
+			k.position = t.PositionOfHash(lanes.Sum(i))
 		}
 		keys = keys[len(some):]
 	}
-	t.expected = expected
-	t.FetchExpected()
 }
+
+// Approach asks for the whole record of a key from NameLong, which has been fetched and will be used next.
+// The long records of a whole Fetch would not fit in the nearest cache, and asking for them all would hold the processor up.
+func (t *Table) Approach(k *Key) { prefetch.Run(t.address(k.likely.offset()), uintptr(k.longBytes)) }
 
 // stray is a key that may have passed its first row.
 type stray struct {
@@ -52,11 +68,17 @@ func (t *Table) ExpectAt(k *Key, at Position) {
 	t.Expect(k)
 }
 
-// FetchExpected brings in what finding those keys will read. A lookup waits for three things in turn: the directory's
-// entry, a row and the record. Taking each step for all keys in one Burst makes those waits overlap.
+// FetchExpected brings in what finding those keys will read.
 func (t *Table) FetchExpected() {
 	keys := t.expected
-	t.expected, t.addresses = keys[:0], slices.Grow(t.addresses[:0], recordLines*len(keys))
+	t.expected = keys[:0]
+	t.fetch(keys)
+}
+
+// A lookup waits for three things in turn: the directory's entry, a row and the record.
+// Taking each step for all keys in one Burst makes those waits overlap.
+func (t *Table) fetch(keys []*Key) {
+	t.addresses = slices.Grow(t.addresses[:0], recordLines*len(keys))
 	addresses := t.addresses[:len(keys)]
 	for i, k := range keys {
 		d := &t.chunks[k.position.chunk()]
@@ -84,32 +106,34 @@ func (t *Table) fetchRecords(keys []*Key) {
 		if k.firstRow == 0 {
 			continue
 		}
-		if k.likely = (*row)(unsafe.Pointer(&t.memory[k.firstRow])).anyOf(k.position.tag()); k.likely != 0 {
-			first, last := t.expectRecord(k)
-			addresses = append(addresses, first, first+(last-first)/2, last) // to name a line twice is cheaper than a branch
-		} else {
+		switch k.likely = (*row)(unsafe.Pointer(&t.memory[k.firstRow])).anyOf(k.position.tag()); {
+		case k.likely == 0:
 			w, _ := t.wayTo(k.position)
 			t.expectNextRow(k, w)
+		case k.longBytes != 0:
+			addresses = append(addresses, t.expectRecord(k))
+		default:
+			first, last := t.expectRecord(k), k.likelyBytes()-1
+			addresses = append(addresses, first, first+last/2, first+last) // to name a line twice is cheaper than a branch
 		}
 	}
 	prefetch.Each(addresses)
 }
 
-// expectRecord follows the finding of a likely slot. It says where the record begins, and where it is likely to end.
-func (t *Table) expectRecord(k *Key) (first, last uintptr) {
+// expectRecord follows the finding of a likely slot, and returns the address of its record.
+func (t *Table) expectRecord(k *Key) uintptr {
+	k.likelyAt = t.version
+	return t.address(k.likely.offset())
+}
+
+// likelyBytes is how much of a short record is worth asking for.
+func (k *Key) likelyBytes() uintptr {
 	const typicalNameBytes, typicalValueBytes = 48, 33
-	k.likelyAt, first = t.version, t.address(k.likely.offset())
-	if k.longBytes > 2*cacheLineBytes {
-		for at := uintptr(recordLines * cacheLineBytes); at < uintptr(k.longBytes)+cacheLineBytes/2; at += cacheLineBytes {
-			t.burst.Add(first + at)
-		}
-		return first, first + (recordLines-1)*cacheLineBytes
-	}
 	nameBytes := len(k.Name)
 	if nameBytes == 0 {
 		nameBytes = typicalNameBytes
 	}
-	return first, first + uintptr(min(headerBytes+nameBytes+typicalValueBytes-1, (recordLines-1)*cacheLineBytes))
+	return uintptr(min(headerBytes+nameBytes+typicalValueBytes, (recordLines-1)*cacheLineBytes+1))
 }
 
 // expectNextRow is for a key that is not in its way's row. It may be in the next, or else be added there.
@@ -130,8 +154,7 @@ func (t *Table) fetchStrays() {
 		t.strays = strays[:0]
 		for _, s := range strays {
 			if s.key.likely = rowOn(t.memory, &s.way).anyOf(s.key.position.tag()); s.key.likely != 0 {
-				first, last := t.expectRecord(s.key)
-				t.burst.AddRun(first, int(last-first)+1)
+				t.burst.AddRun(t.expectRecord(s.key), int(s.key.likelyBytes()))
 			} else {
 				t.expectNextRow(s.key, s.way)
 			}

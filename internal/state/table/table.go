@@ -149,7 +149,7 @@ type Key struct {
 	Name     []byte
 	position Position
 	space    Space
-	// longBytes is how much of the record Fetch brings in, if that is more than usual.
+	// longBytes is how much of the record Approach asks for. It is zero unless the key is from NameLong.
 	longBytes uint16
 
 	version uint64 // of the table, when the two below were true

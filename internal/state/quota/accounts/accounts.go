@@ -19,14 +19,17 @@ type Keeper struct {
 
 	// An op's Place is one more than its index among these.
 	expected []expected
-	keys     []table.Key
 	names    []byte
+	// keys is the working space of Fetch.
+	keys []*table.Key
 }
 
 type expected struct {
 	account.Request
-	// firstKey is that of its customer. Those of its other levels follow, and then that of its id.
-	firstKey int
+	// keys go by account.Place. Only those of its depth and its id mean anything.
+	keys  [account.Elsewhere]table.Key
+	depth int
+	hasID bool
 }
 
 // NewKeeper returns one that expects nothing.
@@ -37,7 +40,7 @@ func NewKeeper(s *store.Store) *Keeper {
 }
 
 // Reset forgets the commands that were expected.
-func (k *Keeper) Reset() { k.expected, k.keys, k.names = k.expected[:0], k.keys[:0], k.names[:0] }
+func (k *Keeper) Reset() { k.expected, k.names = k.expected[:0], k.names[:0] }
 
 // About so much of each record is fetched.
 const customerBytes, levelBytes = 336, 208
@@ -45,33 +48,65 @@ const customerBytes, levelBytes = 336, 208
 // Expect takes a valid op of KindAccount. It can be run after Fetch.
 func (k *Keeper) Expect(op *command.Op) {
 	k.expected = slices.Grow(k.expected, 1)[:len(k.expected)+1]
-	e, stored := &k.expected[len(k.expected)-1], &k.records.store.Accounts
-	k.names, e.firstKey, op.Place = e.Read(op, k.names), len(k.keys), uint32(len(k.expected))
-	keys, depth := slices.Grow(k.keys, account.MaxLevels+1)[:e.firstKey+account.MaxLevels+1], e.Depth()
-	own, valueBytes := keys[e.firstKey:], customerBytes
-	for i := range depth {
-		stored.Name(&own[i], e.NameAt(account.Place(i)), valueBytes)
+	e, t, valueBytes := &k.expected[len(k.expected)-1], k.records.store.Table, customerBytes
+	k.names, op.Place = e.Read(op, k.names), uint32(len(k.expected))
+	e.depth, e.hasID = e.Depth(), e.HasID()
+	for i := range e.keys[:e.depth] {
+		t.NameLong(&e.keys[i], record.SpaceAccounts, e.NameAt(account.Place(i)), valueBytes)
 		valueBytes = levelBytes
 	}
-	if k.keys = keys[:e.firstKey+depth]; e.HasID() {
-		stored.Name(&own[depth], e.NameAt(account.PlaceOfID), account.OpenCallBytes)
-		k.keys = keys[:e.firstKey+depth+1]
+	if e.hasID {
+		t.NameLong(&e.keys[account.PlaceOfID], record.SpaceAccounts, e.NameAt(account.PlaceOfID), account.ReceiptBytes)
 	}
 }
 
-// Fetch brings the records of the expected commands into the cache, all at once.
-func (k *Keeper) Fetch() { k.records.store.Accounts.Fetch(k.keys) }
+// Fetch finds the records of the expected commands, all at once.
+func (k *Keeper) Fetch() {
+	if len(k.expected) == 0 {
+		return
+	}
+	keys := k.keys[:0]
+	for place := range account.MaxLevels { // so that names of about the same length are hashed together
+		for i := range k.expected {
+			if e := &k.expected[i]; place < e.depth {
+				keys = append(keys, &e.keys[place])
+			}
+		}
+	}
+	for i := range k.expected {
+		if e := &k.expected[i]; e.hasID {
+			keys = append(keys, &e.keys[account.PlaceOfID])
+		}
+	}
+	k.keys = keys
+	k.records.store.Table.FetchEach(keys)
+	k.approach(&k.expected[0])
+}
+
+// approach asks for the memory of a command, which comes while the one before it runs.
+func (k *Keeper) approach(e *expected) {
+	stored := &k.records.store.Accounts
+	for i := range e.keys[:e.depth] {
+		stored.ApproachLevel(&e.keys[i])
+	}
+	if e.hasID {
+		stored.ApproachID(&e.keys[account.PlaceOfID])
+	}
+}
 
 // Run appends the reply of an op that was expected.
 func (k *Keeper) Run(dst []byte, op *command.Op, at account.Moment) (command.Reply, account.Outcome) {
 	e := &k.expected[op.Place-1]
-	k.records.keys, k.records.depth = k.keys[e.firstKey:], e.Depth()
+	if int(op.Place) < len(k.expected) {
+		k.approach(&k.expected[op.Place])
+	}
+	k.records.keys = e.keys[:]
 	return k.machine.Run(dst, &e.Request, at)
 }
 
 // Listed returns the item that a listing of accounts has for a record, or nil.
 func (k *Keeper) Listed(l *command.Listing, name, value []byte, now command.Time) command.Reply {
-	k.records.depth = 0
+	k.records.keys = nil
 	if shown := k.machine.Listed(l, name, value, int64(now/command.Millisecond)); shown != nil {
 		return command.AppendBulk(command.AppendArray(nil, 1), shown)
 	}
@@ -81,24 +116,20 @@ func (k *Keeper) Listed(l *command.Listing, name, value []byte, now command.Time
 // records implements account.Records.
 type records struct {
 	store *store.Store
-	// keys begins with those of the request in hand, which has that depth. That is zero if there is none.
+	// keys are those of the request in hand, if there is one.
 	keys  []table.Key
-	depth int
 	other table.Key
 }
 
 func (r *records) keyAt(at account.Place, name []byte) *table.Key {
-	if int(at) < r.depth {
+	if int(at) < len(r.keys) {
 		return &r.keys[at]
 	}
-	return r.keyBeyondLevels(at, name)
+	return r.keyElsewhere(name)
 }
 
-func (r *records) keyBeyondLevels(at account.Place, name []byte) *table.Key {
-	if at == account.PlaceOfID && r.depth > 0 {
-		return &r.keys[r.depth]
-	}
-	r.store.Hash(&r.other, record.SpaceAccounts, name)
+func (r *records) keyElsewhere(name []byte) *table.Key {
+	r.store.Table.Hash(&r.other, record.SpaceAccounts, name)
 	return &r.other
 }
 

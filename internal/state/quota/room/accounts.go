@@ -26,7 +26,7 @@ func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
 	var wanted [account.MaxLevels + 1]price.Footprint
 	want := func(at account.Place, room func(nameBytes int) price.Footprint) {
 		wanted[len(a.keys)], a.keys = room(len(r.NameAt(at))), append(a.keys, table.Key{})
-		fd.store.Accounts.Name(&a.keys[len(a.keys)-1], r.NameAt(at), 0)
+		fd.store.Table.Name(&a.keys[len(a.keys)-1], record.SpaceAccounts, r.NameAt(at))
 	}
 	for i := range r.Depth() {
 		switch sets := reach.Sets && i == r.Depth()-1; {
@@ -39,7 +39,7 @@ func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
 	if r.HasID() && reach.ID != 0 {
 		want(account.PlaceOfID, func(nameBytes int) price.Footprint { return price.AccountID(reach.ID, nameBytes, reach.MayOpen) })
 	}
-	fd.store.Accounts.Fetch(a.keys)
+	fd.store.Table.Fetch(a.keys)
 	for i := range a.keys {
 		need, lackingBytes := fd.needOfAccountRecord(&a.keys[i], wanted[i])
 		f.need = max(f.need, fd.store.Census.OrCrowded(min(most, need), &a.keys[i], op.Key, int(lackingBytes)))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/changes"
@@ -21,16 +22,16 @@ type Accounts struct {
 	busy      busyRecords
 }
 
-// Name readies a key for Fetch, which brings in about so much of its value if that is long.
-func (a *Accounts) Name(key *table.Key, name []byte, valueBytes int) {
-	a.store.Table.NameLong(key, record.SpaceAccounts, name, valueBytes)
+// ApproachLevel asks for what Write will read for a key that has been fetched, and will be used next.
+func (a *Accounts) ApproachLevel(key *table.Key) {
+	a.store.Table.Approach(key)
+	prefetch.Value(a.busy.at(key.Position()))
 }
 
-// Fetch hashes the names of some keys, and brings their records into the cache, all at once.
-func (a *Accounts) Fetch(keys []table.Key) {
-	if len(keys) > 0 {
-		a.store.Table.Fetch(keys)
-	}
+// ApproachID is the same for a call or a payment.
+func (a *Accounts) ApproachID(key *table.Key) {
+	a.store.Table.Approach(key)
+	prefetch.Value(a.store.quietUntil(key.Position()))
 }
 
 // Write stores a record for a command. The kind is that of the key's name.
