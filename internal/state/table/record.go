@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 )
@@ -54,19 +55,32 @@ func (r record) init(space Space, name []byte, valueBytes int) {
 	copy(r.name(), name)
 }
 
+// header is the start of a record, for the code on the path of every command. A pointer is far cheaper than a slice.
+type header [headerBytes]byte
+
+func (r record) header() *header { return (*header)(r) }
+
+// at and bytes do not know where the record ends.
+func (h *header) at(i int) *byte            { return (*byte)(unsafe.Add(unsafe.Pointer(h), i)) }
+func (h *header) bytes(from, to int) []byte { return unsafe.Slice(h.at(from), to-from) }
+
+func (h *header) space() Space { return Space(h[0] & spaceMask) }
+
 // bounds are where the name begins, and where the value begins and ends.
-func (r record) bounds() (name, value, end int) {
-	lengths := int(le.Uint16((*[headerBytes]byte)(r)[checkBytes:]))
+func (h *header) bounds() (name, value, end int) {
+	lengths := int(le.Uint16(h[checkBytes:]))
 	if lengths >= wideMark {
 		value = wideHeaderBytes + lengths - wideMark
-		return wideHeaderBytes, value, value + int(le.Uint16((*[wideHeaderBytes]byte)(r)[headerBytes:]))
+		return wideHeaderBytes, value, value + int(le.Uint16((*[wideHeaderBytes]byte)(unsafe.Pointer(h))[headerBytes:]))
 	}
 	value = headerBytes + lengths>>narrowValueBits
 	return headerBytes, value, value + lengths&(1<<narrowValueBits-1)
 }
 
+func (r record) bounds() (name, value, end int) { return r.header().bounds() }
+
 func (r record) valueBytes() int { return len(r.value()) }
-func (r record) space() Space    { return Space(r[0] & spaceMask) }
+func (r record) space() Space    { return r.header().space() }
 
 func (r record) bytes() int {
 	name, value, end := r.bounds()
@@ -86,24 +100,27 @@ func (r record) value() []byte {
 // crcStepBytes is the least that fourCRCs takes.
 const crcStepBytes = 32
 
-// firstWord is what the header must begin with, given its first byte and what the check covers. No check leaves the process.
-func firstWord(first byte, checked []byte) uint32 {
-	var check uint32
-	if len(checked) >= crcStepBytes && hasCRC {
-		check = fourCRCs(&checked[0], len(checked))
-	} else {
-		check = uint32(xxh3.Hash(checked))
+// firstWord is what a header must begin with, given where its check ends. No check leaves the process.
+func (h *header) firstWord(checkedEnd int) uint32 {
+	space := uint32(h.space())
+	if checkedEnd < checkBytes+crcStepBytes || !hasCRC {
+		return (uint32(xxh3.Hash(h.bytes(checkBytes, checkedEnd)))+space)<<spaceBits | space
 	}
-	space := uint32(first & spaceMask)
-	return (check+space)<<spaceBits | space
+	return (fourCRCs(&h[checkBytes], checkedEnd-checkBytes)+space)<<spaceBits | space
 }
 
 // seal must follow every change.
 func (r record) seal() {
-	_, value, end := r.bounds()
-	if le.PutUint32(r, firstWord(r[0], r[checkBytes:min(end, value+CheckedValueBytes)])); end-value > CheckedValueBytes {
-		le.PutUint32(r[end:], CheckOfBytes(r[value+CheckedValueBytes:end]))
+	h := r.header()
+	_, value, end := h.bounds()
+	if end > len(r) {
+		panic(Damage("a record"))
 	}
+	if end-value > CheckedValueBytes {
+		le.PutUint32(r[end:], CheckOfBytes(r[value+CheckedValueBytes:end]))
+		end = value + CheckedValueBytes
+	}
+	le.PutUint32(h[:], h.firstWord(end))
 }
 
 // void spoils a copy that is left behind, so that a damaged slot cannot lead to an old value.
@@ -115,17 +132,17 @@ func (t *Table) record(at offset) record {
 	return t.memory[at:]
 }
 
-// open is record for a caller that wants its parts.
-func (t *Table) open(at offset) (space Space, name, value []byte) {
+// open is record for a caller that wants its header.
+func (t *Table) open(at offset) *header {
 	if at+wideHeaderBytes > offset(len(t.memory)) {
 		panic(Damage("the place of a record"))
 	}
-	r := record(t.memory[at:len(t.memory):len(t.memory)])
-	start, middle, end := r.bounds()
-	if end > len(r) || firstWord(r[0], r[checkBytes:min(end, middle+CheckedValueBytes)]) != le.Uint32(r) {
+	h := (*header)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(t.memory)), at))
+	_, value, end := h.bounds()
+	if int(at)+end > len(t.memory) || h.firstWord(min(end, value+CheckedValueBytes)) != le.Uint32(h[:]) {
 		panic(Damage("a record"))
 	}
-	return r.space(), r[start:middle], r[middle:end:end]
+	return h
 }
 
 // whole also checks the rest of a long value.

@@ -75,56 +75,55 @@ func (r *row) indexOf(wanted slot) int {
 
 // anyOf returns a slot with that tag, or zero if the row has none. It is written out, since a loop takes twice the steps.
 func (r *row) anyOf(tag uint32) slot {
-	s, wanted := &r.slots, newSlot(tag, 0)
-	// Only a slot with the tag is left with its place alone. One less makes the largest number of an empty one, where the tag is zero.
-	nearest := min(s[0]^wanted-1, s[1]^wanted-1, s[2]^wanted-1, s[3]^wanted-1, s[4]^wanted-1, s[5]^wanted-1, s[6]^wanted-1)
+	s, least := &r.slots, newSlot(tag, fineStep)
+	// Only a slot with the tag is left with its place alone. Others, and an empty one, are beyond that or wrap round.
+	nearest := min(s[0]-least, s[1]-least, s[2]-least, s[3]-least, s[4]-least, s[5]-least, s[6]-least)
 	if nearest >= 1<<offsetBits-1 {
 		return 0
 	}
-	return wanted | (nearest + 1)
+	return least + nearest
 }
 
-func (r *row) passedOn(route uint8) uint32 { return r.passed >> (route % routes * 4) & manyPassed }
+func (r *row) passedOn(route uint32) uint32 { return r.passed >> (route % routes * 4) & manyPassed }
 
-func (r *row) countPassed(route uint8, by int8) {
+func (r *row) countPassed(route uint32, by int8) {
 	if r.passedOn(route) != manyPassed {
 		r.passed += uint32(by) << (route % routes * 4)
 	}
 }
 
-// way goes through the rows of a segment in which a tag may be.
+// way goes through the rows of a segment in which a tag may be. With more fields it would not be kept in registers.
 type way struct {
 	// first is the place of the segment's first row, and firstSeed its seed.
 	first     offset
 	firstSeed uint64
-	row       uint8
-	route     uint8
-	steps     uint8
+	tag, row  uint32
 }
 
 // strides have no factor in common with segmentRows, so each route leads through all rows.
-var strides = [routes]uint8{1, 5, 11, 17, 23, 38, 47, 62}
+var strides = [routes]uint32{1, 5, 11, 17, 23, 38, 47, 62}
 
-func firstRowOf(tag uint32) uint8 { return uint8(tag % segmentRows) }
+// firstRowOf depends on all of a tag, since those of one segment begin alike.
+func firstRowOf(tag uint32) uint32 { return uint32(uint64(tag*0x9e3779b1) * segmentRows >> 32) }
 
 func wayIn(segment offset, seed uint64, tag uint32) way {
-	return way{first: segment + rowsBegin, firstSeed: seed, row: firstRowOf(tag), route: uint8(tag / segmentRows % routes)}
+	return way{first: segment + rowsBegin, firstSeed: seed, tag: tag, row: firstRowOf(tag)}
 }
 
 func (w *way) place() offset { return w.first + offset(w.row)*rowBytes }
 func (w *way) seed() uint64  { return w.firstSeed + uint64(w.row) }
+func (w *way) route() uint32 { return w.tag % routes }
 
 // step reports whether there was another row.
 func (w *way) step() bool {
-	if w.row += strides[w.route%routes]; w.row >= segmentRows {
+	if w.row += strides[w.route()]; w.row >= segmentRows {
 		w.row -= segmentRows
 	}
-	w.steps++
-	return w.steps < segmentRows
+	return w.row != firstRowOf(w.tag)
 }
 
 // stepBeyond reports whether a search must go on after a row.
-func (w *way) stepBeyond(r *row) bool { return r.passedOn(w.route) != 0 && w.step() }
+func (w *way) stepBeyond(r *row) bool { return r.passedOn(w.route()) != 0 && w.step() }
 
 func rowOn(memory []byte, w *way) *row { return (*row)(unsafe.Pointer(&memory[w.place()])) }
 
@@ -138,7 +137,7 @@ func (t *Table) change(w way, from, to slot, passing int8) {
 			r.seal(w.seed())
 			return
 		}
-		r.countPassed(w.route, passing)
+		r.countPassed(w.route(), passing)
 		r.seal(w.seed())
 	}
 	panic(Damage("the slot of a record"))

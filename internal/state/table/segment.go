@@ -89,7 +89,7 @@ func (s *segment) build(head segmentHead, slots []slot) {
 	for _, each := range slots {
 		w := wayIn(0, 0, each.tag())
 		for ; used[w.row] == rowSlots; w.step() {
-			s.rows[w.row].countPassed(w.route, 1)
+			s.rows[w.row].countPassed(w.route(), 1)
 		}
 		s.rows[w.row].slots[used[w.row]] = each
 		used[w.row]++

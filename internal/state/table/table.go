@@ -356,13 +356,19 @@ func (t *Table) search(k *Key) {
 
 // foundIn reports whether a slot in use is the key's, and if so tells the key.
 func (t *Table) foundIn(s slot, k *Key) bool {
-	space, name, value := t.open(s.offset())
-	if space != k.space || !bytes.Equal(name, k.Name) {
-		if t.position(space, name) != k.position {
-			panic(Damage("a slot that leads to another key"))
-		}
+	h := t.open(s.offset())
+	name, value, end := h.bounds()
+	if h.space() != k.space || !bytes.Equal(h.bytes(name, value), k.Name) {
+		t.checkNeighbour(h, k)
 		return false
 	}
-	k.slot, k.value = s, value
+	k.slot, k.value = s, h.bytes(value, end)
 	return true
+}
+
+// checkNeighbour is for another record that a key's slot has led to.
+func (t *Table) checkNeighbour(h *header, k *Key) {
+	if name, value, _ := h.bounds(); t.position(h.space(), h.bytes(name, value)) != k.position {
+		panic(Damage("a slot that leads to another key"))
+	}
 }
