@@ -41,20 +41,7 @@ func bytesOf(word uint64) int { return (bits.Len64(word) + 7) >> 3 }
 func pack(dst, value []byte) (at int) {
 	record.Le.PutUint16(dst, uint16(len(value)))
 	pairs := len(value) &^ 15
-	at = 2
-	for from := 0; from < pairs; from += 16 {
-		pair := (*[16]byte)(value[from : from+16])
-		a, b := record.Le.Uint64(pair[:]), record.Le.Uint64(pair[8:])
-		if a|b == 0 {
-			dst[at], at = 0, at+1
-			continue
-		}
-		first, second, to := min(bytesOf(a), 8), bytesOf(b), (*[17]byte)(dst[at:at+17])
-		to[0] = byte(first | second<<4)
-		record.Le.PutUint64(to[1:], a)
-		record.Le.PutUint64(to[1+first:], b)
-		at += 1 + first + second
-	}
+	at = 2 + packPairs(dst[2:][:pairs/16*17], value[:pairs])
 	if value = value[pairs:]; len(value) >= 8 {
 		a := record.Le.Uint64(value)
 		dst[at] = byte(bytesOf(a))
@@ -65,6 +52,19 @@ func pack(dst, value []byte) (at int) {
 		return at
 	}
 	return at + copy(dst[at:], value)
+}
+
+// packPairsPlainly takes whole pairs of words, and room for 17 bytes each. It returns how many it has used.
+func packPairsPlainly(dst, pairs []byte) (at int) {
+	for ; len(pairs) > 0; pairs = pairs[16:] {
+		a, b := record.Le.Uint64(pairs), record.Le.Uint64(pairs[8:])
+		first, second := bytesOf(a), bytesOf(b)
+		dst[at] = byte(first | second<<4)
+		record.Le.PutUint64(dst[at+1:], a)
+		record.Le.PutUint64(dst[at+1+first:], b)
+		at += 1 + first + second
+	}
+	return at
 }
 
 // cutWord fails unless the word has the fewest bytes that it can.
