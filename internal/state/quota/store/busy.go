@@ -37,10 +37,18 @@ func newBusyRecords(offHeap bool) busyRecords {
 
 func (b *busyRecords) at(p table.Position) *busyRecord { return &b.places[int(p)&(len(b.places)-1)] }
 
+// checkOfName need only tell most names with one position apart, so it reads just their ends.
+func checkOfName(name []byte) uint32 {
+	if len(name) < 8 {
+		return table.CheckOfBytes(name)
+	}
+	return table.CheckOfWords(record.Le.Uint64(name), record.Le.Uint64(name[len(name)-8:]), uint32(len(name)))
+}
+
 // defers reports that a record which has just been written need not be listed now.
 func (a *Accounts) defers(key *table.Key, valueBytes int) bool {
 	switch r := a.busy.at(key.Position()); {
-	case r.position == key.Position() && r.nameCheck == table.CheckOfBytes(key.Name):
+	case r.position == key.Position() && r.nameCheck == checkOfName(key.Name):
 		size := uint16(price.AccountChangeBytes(len(key.Name), valueBytes))
 		a.busy.unlistedBytes += int64(size) - int64(r.unlistedBytes)
 		r.unlistedBytes, r.heat = size, min(r.heat+1, mostHeat)
@@ -49,7 +57,7 @@ func (a *Accounts) defers(key *table.Key, valueBytes int) bool {
 		r.heat--
 	default:
 		a.listMarked(r, nil)
-		r.position, r.nameCheck = key.Position(), table.CheckOfBytes(key.Name)
+		r.position, r.nameCheck = key.Position(), checkOfName(key.Name)
 	}
 	return false
 }
@@ -64,7 +72,7 @@ func (a *Accounts) listMarked(r *busyRecord, leaving []byte) {
 		if string(name) == string(leaving) {
 			value = nil
 		}
-		if table.CheckOfBytes(name) == r.nameCheck {
+		if checkOfName(name) == r.nameCheck {
 			a.list(r.position.Chunk(), name, value)
 			found = true
 		}
