@@ -48,15 +48,15 @@ const customerBytes, levelBytes = 336, 208
 // Expect takes a valid op of KindAccount. It can be run after Fetch.
 func (k *Keeper) Expect(op *command.Op) {
 	k.expected = slices.Grow(k.expected, 1)[:len(k.expected)+1]
-	e, t, valueBytes := &k.expected[len(k.expected)-1], k.records.store.Table, customerBytes
+	e, stored, valueBytes := &k.expected[len(k.expected)-1], &k.records.store.Accounts, customerBytes
 	k.names, op.Place = e.Read(op, k.names), uint32(len(k.expected))
 	e.depth, e.hasID = e.Depth(), e.HasID()
 	for i := range e.keys[:e.depth] {
-		t.NameLong(&e.keys[i], record.SpaceAccounts, e.NameAt(account.Place(i)), valueBytes)
+		stored.Name(&e.keys[i], e.NameAt(account.Place(i)), valueBytes)
 		valueBytes = levelBytes
 	}
 	if e.hasID {
-		t.NameLong(&e.keys[account.PlaceOfID], record.SpaceAccounts, e.NameAt(account.PlaceOfID), account.ReceiptBytes)
+		stored.Name(&e.keys[account.PlaceOfID], e.NameAt(account.PlaceOfID), account.ReceiptBytes)
 	}
 }
 
@@ -79,7 +79,7 @@ func (k *Keeper) Fetch() {
 		}
 	}
 	k.keys = keys
-	k.records.store.Table.FetchEach(keys)
+	k.records.store.Accounts.Fetch(keys)
 	k.approach(&k.expected[0])
 }
 
@@ -129,7 +129,7 @@ func (r *records) keyAt(at account.Place, name []byte) *table.Key {
 }
 
 func (r *records) keyElsewhere(name []byte) *table.Key {
-	r.store.Table.Hash(&r.other, record.SpaceAccounts, name)
+	r.store.Hash(&r.other, record.SpaceAccounts, name)
 	return &r.other
 }
 

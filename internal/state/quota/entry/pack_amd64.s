@@ -1,15 +1,15 @@
 #include "textflag.h"
 
-// func packPairs(dst, pairs []byte) (at int)
-TEXT ·packPairs(SB), NOSPLIT, $0-56
-	MOVQ  dst_base+0(FP), DI
-	MOVQ  pairs_base+24(FP), SI
-	MOVQ  pairs_len+32(FP), R8
-	LEAQ  ·bytesByZeros(SB), R9
-	PXOR  X0, X0
-	ADDQ  SI, R8
-	CMPQ  SI, R8
-	JCC   done
+// func packPairsBy(sizes *[256]uint8, dst, pairs []byte) (at int)
+TEXT ·packPairsBy(SB), NOSPLIT, $0-64
+	MOVQ sizes+0(FP), R9
+	MOVQ dst_base+8(FP), DI
+	MOVQ pairs_base+32(FP), SI
+	MOVQ pairs_len+40(FP), R8
+	PXOR X0, X0
+	ADDQ SI, R8
+	CMPQ SI, R8
+	JCC  done
 
 pair:
 	MOVOU    (SI), X1
@@ -32,6 +32,6 @@ pair:
 	JCS      pair
 
 done:
-	SUBQ dst_base+0(FP), DI
-	MOVQ DI, at+48(FP)
+	SUBQ dst_base+8(FP), DI
+	MOVQ DI, at+56(FP)
 	RET

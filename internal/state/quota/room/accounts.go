@@ -14,7 +14,9 @@ import (
 type accountFinder struct {
 	request account.Request
 	names   []byte
-	keys    []table.Key
+	keys    []*table.Key
+	// places is where the keys lie.
+	places [account.Elsewhere]table.Key
 }
 
 // findAccount is the one element that a Finding has for all the records of a command on an account. Of the most that the command
@@ -25,8 +27,8 @@ func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
 	a.names, a.keys = r.Read(op, a.names[:0]), a.keys[:0]
 	var wanted [account.MaxLevels + 1]price.Footprint
 	want := func(at account.Place, room func(nameBytes int) price.Footprint) {
-		wanted[len(a.keys)], a.keys = room(len(r.NameAt(at))), append(a.keys, table.Key{})
-		fd.store.Table.Name(&a.keys[len(a.keys)-1], record.SpaceAccounts, r.NameAt(at))
+		wanted[len(a.keys)], a.keys = room(len(r.NameAt(at))), append(a.keys, &a.places[at])
+		fd.store.Accounts.Name(&a.places[at], r.NameAt(at), 0)
 	}
 	for i := range r.Depth() {
 		switch sets := reach.Sets && i == r.Depth()-1; {
@@ -39,10 +41,10 @@ func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
 	if r.HasID() && reach.ID != 0 {
 		want(account.PlaceOfID, func(nameBytes int) price.Footprint { return price.AccountID(reach.ID, nameBytes, reach.MayOpen) })
 	}
-	fd.store.Table.Fetch(a.keys)
-	for i := range a.keys {
-		need, lackingBytes := fd.needOfAccountRecord(&a.keys[i], wanted[i])
-		f.need = max(f.need, fd.store.Census.OrCrowded(min(most, need), &a.keys[i], op.Key, int(lackingBytes)))
+	fd.store.Accounts.Fetch(a.keys)
+	for i, key := range a.keys {
+		need, lackingBytes := fd.needOfAccountRecord(key, wanted[i])
+		f.need = max(f.need, fd.store.Census.OrCrowded(min(most, need), key, op.Key, int(lackingBytes)))
 		f.PaidBytes -= int32(lackingBytes)
 	}
 	return f

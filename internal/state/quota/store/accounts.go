@@ -22,6 +22,14 @@ type Accounts struct {
 	busy      busyRecords
 }
 
+// Name readies a key for Fetch. Its value has about so many bytes.
+func (a *Accounts) Name(key *table.Key, name []byte, valueBytes int) {
+	a.store.Table.NameLong(key, record.SpaceAccounts, name, valueBytes)
+}
+
+// Fetch hashes the names of some keys, and finds their records, all at once.
+func (a *Accounts) Fetch(keys []*table.Key) { a.store.Table.FetchEach(keys) }
+
 // ApproachLevel asks for what Write will read for a key that has been fetched, and will be used next.
 func (a *Accounts) ApproachLevel(key *table.Key) {
 	a.store.Table.Approach(key)
