@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -333,7 +334,7 @@ func TestCallsStayExactWhenAnAddressDies(t *testing.T) {
 		var seen atomic.Int64
 		doomed.Store(openFrontEnd(t, meddler{store, func(commands submit.Pack) {
 			pace(commands)
-			if _, first, _, _ := commands.Next(); command.Command(first).HasJoint() && seen.Add(1) == 100 {
+			if _, first, _, _ := commands.Next(); hasJoint(first) && seen.Add(1) == 100 {
 				doomed.Load().slam()
 			}
 		}}))
@@ -379,7 +380,7 @@ func TestDeepPipelinesOfSharedSpendsStayExactWhenAnAddressDies(t *testing.T) {
 		doomed.Load().slam()
 	})
 	doomed.Store(openFrontEnd(t, meddler{store, func(commands submit.Pack) {
-		if _, first, _, _ := commands.Next(); command.Command(first).HasJoint() && seen.Add(int64(commands.Count())) >= 100 {
+		if _, first, _, _ := commands.Next(); hasJoint(first) && seen.Add(int64(commands.Count())) >= 100 {
 			slam()
 		}
 	}}))
@@ -392,4 +393,9 @@ func TestDeepPipelinesOfSharedSpendsStayExactWhenAnAddressDies(t *testing.T) {
 	if err := report.Err(); err != nil || seen.Load() < 100 || report.Audit.Keys == 0 || report.Audit.Leeway != 0 {
 		t.Errorf("%v after %d commands at that address; the audit is %+v", err, seen.Load(), report.Audit)
 	}
+}
+
+// hasJoint reports a TH.HOLD or a TH.CLOSE, or a transaction with one.
+func hasJoint(c command.Command) bool {
+	return slices.ContainsFunc(slices.Collect(c.Parts()), func(part command.Command) bool { return part.JointKind() != 0 })
 }

@@ -49,8 +49,8 @@ func (u *User) Allow(cmd command.Command) error {
 		if r.wouldUnnumber(cmd) {
 			return u.denied("has no permissions to write any key of a script that may write")
 		}
-		cmd.Restrict(r.actFor, r.accessTo)
-		cmd.Retrail(r.extendTrail)
+		cmd.Calls().Restrict(r.actFor, r.accessTo)
+		cmd.Calls().Retrail(r.extendTrail)
 	}
 	if cmd.IsRelease() {
 		return nil // a key's admin may take back its holds, whoever has named them
@@ -65,7 +65,7 @@ func (r *rights) wouldUnnumber(cmd command.Command) bool {
 		return false
 	}
 	lowered := slices.Clone(cmd) // a command that is denied stays as it was
-	lowered.Restrict(r.actFor, r.accessTo)
+	lowered.Calls().Restrict(r.actFor, r.accessTo)
 	return lowered.IsRead()
 }
 

@@ -69,13 +69,6 @@ func NewHistoryReader(config Config) *HistoryReader {
 // Reading reports whether a stream is open, or its last pieces are still to be used.
 func (h *HistoryReader) Reading() bool { return h.streamID != 0 || len(h.queue) > 0 }
 
-// BeginAfter says after which peer the search for a donor begins, so that followers do not all choose one.
-func (h *HistoryReader) BeginAfter(peer int) {
-	if !h.Reading() {
-		h.donor = peer
-	}
-}
-
 // Donor is the peer whose log is being read.
 func (h *HistoryReader) Donor() int { return h.donor }
 

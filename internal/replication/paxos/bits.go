@@ -26,14 +26,6 @@ func (b *Bits) set(i int) { b[i/64] |= 1 << (i % 64) }
 
 func (b Bits) has(i int) bool { return b[i/64]&(1<<(i%64)) != 0 }
 
-// Count returns the number of members.
-func (b Bits) Count() (n int) {
-	for _, word := range b {
-		n += bits.OnesCount64(word)
-	}
-	return n
-}
-
 func (b Bits) empty() bool { return b == Bits{} }
 
 func (b Bits) or(o Bits) Bits {

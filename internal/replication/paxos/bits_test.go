@@ -1,6 +1,9 @@
 package paxos
 
-import "testing"
+import (
+	"math/bits"
+	"testing"
+)
 
 func BenchmarkCountingFiveVotes(b *testing.B) {
 	vote := firstBits(40)
@@ -10,4 +13,12 @@ func BenchmarkCountingFiveVotes(b *testing.B) {
 			c.add(vote)
 		}
 	}
+}
+
+// Count returns the number of members.
+func (b Bits) Count() (n int) {
+	for _, word := range b {
+		n += bits.OnesCount64(word)
+	}
+	return n
 }

@@ -232,7 +232,6 @@ func (t *Transport) addressee(to int, frame []byte) *remote {
 type Stats struct {
 	Connected    bool // the live route has a link that is not silent
 	QueuedBytes  int64
-	SentBytes    int64
 	DroppedBytes int64 // from queues that were full, or had no link for too long
 }
 

@@ -43,7 +43,6 @@ type route struct {
 	links         []*link // oldest first
 	current       *link   // the one that takes the queue; nil if there is none
 	unlinkedTicks int
-	sentBytes     int64
 	droppedBytes  int64
 }
 
@@ -117,7 +116,6 @@ func (r *route) take() (l *link, frames []byte) {
 		return nil, nil
 	}
 	r.writer, frames = r.current, r.queue.take()
-	r.sentBytes += int64(len(frames))
 	return r.writer, frames
 }
 
@@ -230,6 +228,5 @@ func (r *route) addTo(s *Stats) {
 		s.Connected = r.current != nil && !r.current.silent()
 	}
 	s.QueuedBytes += int64(r.queue.bytes)
-	s.SentBytes += r.sentBytes
 	s.DroppedBytes += r.droppedBytes
 }

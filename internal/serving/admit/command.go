@@ -17,7 +17,7 @@ type Command struct {
 	// The rest are as in Run, and Unhurried is its Patient.
 	ArrivedAt, Deadline, Earliest time.Duration
 	Date                          command.Time
-	Unhurried, Persistent         bool
+	Unhurried                     bool
 	For                           command.Owner
 	Holding                       *Holding
 }

@@ -216,3 +216,10 @@ func BenchmarkPassing(b *testing.B) {
 		})
 	}
 }
+
+// Replies is Reply for several commands of one source.
+func (q *Queue) Replies(s *Source, replies submit.Pack) {
+	if !s.closed && len(replies) > 0 {
+		s.replies = append(q.roomForReplies(s, len(replies)), replies...)
+	}
+}

@@ -13,13 +13,6 @@ func (q *Queue) Reply(s *Source, tag uint64, reply []byte) {
 	}
 }
 
-// Replies is Reply for several commands of one source.
-func (q *Queue) Replies(s *Source, replies submit.Pack) {
-	if !s.closed && len(replies) > 0 {
-		s.replies = append(q.roomForReplies(s, len(replies)), replies...)
-	}
-}
-
 func (q *Queue) roomForReplies(s *Source, bytes int) submit.Pack {
 	if len(s.replies) == 0 {
 		q.replied = append(q.replied, s)

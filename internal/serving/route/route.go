@@ -232,7 +232,7 @@ func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) 
 	}
 	r.add(g, tag, cmd)
 	if r.levelled != nil && cmd.HasCall() && r.mayHaveOldPlans(g) {
-		command.Command(g.pack[len(g.pack)-len(cmd):]).ShunPlans(true)
+		command.Command(g.pack[len(g.pack)-len(cmd):]).Calls().ShunPlans(true)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ func TestAReplicaIsSentACallsPlans(t *testing.T) {
 			t.Errorf("in format %d it sent %q, want %q", f, []byte(sent), []byte(want))
 		}
 	}
-	if stripped := listing.WithoutPlanLists(); !slices.Equal(stripped, bare) {
+	if stripped := listing.Calls().WithoutPlanLists(); !slices.Equal(stripped, bare) {
 		t.Errorf("without its list the call is %q", []byte(stripped))
 	}
 }

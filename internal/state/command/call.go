@@ -9,12 +9,12 @@ import (
 // enters the log. A replica runs it in a draft of the state, and proposes the commit that results.
 //
 // It declares the keys that it may use, each with its caller's rights there. Every
-// process that it passes lowers those to its own client's: see [Command.Restrict].
+// process that it passes lowers those to its own client's: see [Calls.Restrict].
 type Call struct {
 	// Owner stands for the caller, among users who take turns.
 	Owner Owner
 	// Trail tells callers apart where Owner cannot: an edge may not act for every user,
-	// and two names may have one Owner. It grants nothing. See [Command.Retrail].
+	// and two names may have one Owner. It grants nothing. See [Calls.Retrail].
 	Trail uint64
 	// ReadOnly is a promise, which the runner enforces.
 	ReadOnly bool
@@ -23,7 +23,7 @@ type Call struct {
 	// ListsPlans means that it may spend only under Plans. That needs format 9.
 	ListsPlans bool
 	Plans      PlanList
-	// ShunsPlans means that its group's plans may be out of date, so that it must not run if it uses one. See [Command.ShunPlans].
+	// ShunsPlans means that its group's plans may be out of date, so that it must not run if it uses one. See [Calls.ShunPlans].
 	ShunsPlans bool
 
 	declarations []byte
@@ -156,31 +156,5 @@ func (c Command) Parts() iter.Seq[Command] {
 	}
 }
 
-// Restrict changes the calls in a valid command, in place. It replaces their owners, and
-// lowers their rights. That does not change which command it is to its session.
-func (c Command) Restrict(owner func(claimed Owner) Owner, most func(key []byte) Access) {
-	for part := range c.Parts() {
-		call, ok := part.Call()
-		if !ok {
-			continue
-		}
-		le.PutUint32(part[1:], uint32(owner(call.Owner)))
-		var op Op
-		for r := (Reader{data: call.declarations}); r.NextOp(&op); {
-			binary.PutVarint(r.data[r.at-1:], min(op.N, int64(most(op.Key)))) // an Access takes one byte
-		}
-	}
-}
-
 // A call's trail follows its arrival.
 const callTrailAt, trailBytes = callArrivalAt + arrivalBytes, 8
-
-// Retrail replaces the trails of the calls in a valid command, in place. Each process that restricts
-// a call hashes its client's name into the trail. That too leaves it the same command to its session.
-func (c Command) Retrail(next func(trail uint64) uint64) {
-	for part := range c.Parts() {
-		if call, ok := part.Call(); ok {
-			le.PutUint64(part[callTrailAt:], next(call.Trail))
-		}
-	}
-}

@@ -64,73 +64,8 @@ func (c Call) UsablePlans() PlanList {
 	return EveryPlan
 }
 
-// Relist returns a copy of a valid command whose calls have other plans. It is still the same command to its session.
-func (c Command) Relist(plansOf func(Call) PlanList) Command {
-	var parts []byte
-	headBytes := len(c)
-	for part := range c.Parts() {
-		headBytes -= len(part)
-		if call, ok := part.Call(); ok {
-			parts = appendRelisted(parts, part, plansOf(call))
-		} else {
-			parts = append(parts, part...)
-		}
-	}
-	return slices.Concat(c[:headBytes], parts)
-}
-
-func appendRelisted(dst []byte, call Command, plans PlanList) []byte {
-	r, start := NewReader(call), len(dst)
-	r.Take(callTrailAt + trailBytes)
-	r.Bytes() // the program
-	dst = append(dst, call[:r.at]...)
-	if call[callFlagsAt]&callListsPlans != 0 {
-		r.Bytes()
-	}
-	dst[start+callFlagsAt] &^= callListsPlans
-	if !bytes.Equal(plans, EveryPlan) {
-		dst[start+callFlagsAt] |= callListsPlans
-		dst = AppendBytes(dst, plans)
-	}
-	return append(dst, r.Rest()...)
-}
-
-// ShunPlans sets ShunsPlans for the calls in a valid command, in place. It is still the same command to its session.
-func (c Command) ShunPlans(shuns bool) {
-	for part := range c.Parts() {
-		switch {
-		case part.Kind() != KindCall:
-		case shuns:
-			part[callFlagsAt] |= callShunsPlans
-		default:
-			part[callFlagsAt] &^= callShunsPlans
-		}
-	}
-}
-
 // PlansInDoubt is the reply to a call that uses a plan though it must shun them.
 var PlansInDoubt = AppendError(nil, CodeTryAgain, "the groups have different plans, so this script, which uses one, did not run; an edge whose user is an admin repairs that")
 
 // IsPlansInDoubt reports that reply.
 func (r Reply) IsPlansInDoubt() bool { return bytes.Equal(r, PlansInDoubt) }
-
-// WithoutPlanLists returns a valid command as a release before format 9 spells it. It copies only one that has a list, or shuns plans.
-func (c Command) WithoutPlanLists() Command {
-	if !c.HasCall() {
-		return c
-	}
-	for part := range c.Parts() {
-		if part.Kind() == KindCall && part[callFlagsAt]&(callListsPlans|callShunsPlans) != 0 {
-			plain := c.Relist(func(Call) PlanList { return EveryPlan })
-			plain.ShunPlans(false)
-			return plain
-		}
-	}
-	return c
-}
-
-// Anonymize wipes out what Restrict and Retrail change, which can differ from one copy to the next.
-func (c Command) Anonymize() {
-	c.Restrict(func(Owner) Owner { return Nobody }, func([]byte) Access { return AccessRead })
-	c.Retrail(func(uint64) uint64 { return 0 })
-}

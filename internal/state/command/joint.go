@@ -83,19 +83,6 @@ func (c Command) JointKind() Kind {
 	return r.Kind()
 }
 
-// HasJoint reports whether a command without a number is a TH.HOLD or a TH.CLOSE, or a transaction with one.
-func (c Command) HasJoint() bool {
-	if c.Kind() != KindMulti {
-		return c.JointKind() != 0
-	}
-	for part := range c.Parts() {
-		if part.JointKind() != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // jointCommand checks what follows the name and the life.
 func (v *validator) jointCommand(j Joint) error {
 	if v.data[v.at] != byte(j.Kind) {

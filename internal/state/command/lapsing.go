@@ -31,16 +31,3 @@ func (op *Op) lapses() bool {
 func (op *Op) HasLapsed(now Time) bool {
 	return op.lapses() && int64(now/Millisecond) >= int64(binary.BigEndian.Uint64(op.Facts))
 }
-
-// Lapses reports whether a valid command without a number has such an op.
-func (c Command) Lapses() bool {
-	if c.Kind().IsOp() && c[0]&flagsBit == 0 {
-		return false
-	}
-	for op := range c.Ops() {
-		if op.lapses() {
-			return true
-		}
-	}
-	return false
-}

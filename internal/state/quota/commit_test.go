@@ -220,9 +220,9 @@ func TestACallIsTheSameWhateverRightsItCarries(t *testing.T) {
 	d := draftOf(NewMachine(capacity.Config{Chunks: 1}), epoch)
 	call := command.Call{Owner: 7, Program: []byte("p")}.Append(nil, [][]byte{[]byte("k")})
 	lowered, other := slices.Clone(call), command.Call{Owner: 7, Program: []byte("q")}.Append(nil, [][]byte{[]byte("k")})
-	lowered.Restrict(func(command.Owner) command.Owner { return 8 }, func([]byte) command.Access { return command.AccessSpend })
-	lowered.Restrict(func(o command.Owner) command.Owner { return o }, func([]byte) command.Access { return command.AccessAdmin })
-	lowered.Retrail(func(uint64) uint64 { return 9 })
+	lowered.Calls().Restrict(func(command.Owner) command.Owner { return 8 }, func([]byte) command.Access { return command.AccessSpend })
+	lowered.Calls().Restrict(func(o command.Owner) command.Owner { return o }, func([]byte) command.Access { return command.AccessAdmin })
+	lowered.Calls().Retrail(func(uint64) uint64 { return 9 })
 	decoded, _ := lowered.Call()
 	for _, access := range decoded.Keys() {
 		if access != command.AccessSpend || decoded.Owner != 8 {

@@ -28,9 +28,6 @@ func (m *Machine) SetOwnership(o *slot.Ownership) {
 // DraftedForgets counts the times that scripts have called TH.FORGET here, which a group refuses. It is no part of the state.
 func (m *Machine) DraftedForgets() uint64 { return m.store.Place.DraftedForgets.Load() }
 
-// Shedding reports whether keys that another group has taken over may still take memory here.
-func (m *Machine) Shedding() bool { return m.store.Place.Sheds() }
-
 // misplacement returns why the group may not run a job, if it may not.
 func (a *Applier) misplacement(j *job) command.Reply {
 	p := &a.store.Place

@@ -108,7 +108,7 @@ func TestFrozenKeysAreKeptAndReleasedOnesFreed(t *testing.T) {
 	expectRecords := func(m *Machine, keys, holds int64) {
 		t.Helper()
 		sweepAll(m)
-		if got := []int64{m.Keys(), m.store.Usage(record.SpaceHolds).Records, m.store.Usage(record.SpaceOnce).Records}; !slices.Equal(got, []int64{keys, holds, 200}) || m.Shedding() {
+		if got := []int64{m.Keys(), m.store.Usage(record.SpaceHolds).Records, m.store.Usage(record.SpaceOnce).Records}; !slices.Equal(got, []int64{keys, holds, 200}) || m.store.Place.Sheds() {
 			t.Errorf("it has %d keys, holds and ids", got)
 		}
 	}

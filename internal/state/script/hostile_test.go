@@ -20,7 +20,7 @@ func TestRightsCannotBeSpelledSoThatTheyAreNotLowered(t *testing.T) {
 	if call.Validate() != nil {
 		return
 	}
-	call.Restrict(func(o command.Owner) command.Owner { return o }, func([]byte) command.Access { return command.AccessSpend })
+	call.Calls().Restrict(func(o command.Owner) command.Owner { return o }, func([]byte) command.Access { return command.AccessSpend })
 	if reply := new(Local).Run(quota.NewMachine(quota.Config{Chunks: 1}), call, epoch); reply.Code() == 0 {
 		t.Errorf("a spender raised its budget to %v", reply)
 	}

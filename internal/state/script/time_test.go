@@ -133,7 +133,7 @@ func TestARefusalForSizeStandsOnlyWhileTheKeysAreLarge(t *testing.T) {
 func TestAReadersScriptStoresNothing(t *testing.T) {
 	m, call := quota.NewMachine(quota.Config{Chunks: 1}), new(Builder).Eval([]byte("return 'long'"), words("k"), nil, false)
 	call = command.AppendNumbered(nil, call, command.NewSessionID(epoch, 1), 1, 0)
-	call.Restrict(func(o command.Owner) command.Owner { return o }, func([]byte) command.Access { return command.AccessRead })
+	call.Calls().Restrict(func(o command.Owner) command.Owner { return o }, func([]byte) command.Access { return command.AccessRead })
 	if reply := new(Local).Run(m, call, epoch); reply.String() != `"long"` || m.ChangedBytes() != 0 {
 		t.Errorf("it gave %v, and changed %d bytes", reply, m.ChangedBytes())
 	}

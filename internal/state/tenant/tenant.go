@@ -7,7 +7,6 @@ package tenant
 
 import (
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"strings"
 )
@@ -45,7 +44,6 @@ type Tenant struct {
 type Set struct {
 	tenants []Tenant
 	trie    trie
-	order   uint32
 }
 
 // NewSet keeps the order of the tenants. It returns nil if there are none.
@@ -76,19 +74,7 @@ func NewSet(tenants []Tenant) (*Set, error) {
 				first.prefix, tenants[first.tenant].Name, next.prefix, tenants[next.tenant].Name)
 		}
 	}
-	order := crc32.NewIEEE()
-	for _, t := range tenants {
-		fmt.Fprintf(order, "%q%q%q", t.Name, t.Prefixes, t.IDSpaces)
-	}
-	return &Set{tenants, newTrie(leaves), order.Sum32()}, nil
-}
-
-// Order is a checksum of the names and prefixes, by which two processes can tell whether an index means the same tenant to both.
-func (s *Set) Order() uint32 {
-	if s == nil {
-		return 0
-	}
-	return s.order
+	return &Set{tenants, newTrie(leaves)}, nil
 }
 
 // All returns the tenants by index. The caller must not change them.

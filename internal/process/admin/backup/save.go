@@ -14,11 +14,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
-// Save stores the backup of one cluster at path.
-func Save(ctx context.Context, client status.Client, addrs []string, path string, progress Progress) (Summary, error) {
-	return saveSeen(ctx, client, addrs, look(ctx, client, addrs), path, true, progress)
-}
-
 // saveSeen tries each replica in turn, until one gives a whole backup, and stores that at path.
 // It says on standard error whom it is waiting for.
 func saveSeen(ctx context.Context, client status.Client, addrs []string, view status.View, path string, alone bool, progress Progress) (Summary, error) {

@@ -60,3 +60,8 @@ func TestSaveEndsWhenItsReplicaStaysUnready(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+// Save stores the backup of one cluster at path.
+func Save(ctx context.Context, client status.Client, addrs []string, path string, progress Progress) (Summary, error) {
+	return saveSeen(ctx, client, addrs, look(ctx, client, addrs), path, true, progress)
+}

@@ -33,7 +33,7 @@ func (in *intake) addRun(f *flight, stamp command.Time, mostInFlight int) (more 
 	}
 	c := admit.Command{
 		Source: r.Source, ArrivedAt: r.ArrivedAt, Deadline: r.Deadline, Earliest: r.Earliest, Date: r.Date,
-		Unhurried: r.Patient, Persistent: r.Persistent, For: r.For, Holding: r.Holding,
+		Unhurried: r.Patient, For: r.For, Holding: r.Holding,
 	}
 	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.leaps.Since(c.Earliest)))
 	isOld := max(time.Duration(stamp-c.Date), in.host.TurnTime()-c.Earliest) > timeouts.LateReserve

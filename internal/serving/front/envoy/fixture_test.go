@@ -164,7 +164,7 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 		}
 		if p.backend.slots != nil && p.backend.slots.Of(cmd) == slot.Crossed {
 			p.deliver(submit.Pack(nil).Append(tag, command.CrossSlot))
-		} else if p.backend.refusesDates != nil && command.Command(cmd).Lapses() {
+		} else if p.backend.refusesDates != nil && lapses(cmd) {
 			p.deliver(submit.Pack(nil).Append(tag, p.backend.refusesDates))
 		} else if most := p.backend.longestIDLife; most > 0 && idLife(cmd) > most {
 			p.deliver(submit.Pack(nil).Append(tag, command.KeptTooLong(most)))
@@ -193,4 +193,9 @@ func idLife(cmd command.Command) time.Duration {
 	}
 	_, lifeMs := r.Once()
 	return time.Duration(lifeMs) * time.Millisecond
+}
+
+// lapses reports a command with an op that has a time at which it lapses.
+func lapses(c command.Command) bool {
+	return slices.ContainsFunc(slices.Collect(c.Ops()), func(op command.Op) bool { return op.HasLapsed(command.Never) })
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -449,6 +448,3 @@ func (d *Draft) Amend(key, data []byte, expiresMs int64) {
 	}
 	d.keepCounter(key, c.ExpiresMs, expiresMs)
 }
-
-// Format is that of the machine which the draft follows.
-func (d *Draft) Format() format.Number { return d.M.Store.Format }

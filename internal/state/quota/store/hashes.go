@@ -65,8 +65,8 @@ func (h *HashKeys) identity(cmd command.Command) uint64 {
 
 // IdentityOfCall is the same for every copy of a call.
 func (h *HashKeys) IdentityOfCall(c command.Command) uint64 {
-	c.Anonymize()
-	return h.Fingerprint(c.WithoutPlanLists())
+	c.Calls().Anonymize()
+	return h.Fingerprint(c.Calls().WithoutPlanLists())
 }
 
 // IdentityUnder spares a chained command the hash, which is a fifth of a session's work on a long one. If a faulty
