@@ -19,6 +19,8 @@ type chain struct {
 	levels []*level
 	// closed is the statement of a period that has just ended.
 	closed *statement
+	// dayEnd is that of the customer's time.
+	dayEnd int64
 
 	lower [MaxLevels - 1]level
 	all   [MaxLevels]*level
@@ -50,7 +52,8 @@ func (ch *chain) load(now int64) (known bool, err error) {
 		return false, nil
 	}
 	cu.putUnder(ch.tierOf(&cu.level, nil, &err))
-	ch.closed = cu.advance(now)
+	ch.dayEnd = endOfDay(now)
+	ch.closed = cu.advance(now, ch.dayEnd)
 	for i := 1; i < ch.names.depth; i++ {
 		l, parent := &ch.lower[i-1], ch.last()
 		if value := ch.store.Get(Place(i), ch.names.level(i)); value != nil && End(value) > now {
@@ -64,7 +67,7 @@ func (ch *chain) load(now int64) (known bool, err error) {
 			l.putUnder(ch.tierOf(l, parent, &err))
 		}
 		ch.levels = ch.all[:i+1]
-		l.advance(now, cu.period)
+		l.advance(now, cu.period, ch.dayEnd)
 	}
 	return true, err
 }
@@ -129,7 +132,7 @@ func (ch *chain) save() error {
 			return errOverflow
 		}
 	}
-	if ch.customer.wallet.overflows() {
+	if ch.customer.overflows() {
 		return errOverflow
 	}
 	ch.saveAll()
@@ -157,7 +160,7 @@ func (ch *chain) saveCustomer() {
 
 func (ch *chain) saveLevel(i int) {
 	l := ch.levels[i]
-	l.outlastUsage(ch.customer.periodEnd)
+	l.outlastUsage(ch.customer.periodEnd, ch.dayEnd)
 	ch.store.Put(Place(i), KindLevel, ch.names.level(i), l.encoded())
 }
 

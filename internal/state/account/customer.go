@@ -28,7 +28,7 @@ func (cu *customerRecord) schedule() schedule {
 }
 
 // advance brings the customer up to a later time. It returns the statement of a period that has ended, if there is one.
-func (cu *customerRecord) advance(now int64) (closed *statement) {
+func (cu *customerRecord) advance(now, dayEnd int64) (closed *statement) {
 	if now >= cu.periodEnd {
 		cu.wallet.expire(cu.periodEnd)
 		closed = cu.closePeriod(cu.periodEnd)
@@ -36,7 +36,7 @@ func (cu *customerRecord) advance(now int64) (closed *statement) {
 		cu.beginPeriod(start, now)
 	}
 	cu.wallet.expire(now)
-	cu.level.advance(now, cu.period)
+	cu.level.advance(now, cu.period, dayEnd)
 	return closed
 }
 
@@ -72,4 +72,9 @@ func (cu *customerRecord) pay(amounts *Amounts) {
 	cu.wallet.count(totalRequests, amounts[Requests])
 	cu.wallet.count(totalTokens, amounts[Tokens])
 	cu.wallet.count(totalUnits, amounts[Units])
+}
+
+// overflows also stands for the levels below. None holds more than the customer, or uses more in a period than its totals.
+func (cu *customerRecord) overflows() bool {
+	return cu.wallet.overflows() || max(cu.holds.of(Cost), cu.holds.of(Tokens), cu.holds.of(Units)) > maxSum
 }

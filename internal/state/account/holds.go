@@ -16,10 +16,10 @@ type holds [2]struct {
 }
 
 func (h *holds) lapse(now int64) {
-	if h[0].end <= now {
+	if h[0].end != 0 && h[0].end <= now {
 		h[0].end, h[0].sum = 0, Amounts{}
 	}
-	if h[1].end <= now {
+	if h[1].end != 0 && h[1].end <= now {
 		h[1].end, h[1].sum = 0, Amounts{}
 	}
 }

@@ -50,10 +50,10 @@ func (l *level) change(ch *Change) {
 // number is the value in force of an option that is one.
 func (l *level) number(o option) int64 { return l.numbers[o] }
 
-// advance brings the usage up to a later time, which is in the given period of its customer.
-func (l *level) advance(now, period int64) {
+// advance brings the usage up to a later time, which is in the given period of its customer, and in the day that ends then.
+func (l *level) advance(now, period, dayEnd int64) {
 	elapsed := now - l.at
-	if elapsed != 0 && uint64(now)/day != uint64(l.at)/day {
+	if uint64(dayEnd-1-l.at) >= day {
 		l.inDay = Amounts{}
 	}
 	if period != l.period {
@@ -112,17 +112,15 @@ func (l *level) msUntil(limit option, n, periodEnd int64) int64 {
 	return l.bucket(l.hasBuckets.countBefore(limit)).msUntil(l.number(limit), limit.spanMs(), n)
 }
 
-func (u *usage) dayEnd() int64 { return int64(uint64(u.at)/day+1) * day }
+func (u *usage) dayEnd() int64 { return endOfDay(u.at) }
+
+func endOfDay(at int64) int64 { return int64(uint64(at)/day+1) * day }
 
 // outlastUsage sets the end of an unset level. By then it is like one without a record, whatever
 // its tier becomes: a bucket lacks at most twice its size, so the slowest is full in two hours.
-func (l *level) outlastUsage(periodEnd int64) {
-	l.end = max(l.end, periodEnd, l.dayEnd(), l.at+2*hour, l.holds.lastEnd())
+func (l *level) outlastUsage(periodEnd, dayEnd int64) {
+	l.end = max(l.end, periodEnd, dayEnd, l.at+2*hour, l.holds.lastEnd())
 }
 
-func (l *level) overflows() bool {
-	if l.inDay.bits()|l.inPeriod.bits()|l.holds[0].sum.bits()|l.holds[1].sum.bits() <= maxSum/2 {
-		return false
-	}
-	return max(l.inDay.greatest(), l.inPeriod.greatest(), l.holds.of(Cost), l.holds.of(Tokens), l.holds.of(Units)) > maxSum
-}
+// overflows is for the sums that the customer's do not bound: a day's usage outlives a customer that is deleted and set again.
+func (l *level) overflows() bool { return l.inDay.greatest() > maxSum }

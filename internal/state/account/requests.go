@@ -125,7 +125,7 @@ func (m *Machine) begin(c *Command) (refusal, error) {
 	for meter := range more {
 		more[meter] = max(0, more[meter]-k.held[meter])
 	}
-	if more != (Amounts{}) {
+	if more.bits() != 0 {
 		m.outcome = Granted
 		if r := ch.judge(&more, state == callUnknown); r.refuses() {
 			return r, nil
