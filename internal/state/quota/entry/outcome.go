@@ -1,6 +1,9 @@
 package entry
 
-func (o Outcome) ChunkBytes() int32 { return int32(OutcomeEntryBytes + len(o.Reply)) }
+import "github.com/tallyhouse/tallyhouse/internal/state/command"
 
-// HasRun is false for a command that was withdrawn, or held up for too long.
-func (o Outcome) HasRun() bool { return o.Reply.Code().IsOutcome() }
+// OutcomeChunkBytes is what an outcome with that reply takes in a chunk.
+func OutcomeChunkBytes(reply command.Reply) int32 { return int32(OutcomeEntryBytes + len(reply)) }
+
+// HasRun is false for the outcome of a command that was withdrawn, or held up for too long.
+func HasRun(reply command.Reply) bool { return reply.Code().IsOutcome() }

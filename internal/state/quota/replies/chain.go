@@ -44,7 +44,7 @@ const Withdrawn = record.FormerBit
 func (p *Page) OutcomeOf(number uint64) command.Reply {
 	var least entry.Outcome
 	for o := range p.Outcomes {
-		if o.Number == number && (least.Reply == nil || o.Fingerprint < least.Fingerprint) && o.Verified().HasRun() {
+		if o.Number == number && (least.Reply == nil || o.Fingerprint < least.Fingerprint) && entry.HasRun(o.Verified().Reply) {
 			least = o.Verified()
 		}
 	}

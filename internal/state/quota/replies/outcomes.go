@@ -51,12 +51,11 @@ func (a *addition) Add(number, fingerprint uint64, reply command.Reply) {
 	} else {
 		a.addInFull(place, fingerprint, reply)
 	}
-	o := entry.Outcome{Reply: reply}
-	if a.seen, a.count = a.seen|BitOf(number), a.count+1; o.HasRun() {
+	if a.seen, a.count = a.seen|BitOf(number), a.count+1; entry.HasRun(reply) {
 		a.ran |= BitOf(number)
 	}
-	if a.chunkBytes += o.ChunkBytes(); number > a.session.Acked {
-		a.liveBytes += o.ChunkBytes()
+	if a.chunkBytes += entry.OutcomeChunkBytes(reply); number > a.session.Acked {
+		a.liveBytes += entry.OutcomeChunkBytes(reply)
 	}
 }
 
@@ -142,7 +141,7 @@ func (p *Page) outcomesFrom(start int) iter.Seq[logged] {
 	}
 }
 
-func (l logged) chunkBytes() int32 { return entry.Outcome{Reply: l.unchecked}.ChunkBytes() }
+func (l logged) chunkBytes() int32 { return entry.OutcomeChunkBytes(l.unchecked) }
 
 func (l logged) Verified() entry.Outcome {
 	if len(l.unchecked) >= longReplyBytes && table.CheckOfBytes(l.unchecked) != l.longCheck {
