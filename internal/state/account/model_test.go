@@ -163,6 +163,24 @@ func TestTheCommandThatPassesABoundChangesNothing(t *testing.T) {
 	}
 }
 
+// A day's usage is the one sum of a level that its customer's totals do not bound.
+func TestADaysUsageIsBoundedAfterItsCustomerIsSetAgain(t *testing.T) {
+	h := &history{t: t, store: accounttest.New()}
+	send := func(line string) any { return h.send(1000, strings.Fields(line)).reply }
+	send("TH.ACCOUNT SET acme suspended yes")
+	for i := range 1000 {
+		send(fmt.Sprint("TH.END acme/a ", i, " units 1000000000000000"))
+	}
+	send("TH.ACCOUNT DEL acme")
+	send("TH.ACCOUNT SET acme")
+	if got := send("TH.END acme/a more units 1"); got != accountcheck.Err {
+		t.Errorf("the level that has used 10^18 today answers %v", got)
+	}
+	if got := send("TH.END acme/b more units 1"); got != int64(2) {
+		t.Errorf("another level answers %v", got)
+	}
+}
+
 // In every other history time never goes back, so that a record is freed in the millisecond in which it ends.
 func TestASweptStoreAnswersTheSame(t *testing.T) {
 	histories(t, accountcheck.Wild, 1, func(h *history) {
