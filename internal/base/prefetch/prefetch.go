@@ -13,7 +13,7 @@ import (
 const mostBytes = 1 << 10
 
 // Value asks for all that p points at.
-func Value[T any](p *T) { lines(uintptr(unsafe.Pointer(p)), uintptr(unsafe.Pointer(p))+unsafe.Sizeof(*p)-1) }
+func Value[T any](p *T) { Run(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
 
 // Slice asks for the start of s.
 func Slice[T any](s []T) {
