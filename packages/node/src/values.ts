@@ -81,7 +81,9 @@ export class Refused extends TallyhouseError {
     readonly available: bigint,
     readonly requests?: RequestLimit,
   ) {
-    super(`refused by ${limit} at level ${level}`);
+    super(
+      limit === "unknown" ? "refused, since the customer has not been set" : `refused by ${limit} at level ${level}`,
+    );
   }
 
   headers(): Record<string, string> {

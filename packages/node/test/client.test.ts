@@ -77,6 +77,7 @@ test("bad input is no outage", async (t) => {
   assert.throws(() => new Tallyhouse(url, { onOutage: "allow" }), RangeError);
   await assert.rejects(th.charge("a//b"), { name: "Rejected", code: "ERR" });
   await assert.rejects(th.charge("nobody"), { name: "Refused", limit: "unknown", retryAfterMs: undefined });
+  await assert.rejects(th.charge("nobody"), /customer has not been set/);
 });
 
 test("ids that would be sent as the same bytes are refused", async (t) => {

@@ -98,6 +98,8 @@ class Refused(TallyhouseError):
         self.available, self.requests = available, requests
 
     def __str__(self) -> str:
+        if self.limit == "unknown":
+            return "refused, since the customer has not been set"
         return f"refused by {self.limit} at level {self.level}"
 
     def headers(self) -> dict[str, str]:

@@ -82,6 +82,7 @@ class Plain(unittest.TestCase):
         with self.assertRaises(Refused) as refusal:
             th.charge("nobody")
         self.assertEqual((refusal.exception.limit, refusal.exception.retry_after_ms), ("unknown", None))
+        self.assertIn("customer has not been set", str(refusal.exception))
 
     def test_a_path_that_is_no_text_is_neither_admitted_nor_kept(self) -> None:
         th = self.client(on_outage="admit", timeout=1)
