@@ -99,6 +99,8 @@ func TestAFileOfTiersReadsAsItWasMeantOrNamesTheCause(t *testing.T) {
 		"tiers:\n  pro: {allowance: 010}":                          "plain digits",
 		"tiers:\n  pro: {lease: 60s}":                              "plain digits",
 		"tiers:\n  pro: {tokens/min: 1}":                           `no option "tokens/min"`,
+		"tiers:\n  pro: {tokens/month: 1}":                         "day or period",
+		"tiers:\n  pro: {lease: 10m}":                              "86400000 milliseconds",
 		"tiers:\n  pro: {every: month}":                            "a tier cannot have every",
 		"tiers:\n  pro: {calls: 1, Calls: 2}":                      "given twice",
 		"tiers:\n  pro: {calls: 1}\n  pro: {calls: 2}":             "also on line 2",

@@ -72,7 +72,7 @@ func readTier(field form.Field) (Tier, error) {
 			err = c.Validate()
 		}
 		if err != nil {
-			return tier, option.Blame(fmt.Errorf("the tier %s has %s %+.70q: %w%s", Printable(tier.Name), Printable(option.Name), value, err, hint(value)))
+			return tier, option.Blame(fmt.Errorf("the tier %s has %s %+.70q: %w%s", Printable(tier.Name), Printable(option.Name), value, err, hint(option.Name, value)))
 		}
 		name := strings.ToLower(option.Name)
 		if value != client.Remove {
@@ -94,7 +94,14 @@ func checkName(name string) error {
 	return nil
 }
 
-func hint(value string) string {
+// hint says how to write an option that was refused, if the mistake is a common one.
+func hint(name, value string) string {
+	if new(account.Change).Set([]byte(name), []byte(account.Removal)) != nil {
+		return "; a tier has allowance, overdraft, lease, keep, calls, members, and limits such as tokens/day, per second, minute, hour, day or period"
+	}
+	if strings.EqualFold(name, "lease") || strings.EqualFold(name, "keep") {
+		return " milliseconds, in plain digits"
+	}
 	if _, err := strconv.ParseUint(value, 10, 64); (err != nil || value[0] == '0' && len(value) > 1) && strings.ContainsAny(value, "0123456789") {
 		return "; write a number in plain digits, with no separator, unit or leading zero"
 	}
