@@ -139,7 +139,7 @@ func TestReplicasThatAreManySecondsApart(t *testing.T) {
 	}{"a start": {1600 * ms, true}, "beyond every deadline": {5500 * ms, false}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Expect(t, "L2", "got TRYAGAIN", func() error {
+			knownbug.Expect(t, "K61", "got TRYAGAIN", func() error {
 				s := farApart(3, c.oneWay)
 				if c.restart {
 					s.machines[2].crash()

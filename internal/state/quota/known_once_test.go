@@ -13,7 +13,7 @@ import (
 
 // Its socket was last empty six seconds ago. An id that was alive then may have been swept away since.
 func TestANewIDFromDeepInALoadersBacklogRuns(t *testing.T) {
-	knownbug.Expect(t, "L6", "got TRYAGAIN", func() error {
+	knownbug.Expect(t, "K63", "got TRYAGAIN", func() error {
 		m, order := NewMachine(capacity.Config{Chunks: 1}), onceOf("order", 60_000, parse("incrby k 1"))
 		order.AddDoubt(6 * time.Second)
 		if got := apply(m, order, at(10_000)).String(); got != "1" {

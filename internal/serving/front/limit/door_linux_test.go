@@ -174,7 +174,7 @@ func TestAFamiliarAddressIsLetInAheadOfAFlood(t *testing.T) {
 		io.WriteString(conn, "flood")
 	}
 	call(t, l, "familiar")
-	knownbug.Expect(t, "L7", "it waits behind the flood", func() error {
+	knownbug.Expect(t, "K62", "it waits behind the flood", func() error {
 		for range crowd / 2 {
 			if next(t, l) == "familiar" {
 				return nil
