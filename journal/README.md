@@ -334,6 +334,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1973: [Import, and the release](1973-import-and-the-release.md)
 - 7960: [A shorter manual](7960-a-shorter-manual.md)
 - 8600: [The manual, cut again](8600-the-manual-cut-again.md)
+- 8620: [A new reader tries the manual](8620-a-new-reader-tries-the-manual.md)
 
 ## Testing
 
