@@ -123,6 +123,7 @@ func (d *donor) donate(to int, step catchup.Step) {
 		}
 		if step.Bundle {
 			d.saved.Manager.RestScrub(d.shared.Now + d.streams.LongestSilence())
+			d.saved.Manager.KeepFresh(d.shared.Now + d.shared.Protocol.Timeouts.Outage())
 		}
 		if damage, ok := errors.AsType[*checkpoint.Damage](rot); ok {
 			d.saved.Manager.Suspect(damage)

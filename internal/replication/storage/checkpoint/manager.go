@@ -97,6 +97,8 @@ type Manager struct {
 	reread    reread
 	// awaited is a cut that somebody waits to see merged.
 	awaited uint64
+	// Until freshUntil, a peer is fetching the state.
+	freshUntil time.Duration
 	// digests are those of the chunks, from the last merge.
 	digests []uint64
 	scrub   scrub
@@ -113,6 +115,8 @@ type waitingDelta struct {
 	delta
 	hurried bool
 	pace    pace
+	// span is the part of the usual time between two cuts that its schedule is made for.
+	span float64
 	// taken means that the machine has reached the cut, and given up its changes.
 	taken bool
 }
@@ -184,10 +188,27 @@ func (k *Manager) Due() Need {
 		return NeedNothing
 	case !k.merging() && (large || k.pressure() >= checkpointPressure || v.deltas >= k.store.maxDeltas() || k.store.tooMuchToFold(v.fullestChunkBytes)):
 		return NeedCheckpoint
-	case k.machine.ChangedBytes() >= k.ChangesBytes/3 || k.sinceLog(k.cutAtLog) >= k.DeltaLogBytes:
+	case k.spanSince(k.cutAtLog) >= k.spanBetweenCuts():
 		return NeedDelta
 	}
 	return NeedNothing
+}
+
+// spanSince is how much of the usual traffic between two cuts has come since the last, at which the log ended at logEnd.
+func (k *Manager) spanSince(logEnd uint64) float64 {
+	return max(float64(k.machine.ChangedBytes())/float64(k.ChangesBytes/3), float64(k.sinceLog(logEnd))/float64(k.DeltaLogBytes))
+}
+
+// KeepFresh has the cuts come more often for a while, because a peer is fetching the state. That peer must then
+// apply all that has followed the newest cut, and under load it gains on the others only slowly.
+func (k *Manager) KeepFresh(until time.Duration) { k.freshUntil = until }
+
+func (k *Manager) spanBetweenCuts() float64 {
+	const freshSpan = 0.25
+	if k.now < k.freshUntil {
+		return freshSpan
+	}
+	return 1
 }
 
 // AwaitsCut reports whether this replica should cut at the next barrier of any kind, and not wait
@@ -252,6 +273,8 @@ func (k *Manager) MayCut() bool { return len(k.waiting) < 4 }
 func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd uint64) {
 	cut := Cut{ID: id, Cover: cover, Checkpoint: checkpoint}
 	d := &waitingDelta{delta: delta{cut: cut, logStart: logStart}, pace: pace{at: k.clock, log: logEnd}}
+	// The first of the frequent cuts is still a large one. It is written at twice the usual pace, and no faster.
+	d.span = min(max(k.spanBetweenCuts(), k.spanSince(k.cutAtLog)/2), 1)
 	k.waiting = append(k.waiting, d)
 	k.machine.Do(func(m *quota.Machine) {
 		d.cut.Moment, d.cut.Size, d.changes = m.Moment(), m.SavedBytes(), m.TakeChanges()
@@ -405,8 +428,7 @@ func (k *Manager) crawls(p *pace, doneBytes int64) bool {
 // advanceDelta aims to be done when the next cut is three quarters due. It gives way to a merge
 // that is late, since at low priority on busy cores a delta has always another step to do.
 func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
-	next := max(float64(k.machine.ChangedBytes())/float64(k.ChangesBytes/3), float64(k.sinceLog(d.pace.log))/float64(k.DeltaLogBytes))
-	share := next / 0.75
+	share := k.spanSince(d.pace.log) / d.span / 0.75
 	if hurry || d.hurried || len(k.waiting) > 1 || k.Full() {
 		share = allDue
 	}
