@@ -147,3 +147,36 @@ func TestATurnGoesBySumsAndReadsNoListOfSegments(t *testing.T) {
 		t.Errorf("it answers %v, and with the list %v", got, want)
 	}
 }
+
+// A peer that fetches the state must apply all the log that has followed the head.
+func TestTheHeadIsKeptFreshWhileAPeerFetches(t *testing.T) {
+	t.Parallel()
+	const usualLog = 1000
+	n := newLargeNode(t)
+	k, end, cutAt := n.manager, uint64(2), map[uint64]uint64{n.applied: 2}
+	k.DeltaLogBytes, k.ChangesBytes, k.BytesPerSecond = usualLog, 1<<30, 1
+	// oldestHead runs for a second, in which the log grows as it usually does between two cuts.
+	oldestHead := func() (logBytes uint64) {
+		for range usualLog {
+			n.now, end = n.now+time.Second/usualLog, end+1
+			if k.Advance(n.now, LogState{End: end, Durable: end}, false); k.Due() == NeedDelta {
+				n.applyLargeDelta()
+				k.Cut(n.applied, []byte("cover"), false, end-1, end)
+				cutAt[n.applied] = end
+			}
+			logBytes = max(logBytes, end-cutAt[n.View().Head.ID])
+		}
+		return logBytes
+	}
+	oldestHead()
+	usual := oldestHead()
+	k.KeepFresh(n.now + 2*time.Second)
+	oldestHead()
+	if fresh := oldestHead(); fresh > usual/3 {
+		t.Errorf("the head was %d bytes of log old, and is usually %d", fresh, usual)
+	}
+	oldestHead()
+	if later := oldestHead(); later < usual/2 {
+		t.Errorf("after the fetch the head was only %d bytes of log old, and is usually %d", later, usual)
+	}
+}
