@@ -28,7 +28,11 @@ type busyCluster struct {
 	answered func(via *machine)
 }
 
-type busyCall struct{ sentAt, answeredAt time.Duration }
+type busyCall struct {
+	sentAt, answeredAt time.Duration
+	// isSpare means that nobody waits for it.
+	isSpare bool
+}
 
 const busyCost = 100 * us
 
@@ -97,6 +101,9 @@ func (c *busyCluster) offer(span time.Duration) {
 func (c *busyCluster) lateTraffic() (late, longest time.Duration) {
 	c.runFor(time.Second)
 	for _, call := range c.calls {
+		if call.isSpare {
+			continue
+		}
 		wait := call.answeredAt - call.sentAt
 		if longest = max(longest, wait); wait < 0 || wait > 20*ms {
 			late += busyCost * 10 / 7

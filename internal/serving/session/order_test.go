@@ -352,6 +352,7 @@ func TestAtSeventyPercentALostReplicaMakesLittleLate(t *testing.T) {
 		w.every(from, to, 60*ms, func() { w.replicas[i%5].stalledUntil, i = w.now+25*ms, i+1 })
 	}
 	for name, fault := range map[string]func(*world, int, time.Duration, time.Duration){
+		"stopped": func(w *world, i int, from, to time.Duration) { w.refuse(i, from, to, command.CodeLoading) },
 		"hiccups": hiccups, "killed": (*world).kill, "frozen": (*world).freeze, "6 ms slower": slowed(6 * ms), "10 ms slower": slowed(10 * ms), "14 ms slower": slowed(14 * ms),
 		"20 ms slower": slowed(20 * ms), "100 ms slower": slowed(100 * ms),
 	} {
