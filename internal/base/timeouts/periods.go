@@ -24,6 +24,9 @@ const (
 	// CleanupTurn is how long one replica has for its deltas and merges before the next. It is long beside a step
 	// of that work and the error in the cluster's time, and a round of five is short beside the time between two deltas.
 	CleanupTurn = 20 * time.Millisecond
+	// FreshCut is the time between cuts while a peer fetches the state, if they would be rarer. More would gain it
+	// little, and since only so many deltas are kept, a distant peer would find the ones that it needs gone.
+	FreshCut = 750 * time.Millisecond
 	// DefaultScrubPeriod finds rot long before a second replica is likely to have it too.
 	DefaultScrubPeriod = 6 * time.Hour
 	// RollCallEvery is how often a lone replica looks for its files. One that is deleted is lost by a kill within about twice that.

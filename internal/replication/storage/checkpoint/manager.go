@@ -97,8 +97,8 @@ type Manager struct {
 	reread    reread
 	// awaited is a cut that somebody waits to see merged.
 	awaited uint64
-	// Until freshUntil, a peer is fetching the state.
-	freshUntil time.Duration
+	// The last cut was at cutAt. Until freshUntil, a peer is fetching the state.
+	cutAt, freshUntil time.Duration
 	// digests are those of the chunks, from the last merge.
 	digests []uint64
 	scrub   scrub
@@ -203,12 +203,14 @@ func (k *Manager) spanSince(logEnd uint64) float64 {
 // apply all that has followed the newest cut, and under load it gains on the others only slowly.
 func (k *Manager) KeepFresh(until time.Duration) { k.freshUntil = until }
 
+// spanBetweenCuts is the part of the usual traffic after which a cut is due.
 func (k *Manager) spanBetweenCuts() float64 {
-	const freshSpan = 0.25
-	if k.now < k.freshUntil {
-		return freshSpan
+	const leastSpan = 0.25
+	if k.now >= k.freshUntil {
+		return 1
 	}
-	return 1
+	perSecond := k.spanSince(k.cutAtLog) / max(k.now-k.cutAt, 1).Seconds()
+	return min(max(perSecond*timeouts.FreshCut.Seconds(), leastSpan), 1)
 }
 
 // AwaitsCut reports whether this replica should cut at the next barrier of any kind, and not wait
@@ -284,7 +286,7 @@ func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd
 			k.waitingBytes += d.changes.Bytes()
 		}
 	})
-	if k.lastCut, k.cutAtLog = id, logEnd; checkpoint {
+	if k.lastCut, k.cutAtLog, k.cutAt = id, logEnd, k.now; checkpoint {
 		k.mergeFromLog = logEnd
 	}
 	if s := &k.scrub; s.wantsCut() {

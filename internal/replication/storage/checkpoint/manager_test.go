@@ -155,28 +155,31 @@ func TestTheHeadIsKeptFreshWhileAPeerFetches(t *testing.T) {
 	n := newLargeNode(t)
 	k, end, cutAt := n.manager, uint64(2), map[uint64]uint64{n.applied: 2}
 	k.DeltaLogBytes, k.ChangesBytes, k.BytesPerSecond = usualLog, 1<<30, 1
-	// oldestHead runs for a second, in which the log grows as it usually does between two cuts.
-	oldestHead := func() (logBytes uint64) {
-		for range usualLog {
-			n.now, end = n.now+time.Second/usualLog, end+1
+	// oldestHead has the log grow twice as it usually does between two cuts, in so long each, and watches the second time.
+	oldestHead := func(usualTime time.Duration) (logBytes uint64) {
+		for i := range 2 * usualLog {
+			n.now, end = n.now+usualTime/usualLog, end+1
 			if k.Advance(n.now, LogState{End: end, Durable: end}, false); k.Due() == NeedDelta {
 				n.applyLargeDelta()
 				k.Cut(n.applied, []byte("cover"), false, end-1, end)
 				cutAt[n.applied] = end
 			}
-			logBytes = max(logBytes, end-cutAt[n.View().Head.ID])
+			if i >= usualLog {
+				logBytes = max(logBytes, end-cutAt[n.View().Head.ID])
+			}
 		}
 		return logBytes
 	}
-	oldestHead()
-	usual := oldestHead()
-	k.KeepFresh(n.now + 2*time.Second)
-	oldestHead()
-	if fresh := oldestHead(); fresh > usual/3 {
+	usual := oldestHead(4 * time.Second)
+	k.KeepFresh(n.now + 8*time.Second)
+	if fresh := oldestHead(4 * time.Second); fresh > usual/3 {
 		t.Errorf("the head was %d bytes of log old, and is usually %d", fresh, usual)
 	}
-	oldestHead()
-	if later := oldestHead(); later < usual/2 {
+	if later := oldestHead(4 * time.Second); later < usual/2 {
 		t.Errorf("after the fetch the head was only %d bytes of log old, and is usually %d", later, usual)
+	}
+	k.KeepFresh(n.now + time.Hour)
+	if quick := oldestHead(timeouts.FreshCut / 2); quick < usual*9/10 {
+		t.Errorf("cuts that were frequent anyway came sooner: the head was %d bytes of log old, and is usually %d", quick, usual)
 	}
 }
