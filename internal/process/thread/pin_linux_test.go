@@ -64,3 +64,22 @@ func TestACoreHasOneClaimAtATime(t *testing.T) {
 		t.Error("a released core is not free")
 	}
 }
+
+func TestAProcessKeepsOffClaimedCoresFromItsStart(t *testing.T) {
+	allowed := coresOf(0)
+	free := listCores(unclaimed(allowed))
+	if len(free) <= leastCommon(allowed.Count()) {
+		t.Skip("it needs a core to spare")
+	}
+	others := tryClaim(free[0])
+	defer others.release()
+	defer func() {
+		process.common = allowed
+		enforce(0)
+	}()
+	loader := onThread(t, func() {})
+	onThread(t, func() { newSpreader() })
+	if has := coresOf(loader); has.IsSet(free[0]) {
+		t.Errorf("a thread may run on the cores %v, and %d is claimed", listCores(has), free[0])
+	}
+}

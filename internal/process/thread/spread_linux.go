@@ -22,11 +22,19 @@ const reviewEvery = 200 * time.Millisecond
 // It never returns. It keeps to the cores that the operator allows, also if those change.
 func Spread() {
 	runtime.LockOSThread()
-	s := spreader{thread: currentID(), reviewedAt: time.Now()}
+	s := newSpreader()
 	process.spreading.Store(true)
 	for range time.Tick(reviewEvery) {
 		s.review()
 	}
+}
+
+// newSpreader leaves the claimed cores at once. A replica begins by loading its keys on many
+// threads, which would otherwise hold up the loops of the others on this machine (journal/8302).
+func newSpreader() *spreader {
+	s := &spreader{thread: currentID(), reviewedAt: time.Now(), confined: true}
+	s.review()
+	return s
 }
 
 type spreader struct {
