@@ -79,6 +79,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6403: [An understudy](6403-an-understudy.md)
 - 6404: [A coordinator that fails under load](6404-a-coordinator-that-fails-under-load.md)
 - 7601: [Where a fault at the peak is felt](7601-where-a-fault-at-the-peak-is-felt.md)
+- 8302: [What a restart costs the others](8302-a-restart-beside-others.md)
 
 ## Commands, holds and books
 
@@ -181,6 +182,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6301: [Replicas take turns at their cleanup](6301-replicas-take-turns.md)
 - 6302: [Cleanup and a catch-up, against a baseline](6302-cleanup-and-catch-up-against-a-baseline.md)
 - 6303: [What the log's write costs beside the skeleton's](6303-the-logs-write.md)
+- 8301: [Where a rejoin takes its time](8301-where-a-rejoin-takes-its-time.md)
 
 ## The speed of a request
 

@@ -5,7 +5,7 @@
 
 A fault is calm, freeze, slow, kill, stop, two, outage (of 40 s), wipe, settle (15 s of calm) or lag (two are slowed, and then a third is killed),
 with ":c" if it strikes the coordinator. DEPTH closes the loop. RATE, SCALE, OWN_CORES, PORTS and TALLYHOUSE are as in
-scripts/scenario. With events.patch it also says where the late requests waited. See journal/7601.
+scripts/scenario. With events.patch it also says where the late requests waited. See journal/7601, 8301 and 8302.
 """
 
 import json

@@ -37,6 +37,7 @@
 //   - When no chunk is missing, all are brought to one cut. That is installed once the
 //     history after it has begun to come, which goes on while it is loaded.
 //   - If a donor that was ahead dies, the others are asked to cut, so that its chunks stay of use.
+//   - Donors cut more often meanwhile, so that little history follows the cut that is installed.
 //   - A piece that comes late is still used.
 //
 // The changes over some time are smaller than the commands that made them, and
