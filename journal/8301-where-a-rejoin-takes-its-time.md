@@ -33,7 +33,7 @@ Two more runs lost 15% and 9% of the cores' time to the host. They took 19.5 s a
 
 ## Wrong guesses
 
-- **That four times as many cuts cost nothing but work.** Only so many deltas are kept. With a tiny log and a round trip of 200 ms, two of the simulator's 36 catch-ups then never ended, since their changes were gone before they were asked for. So cuts come no closer than 750 ms for this reason. The runs above lacked that limit, and had cuts about so far apart.
+- **That four times as many cuts cost nothing but work.** Only so many deltas are kept. With a tiny log and a round trip of 200 ms, two of the simulator's 36 catch-ups then did not end in time, with all chunks fetched. We take it that their changes were gone before they were asked for. Both end now that such cuts come no closer than 750 ms. The runs above lacked that limit, and had cuts about so far apart.
 - **That the cut was four seconds old,** as the schedule allows at worst. It was 1.6 in this run, so the gain is one second and not three.
 
 ## Not built

@@ -29,7 +29,7 @@ Bursts of late requests began 92 and 103 ms after starts, while other replicas' 
 
 Two kills no longer cost 88 to 245 ms, so 7601's queue of blocks has done its work.
 
-**A wrong guess:** that a load fills the common cores, so that all threads give their own cores back. The second column also had that rule switched off, but in neither run did it ever apply.
+**A wrong guess:** that a load fills the common cores, so that all threads give their own cores back. The second column also had that rule switched off, but in the first it never applied.
 
 ## What is left
 
