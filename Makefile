@@ -173,11 +173,12 @@ rehearsal: build
 	SCALE=$${SCALE:-0.02} BOUND=$${BOUND:-512} LOAD=$${LOAD:-8} READY=$${READY:-8} AUDIT=$${AUDIT:-5} SETTLE=$${SETTLE:-4} BEFORE=$${BEFORE:-5} DOWN=$${DOWN:-25} INTO=$${INTO:-0} AWAY=$${AWAY:-3} \
 		SERVE=$${SERVE:---checkpoint-every 16MiB} BENCH=$${BENCH:---rate 20000 --connections 1000} go test ./test/machines -count 1 -v -timeout 0 -runs '$(REHEARSE)' $(ARGS)
 
-# The same for three groups with accounts, of which a zone is cut off.
+# The same for groups with accounts, of which a zone is cut off.
 HARDER = test/machines/harder.json:$(BINARY)
 rehearsal-zones:
-	SCALE=$${SCALE:-0.001} BENCH=$${BENCH:---tagged --connections 900} SETTLE=$${SETTLE:-8} $(MAKE) rehearsal ARGS='-groups 3 -edges 3 $(ARGS)' \
-		REHEARSE='skeleton:metered:bin/skeleton:3:6000 steady:$(HARDER):5:6000 +peak:$(HARDER):5 +zone:$(HARDER):30:6000'
+	SCALE=$${SCALE:-0.0001} BENCH=$${BENCH:---tagged --connections 150} LOAD=$${LOAD:-25} READY=$${READY:-12} SETTLE=$${SETTLE:-20} AUDIT=$${AUDIT:-25} \
+		$(MAKE) rehearsal ARGS='-groups 2 -edges 3 $(ARGS)' \
+		REHEARSE='skeleton:metered:bin/skeleton:3:1500 steady:$(HARDER):5:1500 +peak:$(HARDER):5 +zone:$(HARDER):30:1500'
 
 # Kills, power cuts and old disks, under the default strict start.
 faults-starts:

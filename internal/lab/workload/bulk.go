@@ -58,11 +58,17 @@ func (r *run) load(ctx context.Context) ([]Tally, error) {
 	return tallies, err
 }
 
-// setTerms sets the streams' plans and tiers.
+// setTerms sets the streams' plans and tiers. Every group must answer for that, and one may still be starting.
 func (r *run) setTerms(ctx context.Context) error {
+	deadline := time.Now().Add(sweepRetryFor)
 	for _, s := range r.Spec.Streams {
 		for _, args := range slices.Concat(s.planCommands(), s.tierCommands()) {
-			if err := r.expectOK(ctx, args); err != nil {
+			again, err := r.expectOK(ctx, args)
+			for again && ctx.Err() == nil && time.Now().Before(deadline) {
+				time.Sleep(shortestPause + rand.N(longestPause))
+				again, err = r.expectOK(ctx, args)
+			}
+			if err != nil {
 				return fmt.Errorf("%s: %w", strings.Join(args[:3], " "), err)
 			}
 		}
@@ -70,15 +76,16 @@ func (r *run) setTerms(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) expectOK(ctx context.Context, args []string) error {
+// expectOK also says whether the store's refusal was one that passes.
+func (r *run) expectOK(ctx context.Context, args []string) (again bool, err error) {
 	client, _, err := r.dialFirst(ctx, r.Generator)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer client.Close()
 	request, sent := AppendCommand(nil, args...), r.now()
 	if err := client.Send(request, sweepTimeout); err != nil {
-		return err
+		return false, err
 	}
 	reply, err := client.Receive()
 	if r.Recorder != nil {
@@ -87,9 +94,9 @@ func (r *run) expectOK(ctx context.Context, args []string) error {
 		r.Recorder.Write(&block)
 	}
 	if err == nil && string(reply) != check.OK {
-		return fmt.Errorf("got %q", reply)
+		return client.frame.passing(), fmt.Errorf("got %q", reply)
 	}
-	return err
+	return false, err
 }
 
 // count reads this generator's share of some streams' counters or customers.

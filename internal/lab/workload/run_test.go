@@ -224,9 +224,10 @@ func TestAStallCountsAgainstAllThatFellDue(t *testing.T) {
 	}
 }
 
-// shedder refuses every SET for a while after the first, and counts those.
+// shedder refuses some kinds of command for a while after the first, and counts those.
 type shedder struct {
 	submit.Backend
+	sheds   func(command.Kind) bool
 	until   func() time.Time
 	refused *atomic.Int64
 }
@@ -244,7 +245,7 @@ func (s shedder) Open(deliver func(submit.Pack)) submit.Source {
 func (p sheddingPort) Submit(commands submit.Pack, terms submit.Terms) {
 	tag, cmd, _, _ := commands.Next()
 	for op := range command.Command(cmd).Ops() {
-		if op.Kind == command.KindSet && time.Now().Before(p.shedder.until()) {
+		if p.shedder.sheds(op.Kind) && time.Now().Before(p.shedder.until()) {
 			p.shedder.refused.Add(1)
 			p.deliver(submit.Pack(nil).Append(tag, command.AppendError(nil, command.CodeTryAgain, "busy")))
 			return
@@ -256,7 +257,7 @@ func (p sheddingPort) Submit(commands submit.Pack, terms submit.Terms) {
 func TestTheLoaderBacksOffWhileItIsRefused(t *testing.T) {
 	t.Parallel()
 	until := sync.OnceValue(func() time.Time { return time.Now().Add(1500 * time.Millisecond) })
-	store := shedder{submittest.New(submittest.Options{}), until, new(atomic.Int64)}
+	store := shedder{submittest.New(submittest.Options{}), func(k command.Kind) bool { return k == command.KindSet }, until, new(atomic.Int64)}
 	c := small("conflicts", openFrontEnd(t, store))
 	c.Steps, c.Spec.Streams = workload.StepLoad, c.Spec.Streams[:1]
 	c.Spec.Streams[0].Keys = 1
@@ -266,6 +267,17 @@ func TestTheLoaderBacksOffWhileItIsRefused(t *testing.T) {
 	// A slow machine only makes the tries fewer.
 	if n := store.refused.Load(); n < 1 || n > 5 {
 		t.Errorf("it tried %d times in a second and a half", n)
+	}
+}
+
+func TestTheLoaderSetsARefusedPlanAgain(t *testing.T) {
+	t.Parallel()
+	until := sync.OnceValue(func() time.Time { return time.Now().Add(500 * time.Millisecond) })
+	store := shedder{submittest.New(submittest.Options{}), func(k command.Kind) bool { return k != command.KindGet }, until, new(atomic.Int64)}
+	c := small("plans", openFrontEnd(t, store))
+	c.Steps = workload.StepLoad
+	if _, err := workload.Run(t.Context(), c); err != nil || store.refused.Load() == 0 {
+		t.Fatalf("after %d refusals: %v", store.refused.Load(), err)
 	}
 }
 
