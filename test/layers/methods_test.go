@@ -14,8 +14,7 @@ const mostMethods = 60
 
 // largerTypes are those that still have more, with the most that each may have. Add none.
 var largerTypes = map[string]int{
-	"table.Table": 105,
-	// These declare fewer than mostMethods, and get the rest from what they embed.
+	// Each declares fewer than mostMethods, and gets the rest from what it embeds.
 	"paxos.Node": 215, "localcopy.historyLearner": 215,
 	"resp.reader": 95, "resp.request": 70,
 	"replica.voter": 75, "replica.follower": 70,

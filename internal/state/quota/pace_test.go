@@ -166,7 +166,7 @@ func TestRecordsThatDodgeTheSweeperStayInsideTheBound(t *testing.T) {
 		proposer.SweepAll()
 		var next []string
 		at := busy.sweeper.Records.Cursor
-		busy.store.Table.Sweep(at, store.LongPageRecords, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
+		busy.store.Table.Walker.Sweep(at, store.LongPageRecords, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
 		for _, name := range next {
 			if strings.HasPrefix(name, "brief") {
 				run("window %s 1 5 1", name)

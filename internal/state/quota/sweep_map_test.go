@@ -29,8 +29,8 @@ func TestALapLeavesNoGarbageWhateverItSkips(t *testing.T) {
 					t.Fatalf("seed %d: after %v, %q of space %d is left", seed, e.command, name, space)
 				}
 			}
-			for at := m.store.Table.Walk(0, visit); at != 0; {
-				at = m.store.Table.Walk(at, visit)
+			for at := m.store.Table.Walker.Walk(0, visit); at != 0; {
+				at = m.store.Table.Walker.Walk(at, visit)
 			}
 		}
 	}

@@ -27,7 +27,7 @@ func bytesOf[T any](s []T) []byte {
 
 // someMemory is a part of the table, with the small ones as likely as the large.
 func (p *pair) someMemory() []byte {
-	d := &p.chunks[0]
+	d := &p.index.chunks[0]
 	switch segment := d.entries[p.random.IntN(len(d.entries))].offset(); p.random.IntN(7) {
 	case 0:
 		return bytesOf(d.entries)
@@ -91,7 +91,7 @@ func TestDamageAnywhereIsFoundOrHarmless(t *testing.T) {
 
 // slotOf returns the one slot of a key that has just been found.
 func slotOf(t *Table, k *Key) []slot {
-	for w, _ := t.wayTo(k.position); ; w.step() {
+	for w, _ := t.index.wayTo(k.position); ; w.step() {
 		if r := rowOn(t.memory, &w); r.indexOf(k.slot) >= 0 {
 			return r.slots[r.indexOf(k.slot):][:1]
 		}
@@ -169,8 +169,8 @@ func TestADamagedDirectoryHidesNoKey(t *testing.T) {
 		table.Hash(&k, 0, fmt.Append(nil, i))
 		table.Put(&k, nil)
 	}
-	own := table.entryOf(k.position)
-	for _, other := range slices.Clone(table.chunks[0].entries) {
+	own := table.index.entryOf(k.position)
+	for _, other := range slices.Clone(table.index.chunks[0].entries) {
 		own.number = other.number
 		Catch(func() {
 			if table.Hash(&k, 0, k.Name); table.Get(&k) == nil {

@@ -107,8 +107,8 @@ func TestTheIndexHoldsAnyNumberOfEqualPositions(t *testing.T) {
 			filled.Hash(&k, Space(name[0]-'0'), []byte(name[1:]))
 			copy(batch.Add(&k, len(value)), value)
 		}
-		filled.Fill(0, &batch)
-		if filled.plain = grown.plain; filled.spilled == 0 || grown.spilled == 0 {
+		filled.Filler.Fill(0, &batch)
+		if filled.plain = grown.plain; filled.index.spilled == 0 || grown.index.spilled == 0 {
 			t.Fatalf("with %d bits, nothing has spilled", hashBits)
 		}
 		filled.churn(keys, 0.9, 0.1)
@@ -124,9 +124,9 @@ func (p *pair) churn(keys int, putChances ...float64) {
 		if scanned, _ := p.scanAll(100, func() {}); !maps.Equal(scanned, p.plain) || !maps.Equal(p.walkAll(func() {}), p.plain) {
 			p.t.Fatal("a scan or a walk does not show the table's records")
 		}
-		d := &p.chunks[0]
-		if bytes := p.IndexBytes() + int64(8*len(d.entries)); bytes > int64(2*keys*IndexBytesPerRecord) || p.spilled != int64(len(d.spilled)) {
-			p.t.Fatalf("the index takes %d bytes, and %d slots that have spilled count as %d", bytes, len(d.spilled), p.spilled)
+		d := &p.index.chunks[0]
+		if bytes := p.IndexBytes() + int64(8*len(d.entries)); bytes > int64(2*keys*IndexBytesPerRecord) || p.index.spilled != int64(len(d.spilled)) {
+			p.t.Fatalf("the index takes %d bytes, and %d slots that have spilled count as %d", bytes, len(d.spilled), p.index.spilled)
 		}
 	}
 }

@@ -12,15 +12,15 @@ type crowding struct {
 // SetCrowdedBytes sets the size at which a chunk counts as crowded.
 func (t *Table) SetCrowdedBytes(limit int64) {
 	t.crowding = crowding{limit: limit}
-	for i := range t.chunks {
-		if t.chunks[i].weight >= limit {
+	for i := range t.index.chunks {
+		if t.index.chunks[i].weight >= limit {
 			t.crowding.crowded++
 		}
 	}
 }
 
 func (t *Table) addWeight(chunk int, weight int64) {
-	c, d := &t.crowding, &t.chunks[chunk]
+	c, d := &t.crowding, &t.index.chunks[chunk]
 	before := d.weight
 	switch d.weight += weight; {
 	case before < c.limit && d.weight >= c.limit:
@@ -34,4 +34,4 @@ func (t *Table) addWeight(chunk int, weight int64) {
 func (t *Table) AnyCrowded() bool { return t.crowding.crowded > 0 }
 
 // ChunkBytes is the sum of the Weight of a chunk's records.
-func (t *Table) ChunkBytes(chunk int) int64 { return t.chunks[chunk].weight }
+func (t *Table) ChunkBytes(chunk int) int64 { return t.index.chunks[chunk].weight }

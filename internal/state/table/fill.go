@@ -31,9 +31,12 @@ func (b *Batch) Add(k *Key, size int) []byte {
 	return r.value()
 }
 
-// filling is what the calls of Fill share.
-type filling struct {
-	sync.Mutex
+// Filler gives out a table's memory in bulk: for whole chunks, and as loans.
+type Filler struct {
+	table *Table
+	mu    sync.Mutex
+	// spareLoans save allocations on the heap.
+	spareLoans []Loan
 	// touched is how much of the arena some caller has had the kernel back.
 	touched atomic.Int64
 }
@@ -43,24 +46,24 @@ type filling struct {
 //
 // The callers take turns only to be given memory. Page faults, copying and
 // indexing, which take most of the time, go on in parallel.
-func (t *Table) Fill(chunk int, b *Batch) {
+func (f *Filler) Fill(chunk int, b *Batch) {
 	if len(b.records) == 0 {
 		return
 	}
-	t.touchAhead(len(b.bytes) + len(b.records)*IndexBytesPerRecord/2)
+	f.touchAhead(len(b.bytes) + len(b.records)*IndexBytesPerRecord/2)
 	b.slots = b.slots[:0]
 	for i, r := range b.records {
 		b.slots = append(b.slots, newSlot(r.tag, offset(i)*fineStep)) // the place is not known yet
 	}
 	groups := groupSlots(nil, slotGroup{segmentHead{first: ChunkStart(chunk)}, b.slots, 0}, deepest(len(b.slots)))
 
-	t.filling.Lock()
-	t.allocate(chunk, b, groups)
-	memory := t.memory
-	if t.warmer != nil {
-		t.filling.Unlock()
+	f.mu.Lock()
+	f.allocate(chunk, b, groups)
+	memory := f.table.memory
+	if f.table.warmer != nil {
+		f.mu.Unlock()
 	} else {
-		defer t.filling.Unlock() // on the heap, the next caller may move all memory
+		defer f.mu.Unlock() // on the heap, the next caller may move all memory
 	}
 
 	start := int32(0)
@@ -69,7 +72,7 @@ func (t *Table) Fill(chunk int, b *Batch) {
 		copy(memory[r.at:], b.bytes[start:r.end])
 		start = r.end
 	}
-	d := &t.chunks[chunk]
+	d := &f.table.index.chunks[chunk]
 	for _, g := range groups {
 		for i, s := range g.slots {
 			if g.slots[i] = newSlot(s.tag(), b.records[s.offset()/fineStep].at); i >= splitAt {
@@ -83,13 +86,13 @@ func (t *Table) Fill(chunk int, b *Batch) {
 	b.records, b.bytes = b.records[:0], b.bytes[:0]
 }
 
-func (t *Table) touchAhead(bytes int) {
-	if t.warmer == nil {
+func (f *Filler) touchAhead(bytes int) {
+	if f.table.warmer == nil {
 		return
 	}
-	end := t.filling.touched.Add(int64(bytes))
+	end := f.touched.Add(int64(bytes))
 	for at := (end - int64(bytes) + hugePageBytes - 1) &^ (hugePageBytes - 1); at < end; at += hugePageBytes {
-		t.warmer.touchAt(at + 2*warmAheadBytes)
+		f.table.warmer.touchAt(at + 2*warmAheadBytes)
 	}
 }
 
@@ -113,18 +116,18 @@ func groupSlots(groups []slotGroup, g slotGroup, maxDepth uint32) []slotGroup {
 }
 
 // allocate finds a place for each record, and one for each group's segment.
-func (t *Table) allocate(chunk int, b *Batch, groups []slotGroup) {
-	t.forgetPlaces()
+func (f *Filler) allocate(chunk int, b *Batch, groups []slotGroup) {
+	f.table.forgetPlaces()
 	start := int32(0)
 	for i := range b.records {
 		r := &b.records[i]
-		r.at = t.push(t.slabs.of(int(r.class), chunk), classBytes(int(r.class)))
-		t.count(chunk, record(b.bytes[start:]), 1)
+		r.at = f.table.push(f.table.slabs.of(int(r.class), chunk), classBytes(int(r.class)))
+		f.table.count(chunk, record(b.bytes[start:]), 1)
 		start = r.end
 	}
 	for i, g := range groups {
-		groups[i].at = t.newSegment()
-		t.register(groups[i].at, g.head, min(len(g.slots), splitAt))
-		t.spilled += int64(max(len(g.slots)-splitAt, 0))
+		groups[i].at = f.table.index.newSegment()
+		f.table.index.register(groups[i].at, g.head, min(len(g.slots), splitAt))
+		f.table.index.spilled += int64(max(len(g.slots)-splitAt, 0))
 	}
 }

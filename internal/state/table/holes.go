@@ -11,8 +11,9 @@ const (
 	leastHoleBytes          = 24
 )
 
-// holes is what a table knows of all of them.
+// holes finds a place for each new record, and takes those of the old ones back.
 type holes struct {
+	table *Table
 	bytes int64
 	// They may take fixedBytes, and for each record what its space has to spare. sparedBytes is the sum of that.
 	fixedBytes, sparedBytes int64
@@ -22,75 +23,75 @@ type holes struct {
 	next  int
 }
 
-func newHoles(c Config) holes {
-	h := holes{fixedBytes: heapPageBytes / 8, spareBytes: c.SpareBytes}
+func newHoles(t *Table, c Config) holes {
+	h := holes{table: t, fixedBytes: heapPageBytes / 8, spareBytes: c.SpareBytes}
 	if c.OffHeap {
 		h.fixedBytes = int64(c.zones()) * offHeapPageBytes // see FixedBytes
 	}
 	return h
 }
 
-func (t *Table) hasTooManyHoles() bool {
-	most := t.holes.fixedBytes + t.holes.sparedBytes
-	return t.holes.bytes > most
+func (h *holes) areTooMany() bool {
+	most := h.fixedBytes + h.sparedBytes
+	return h.bytes > most
 }
 
 // place returns room for a record.
-func (t *Table) place(s *slab, itemBytes int, position Position) offset {
+func (h *holes) place(s *slab, itemBytes int, position Position) offset {
 	if at := s.firstHole; at != 0 {
-		if t.unlinkHole(s, at); at == s.last {
+		if h.unlink(s, at); at == s.last {
 			s.lastPosition = position
 		}
 		s.usesHoles = true
-		t.prefetch(s.firstHole, min(itemBytes, fineBytes)) // for the next
+		h.table.prefetch(s.firstHole, min(itemBytes, fineBytes)) // for the next
 		return at
 	}
-	at := t.push(s, itemBytes)
+	at := h.table.push(s, itemBytes)
 	s.lastPosition = position
-	t.prefetch(at+offset(itemBytes), min(itemBytes, fineBytes))
+	h.table.prefetch(at+offset(itemBytes), min(itemBytes, fineBytes))
 	return at
 }
 
 // vacate frees a record that has been checked, and has no slot any more.
-func (t *Table) vacate(chunk int, at offset) {
-	class := classOf(record(t.memory[at:]).bytes())
-	s, itemBytes := t.slabs.of(class, chunk), classBytes(class)
+func (h *holes) vacate(chunk int, at offset) {
+	class := classOf(record(h.table.memory[at:]).bytes())
+	s, itemBytes := h.table.slabs.of(class, chunk), classBytes(class)
 	if itemBytes < leastHoleBytes || itemBytes > fineBytes {
-		t.fill(s, itemBytes, at)
+		h.fill(s, itemBytes, at)
 	} else {
-		t.addHole(s, itemBytes, at)
+		h.add(s, itemBytes, at)
 	}
-	for t.hasTooManyHoles() {
-		t.closeHole(t.holes.idleSlab())
+	for h.areTooMany() {
+		h.close(h.idleSlab())
 	}
 }
 
-func (t *Table) addHole(s *slab, itemBytes int, at offset) {
-	le.PutUint64(t.memory[at:], 0)
-	le.PutUint64(t.memory[at+nextHoleAt:], sealedLink(s.firstHole))
+func (h *holes) add(s *slab, itemBytes int, at offset) {
+	le.PutUint64(h.table.memory[at:], 0)
+	le.PutUint64(h.table.memory[at+nextHoleAt:], sealedLink(s.firstHole))
 	if s.firstHole != 0 {
-		le.PutUint64(t.memory[s.firstHole+priorHoleAt:], sealedLink(at))
+		le.PutUint64(h.table.memory[s.firstHole+priorHoleAt:], sealedLink(at))
 	}
 	if s.holeBytes == 0 {
-		s.holeBytes, t.holes.slabs = itemBytes, append(t.holes.slabs, s)
+		s.holeBytes, h.slabs = itemBytes, append(h.slabs, s)
 	}
-	s.firstHole, t.holes.bytes = at, t.holes.bytes+int64(itemBytes)
+	s.firstHole, h.bytes = at, h.bytes+int64(itemBytes)
 }
 
-func (t *Table) isHole(at offset) bool { return le.Uint64(t.memory[at:]) == 0 }
+func (h *holes) isHole(at offset) bool { return le.Uint64(h.table.memory[at:]) == 0 }
 
-func (t *Table) unlinkHole(s *slab, at offset) {
-	if !t.isHole(at) {
+func (h *holes) unlink(s *slab, at offset) {
+	if !h.isHole(at) {
 		panic(Damage("a hole"))
 	}
-	next := unsealLink(le.Uint64(t.memory[at+nextHoleAt:]))
-	if t.holes.bytes -= int64(s.holeBytes); at == s.firstHole {
+	next := unsealLink(le.Uint64(h.table.memory[at+nextHoleAt:]))
+	if h.bytes -= int64(s.holeBytes); at == s.firstHole {
 		s.firstHole = next
 		return
 	}
-	prior := unsealLink(le.Uint64(t.memory[at+priorHoleAt:]))
-	if le.PutUint64(t.memory[prior+nextHoleAt:], sealedLink(next)); next != 0 {
-		le.PutUint64(t.memory[next+priorHoleAt:], sealedLink(prior))
+	prior := unsealLink(le.Uint64(h.table.memory[at+priorHoleAt:]))
+	if le.PutUint64(h.table.memory[prior+nextHoleAt:], sealedLink(next)); next != 0 {
+		le.PutUint64(h.table.memory[next+priorHoleAt:], sealedLink(prior))
 	}
 }
 
@@ -110,27 +111,27 @@ func (h *holes) idleSlab() *slab {
 	}
 }
 
-// closeHole makes a slab shorter by one.
-func (t *Table) closeHole(s *slab) {
+// close makes a slab shorter by one.
+func (h *holes) close(s *slab) {
 	hole := s.firstHole
-	if t.isHole(s.last) {
+	if h.isHole(s.last) {
 		hole = s.last
 	}
-	t.unlinkHole(s, hole)
-	t.fill(s, s.holeBytes, hole)
+	h.unlink(s, hole)
+	h.fill(s, s.holeBytes, hole)
 }
 
 // fill moves a slab's last record into a place that is free, unless that is the last.
-func (t *Table) fill(s *slab, itemBytes int, at offset) {
+func (h *holes) fill(s *slab, itemBytes int, at offset) {
 	moves := s.last != at
 	if moves {
-		r, position := t.record(s.last), t.lastPosition(s)
-		t.repoint(position, s.last, at)
-		t.noteMove(position)
-		copy(t.memory[at:], r[:r.bytes()])
+		r, position := h.table.record(s.last), h.table.lastPosition(s)
+		h.table.index.repoint(position, s.last, at)
+		h.table.noteMove(position)
+		copy(h.table.memory[at:], r[:r.bytes()])
 	}
-	record(t.memory[s.last:]).void()
-	if t.pop(s, itemBytes); moves && s.last != 0 && !t.isHole(s.last) {
-		t.expectMove(s, itemBytes)
+	record(h.table.memory[s.last:]).void()
+	if h.table.pop(s, itemBytes); moves && s.last != 0 && !h.isHole(s.last) {
+		h.table.expectMove(s, itemBytes)
 	}
 }

@@ -20,6 +20,14 @@ func (p Position) Chunk() int { return p.chunk() }
 func (p Position) chunk() int  { return int(p >> tagBits) }
 func (p Position) tag() uint32 { return uint32(p & (1<<tagBits - 1)) }
 
+// index leads from a position to the slots of its records. It keeps its segments in the table's arena, and reads no record.
+type index struct {
+	arena    *arena
+	chunks   []directory
+	segments slab
+	spilled  int64 // slots, in all chunks
+}
+
 // directory finds a chunk's segments by the top bits of a tag, as in
 // extendible hashing. It has one entry for every 200 records or so.
 type directory struct {
@@ -43,10 +51,10 @@ type entry struct {
 func (e entry) offset() offset { return offset(e.number)*segmentStride + linkBytes }
 
 // entryOf returns nil if the chunk has no segment. Any other leads to memory that is safe to read, but may be the wrong place.
-func (t *Table) entryOf(p Position) *entry {
-	d := &t.chunks[p.chunk()]
+func (x *index) entryOf(p Position) *entry {
+	d := &x.chunks[p.chunk()]
 	if i := int(p.tag() >> (d.shift & 31)); i < len(d.entries) {
-		if e := &d.entries[i]; int(e.offset())+segmentBytes <= len(t.memory) {
+		if e := &d.entries[i]; int(e.offset())+segmentBytes <= len(x.arena.memory) {
 			return e
 		}
 	} else if d.records == 0 {
@@ -56,30 +64,30 @@ func (t *Table) entryOf(p Position) *entry {
 }
 
 // firstEntryOf is the one that counts the slots of a position's segment, which must exist.
-func (t *Table) firstEntryOf(p Position) *entry {
-	d := &t.chunks[p.chunk()]
-	others := tagBits - uint32(t.entryOf(p).depth)
+func (x *index) firstEntryOf(p Position) *entry {
+	d := &x.chunks[p.chunk()]
+	others := tagBits - uint32(x.entryOf(p).depth)
 	return &d.entries[p.tag()>>others<<others>>(d.shift&31)]
 }
 
 // wayTo reports false if the chunk has no segment.
-func (t *Table) wayTo(p Position) (w way, exists bool) {
-	e := t.entryOf(p)
+func (x *index) wayTo(p Position) (w way, exists bool) {
+	e := x.entryOf(p)
 	if e == nil {
 		return w, false
 	}
 	return wayIn(e.offset(), seedOf(p, uint32(e.depth)), p.tag()), true
 }
 
-func (t *Table) segment(at offset) *segment { return (*segment)(unsafe.Pointer(&t.memory[at])) }
+func (x *index) segment(at offset) *segment { return (*segment)(unsafe.Pointer(&x.arena.memory[at])) }
 
 // segmentAt returns the segment that covers p, or nil if the chunk has none.
-func (t *Table) segmentAt(p Position) *segment {
-	e := t.entryOf(p)
+func (x *index) segmentAt(p Position) *segment {
+	e := x.entryOf(p)
 	if e == nil {
 		return nil
 	}
-	s := t.segment(e.offset())
+	s := x.segment(e.offset())
 	if s.checkHead(); p-s.first >= s.span() {
 		panic(Damage("a directory"))
 	}
@@ -87,8 +95,8 @@ func (t *Table) segmentAt(p Position) *segment {
 }
 
 // register points the directory at a segment.
-func (t *Table) register(at offset, head segmentHead, used int) {
-	d := &t.chunks[head.first.chunk()]
+func (x *index) register(at offset, head segmentHead, used int) {
+	d := &x.chunks[head.first.chunk()]
 	if d.entries == nil {
 		d.entries, d.shift = make([]entry, 1), tagBits
 	}
@@ -106,94 +114,94 @@ func (t *Table) register(at offset, head segmentHead, used int) {
 }
 
 // spaced takes the place of a segment in its slab, where they would lie end to end, and gives each its stride.
-func (t *Table) spaced(at offset) offset {
-	return at + at&(t.pageBytes-1)/offset(segmentBytes)*linkBytes
+func (x *index) spaced(at offset) offset {
+	return at + at&(x.arena.pageBytes-1)/offset(segmentBytes)*linkBytes
 }
 
-func (t *Table) newSegment() offset { return t.spaced(t.push(&t.segments, segmentBytes)) }
+func (x *index) newSegment() offset { return x.spaced(x.arena.push(&x.segments, segmentBytes)) }
 
 // rebuild gives a segment other slots.
-func (t *Table) rebuild(at offset, head segmentHead, slots []slot) {
-	t.segment(at).build(head, slots)
-	t.register(at, head, len(slots))
+func (x *index) rebuild(at offset, head segmentHead, slots []slot) {
+	x.segment(at).build(head, slots)
+	x.register(at, head, len(slots))
 }
 
-func (t *Table) insert(p Position, at offset) {
-	if t.entryOf(p) == nil {
-		t.rebuild(t.newSegment(), segmentHead{first: ChunkStart(p.chunk())}, nil)
+func (x *index) insert(p Position, at offset) {
+	if x.entryOf(p) == nil {
+		x.rebuild(x.newSegment(), segmentHead{first: ChunkStart(p.chunk())}, nil)
 	}
-	d, e := &t.chunks[p.chunk()], t.firstEntryOf(p)
-	for d.records++; e.used >= splitAt; e = t.firstEntryOf(p) {
+	d, e := &x.chunks[p.chunk()], x.firstEntryOf(p)
+	for d.records++; e.used >= splitAt; e = x.firstEntryOf(p) {
 		if uint32(e.depth) >= deepest(d.records) {
-			t.spill(d, newSlot(p.tag(), at))
+			x.spill(d, newSlot(p.tag(), at))
 			return
 		}
-		t.split(p)
+		x.split(p)
 	}
-	w, _ := t.wayTo(p)
-	t.change(w, 0, newSlot(p.tag(), at), 1)
+	w, _ := x.wayTo(p)
+	x.change(w, 0, newSlot(p.tag(), at), 1)
 	e.used++
 }
 
 // repoint makes a record's slot lead to another place.
-func (t *Table) repoint(p Position, from, to offset) {
-	if d := &t.chunks[p.chunk()]; t.unspill(d, newSlot(p.tag(), from)) {
-		t.spill(d, newSlot(p.tag(), to))
+func (x *index) repoint(p Position, from, to offset) {
+	if d := &x.chunks[p.chunk()]; x.unspill(d, newSlot(p.tag(), from)) {
+		x.spill(d, newSlot(p.tag(), to))
 	} else {
-		t.changeSlot(p, from, newSlot(p.tag(), to), 0)
+		x.changeSlot(p, from, newSlot(p.tag(), to), 0)
 	}
 }
 
-func (t *Table) changeSlot(p Position, from offset, to slot, passing int8) {
-	w, exists := t.wayTo(p)
+func (x *index) changeSlot(p Position, from offset, to slot, passing int8) {
+	w, exists := x.wayTo(p)
 	if !exists {
 		panic(Damage("a position that was kept"))
 	}
-	t.change(w, newSlot(p.tag(), from), to, passing)
+	x.change(w, newSlot(p.tag(), from), to, passing)
 }
 
-func (t *Table) remove(p Position, at offset) {
-	d := &t.chunks[p.chunk()]
+func (x *index) remove(p Position, at offset) {
+	d := &x.chunks[p.chunk()]
 	d.records--
-	if t.unspill(d, newSlot(p.tag(), at)) {
+	if x.unspill(d, newSlot(p.tag(), at)) {
 		return
 	}
-	t.changeSlot(p, at, 0, -1)
-	e := t.firstEntryOf(p)
+	x.changeSlot(p, at, 0, -1)
+	e := x.firstEntryOf(p)
 	if e.used--; e.used <= mergeAt/2 && e.depth > 0 {
 		span := segmentHead{depth: uint32(e.depth)}.span()
-		if other := t.firstEntryOf(p ^ span); other.depth == e.depth && e.used+other.used <= mergeAt {
-			t.merge(p)
+		if other := x.firstEntryOf(p ^ span); other.depth == e.depth && e.used+other.used <= mergeAt {
+			x.merge(p)
 		}
 	}
 }
 
 // split halves the segment of a position.
-func (t *Table) split(p Position) {
+func (x *index) split(p Position) {
 	var space segmentSpace
-	old, at := t.segmentAt(p), t.entryOf(p).offset()
+	old, at := x.segmentAt(p), x.entryOf(p).offset()
 	slots, half := old.all(&space), segmentHead{old.first, old.depth + 1}
 	lower := partition(slots, old.depth)
-	t.rebuild(at, half, slots[:lower])
+	x.rebuild(at, half, slots[:lower])
 	half.first += half.span()
-	t.rebuild(t.newSegment(), half, slots[lower:])
+	x.rebuild(x.newSegment(), half, slots[lower:])
 }
 
 // merge joins the segment of a position with the other half of the one that it was split from.
-func (t *Table) merge(p Position) {
+func (x *index) merge(p Position) {
 	var space, otherSpace segmentSpace
-	s := t.segmentAt(p)
-	other, hole := t.segmentAt(p^s.span()), t.entryOf(p^s.span()).offset()
+	s := x.segmentAt(p)
+	other, hole := x.segmentAt(p^s.span()), x.entryOf(p^s.span()).offset()
 	if other.depth != s.depth || s.depth == 0 {
 		panic(Damage("a directory"))
 	}
-	t.rebuild(t.entryOf(p).offset(), segmentHead{min(s.first, other.first), s.depth - 1}, append(s.all(&space), other.all(&otherSpace)...))
-	last := t.segment(t.spaced(t.segments.last))
+	x.rebuild(x.entryOf(p).offset(), segmentHead{min(s.first, other.first), s.depth - 1}, append(s.all(&space), other.all(&otherSpace)...))
+	last := x.segment(x.spaced(x.segments.last))
 	if last != other {
 		last.checkHead()
 		*other = *last
-		t.register(hole, other.segmentHead, int(t.firstEntryOf(other.first).used))
+		x.register(hole, other.segmentHead, int(x.firstEntryOf(other.first).used))
 	}
 	*last = segment{} // so that a damaged directory cannot lead to this copy
-	t.pop(&t.segments, segmentBytes)
+	x.arena.pop(&x.segments, segmentBytes)
 }

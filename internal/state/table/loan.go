@@ -15,27 +15,27 @@ type Loan struct {
 }
 
 // Borrow returns a loan, which lasts until it is given back or the table is closed. It may overlap with Fill.
-func (t *Table) Borrow() Loan {
-	t.filling.Lock()
-	defer t.filling.Unlock()
-	if t.warmer != nil {
-		first := t.newPage()
-		return Loan{(*[LoanBytes]byte)(t.memory[first:]), first}
+func (f *Filler) Borrow() Loan {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.table.warmer != nil {
+		first := f.table.newPage()
+		return Loan{(*[LoanBytes]byte)(f.table.memory[first:]), first}
 	}
-	last := len(t.spareLoans) - 1
+	last := len(f.spareLoans) - 1
 	if last < 0 {
 		return Loan{Bytes: new([LoanBytes]byte)}
 	}
-	loan := t.spareLoans[last]
-	t.spareLoans = t.spareLoans[:last]
+	loan := f.spareLoans[last]
+	f.spareLoans = f.spareLoans[:last]
 	return loan
 }
 
 // GiveBack ends a loan.
-func (t *Table) GiveBack(loan Loan) {
+func (f *Filler) GiveBack(loan Loan) {
 	if loan.first != 0 {
-		t.freePage(loan.first)
-	} else if len(t.spareLoans) < StartedLoans {
-		t.spareLoans = append(t.spareLoans, loan)
+		f.table.freePage(loan.first)
+	} else if len(f.spareLoans) < StartedLoans {
+		f.spareLoans = append(f.spareLoans, loan)
 	}
 }

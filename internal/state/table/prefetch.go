@@ -81,13 +81,13 @@ func (t *Table) fetch(keys []*Key) {
 	t.addresses = slices.Grow(t.addresses[:0], recordLines*len(keys))
 	addresses := t.addresses[:len(keys)]
 	for i, k := range keys {
-		d := &t.chunks[k.position.chunk()]
+		d := &t.index.chunks[k.position.chunk()]
 		addresses[i] = uintptr(unsafe.Pointer(unsafe.SliceData(d.entries))) + uintptr(k.position.tag()>>(d.shift&31))*unsafe.Sizeof(entry{})
 	}
 	prefetch.Each(addresses)
 	for i, k := range keys {
 		var firstRow offset
-		if e := t.entryOf(k.position); e != nil {
+		if e := t.index.entryOf(k.position); e != nil {
 			firstRow = e.offset() + rowsBegin + offset(firstRowOf(k.position.tag()))*rowBytes
 		}
 		k.likelyAt, k.firstRow, addresses[i] = 0, firstRow, t.address(firstRow)
@@ -108,7 +108,7 @@ func (t *Table) fetchRecords(keys []*Key) {
 		}
 		switch k.likely = (*row)(unsafe.Pointer(&t.memory[k.firstRow])).anyOf(k.position.tag()); {
 		case k.likely == 0:
-			w, _ := t.wayTo(k.position)
+			w, _ := t.index.wayTo(k.position)
 			t.expectNextRow(k, w)
 		case k.longBytes != 0:
 			addresses = append(addresses, t.expectRecord(k))
@@ -165,7 +165,7 @@ func (t *Table) fetchStrays() {
 // expectMove asks for the row of a slab's last record, which the next move will change, and for the record before it.
 func (t *Table) expectMove(s *slab, itemBytes int) {
 	const mostAddresses = 16
-	if w, exists := t.wayTo(t.lastPosition(s)); exists {
+	if w, exists := t.index.wayTo(t.lastPosition(s)); exists {
 		t.burst.Add(t.address(w.place()))
 	}
 	if t.burst.AddRun(t.address(s.last-min(s.last, offset(itemBytes))), itemBytes); t.burst.Len() > mostAddresses {

@@ -128,9 +128,9 @@ func (w *way) stepBeyond(r *row) bool { return r.passedOn(w.route()) != 0 && w.s
 func rowOn(memory []byte, w *way) *row { return (*row)(unsafe.Pointer(&memory[w.place()])) }
 
 // change finds a slot, which is zero for a free one, and gives it another value. Each row before it counts so many more that have passed.
-func (t *Table) change(w way, from, to slot, passing int8) {
+func (x *index) change(w way, from, to slot, passing int8) {
 	for more := true; more; more = w.step() {
-		r := rowOn(t.memory, &w)
+		r := rowOn(x.arena.memory, &w)
 		r.verify(w.seed())
 		if i := r.indexOf(from); i >= 0 {
 			r.slots[i] = to
@@ -144,10 +144,10 @@ func (t *Table) change(w way, from, to slot, passing int8) {
 }
 
 // slotsAt yields every slot of a position.
-func (t *Table) slotsAt(p Position, yield func(slot) bool) {
-	w, more := t.wayTo(p)
+func (x *index) slotsAt(p Position, yield func(slot) bool) {
+	w, more := x.wayTo(p)
 	for wanted := slotsOfTags(p.tag(), p.tag()+1); more; {
-		r := rowOn(t.memory, &w)
+		r := rowOn(x.arena.memory, &w)
 		r.verify(w.seed())
 		for _, s := range &r.slots {
 			if wanted.has(s) && !yield(s) {
@@ -156,7 +156,7 @@ func (t *Table) slotsAt(p Position, yield func(slot) bool) {
 		}
 		more = w.stepBeyond(r)
 	}
-	for _, s := range t.chunks[p.chunk()].spilledBetween(p.tag(), p.tag()+1) {
+	for _, s := range x.chunks[p.chunk()].spilledBetween(p.tag(), p.tag()+1) {
 		if !yield(s) {
 			return
 		}

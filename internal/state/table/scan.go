@@ -18,19 +18,19 @@ const (
 // A client that could see which of its keys are neighbours in a chunk could fill just
 // one, and a chunk is merged and sent whole. So a cursor is a group and a tag, and a call
 // takes a range of tags from all of the group's chunks at once, in the order of the tags.
-func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) (enough bool)) (next uint64) {
-	groups, shown, enough := min(scanGroups, len(t.chunks)), 0, false
+func (w *Walker) Scan(cursor uint64, visit func(space Space, name, value []byte) (enough bool)) (next uint64) {
+	groups, shown, enough := min(scanGroups, len(w.table.index.chunks)), 0, false
 	for group := cursor >> tagBits; group < uint64(groups); group = cursor >> tagBits {
-		slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), scanRecords, true)
+		slots, until := w.slotsFrom(int(group), groups, Position(cursor).tag(), scanRecords, true)
 		slices.Sort(slots)
 		for i, s := range slots {
 			if enough && s.tag() != slots[i-1].tag() {
 				return group<<tagBits + uint64(s.tag())
 			}
 			if i+lookahead < len(slots) {
-				t.prefetch(slots[i+lookahead].offset(), cacheLineBytes)
+				w.table.prefetch(slots[i+lookahead].offset(), cacheLineBytes)
 			}
-			r := t.record(s.offset())
+			r := w.table.record(s.offset())
 			enough = visit(r.space(), r.name(), r.value()) || enough
 		}
 		// Only a small table is worth going on in, to the next group.
@@ -45,36 +45,38 @@ func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) 
 // Sweep shows visit about so many records in Scan's order, though not sorted, and returns where to go on.
 // It is for a walker whose progress clients can see, as they can in the count of
 // keys. One that used Walk would show them, by the moment at which a key of theirs went, which chunk that was in.
-func (t *Table) Sweep(cursor uint64, about int, visit func(space Space, name, value []byte)) (next uint64) {
-	groups, group := min(scanGroups, len(t.chunks)), cursor>>tagBits
+func (w *Walker) Sweep(cursor uint64, about int, visit func(space Space, name, value []byte)) (next uint64) {
+	groups, group := min(scanGroups, len(w.table.index.chunks)), cursor>>tagBits
 	// To miss a record does a sweep no harm, so it spares itself the checks of the index.
-	slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), about, false)
+	slots, until := w.slotsFrom(int(group), groups, Position(cursor).tag(), about, false)
 	for i, s := range slots {
 		if i+lookahead < len(slots) {
-			t.prefetch(slots[i+lookahead].offset(), typicalRecordBytes)
+			w.table.prefetch(slots[i+lookahead].offset(), typicalRecordBytes)
 		}
-		r := t.record(s.offset())
+		r := w.table.record(s.offset())
 		visit(r.space(), r.name(), r.value())
 	}
-	return (group<<tagBits + uint64(until)) % t.Cursors()
+	return (group<<tagBits + uint64(until)) % w.Cursors()
 }
 
 // Cursors is how many there are in a round. It is a power of two.
-func (t *Table) Cursors() uint64 { return uint64(min(scanGroups, len(t.chunks))) << tagBits }
+func (w *Walker) Cursors() uint64 {
+	return uint64(min(scanGroups, len(w.table.index.chunks))) << tagBits
+}
 
 // CursorOf is the cursor at which Scan and Sweep meet a position.
-func (t *Table) CursorOf(p Position) uint64 {
-	return uint64(p.chunk()/max(len(t.chunks)/scanGroups, 1))<<tagBits + uint64(p.tag())
+func (w *Walker) CursorOf(p Position) uint64 {
+	return uint64(p.chunk()/max(len(w.table.index.chunks)/scanGroups, 1))<<tagBits + uint64(p.tag())
 }
 
 // slotsFrom returns a group's slots whose tags are from from up to until, which it
 // chooses so that they are not too many. until becomes a cursor, so it depends only on the group's
 // tags and the table's size. If it depended on where segments end, a client could see a segment
 // split, and so learn that the key which it had just added belongs to that chunk.
-func (t *Table) slotsFrom(group, groups int, from uint32, about int, checked bool) (slots []slot, until uint32) {
+func (w *Walker) slotsFrom(group, groups int, from uint32, about int, checked bool) (slots []slot, until uint32) {
 	const tags = 1 << tagBits
 	mostSlots := 2 * about
-	chunks, records := len(t.chunks)/groups, max(t.Records()/int64(groups), 1)
+	chunks, records := len(w.table.index.chunks)/groups, max(w.table.Records()/int64(groups), 1)
 	until = uint32(min(int64(from)+1+tags*int64(about)/records, tags))
 	// A client may have crowded this range. Where that ends the page is the same however often this is called on the way.
 	keepFirst := func() {
@@ -85,24 +87,24 @@ func (t *Table) slotsFrom(group, groups int, from uint32, about int, checked boo
 		}
 	}
 	var space segmentSpace
-	slots = t.page[:0]
+	slots = w.page[:0]
 	for chunk := group * chunks; chunk < (group+1)*chunks; chunk++ {
 		for tag := from; tag < until; {
-			s := t.segmentAt(ChunkStart(chunk) + Position(tag))
+			s := w.table.index.segmentAt(ChunkStart(chunk) + Position(tag))
 			if s == nil {
 				break
 			}
 			if checked {
 				s.checkRows()
 			}
-			slots = append(append(slots, s.slotsIn(slotsOfTags(from, until), &space)...), t.chunks[chunk].spilledBetween(tag, min(s.end(), until))...)
+			slots = append(append(slots, s.slotsIn(slotsOfTags(from, until), &space)...), w.table.index.chunks[chunk].spilledBetween(tag, min(s.end(), until))...)
 			if tag = s.end(); len(slots) > 2*mostSlots {
 				keepFirst()
 			}
 		}
 	}
 	keepFirst()
-	t.page = slots
+	w.page = slots
 	return slots, until
 }
 

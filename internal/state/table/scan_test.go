@@ -11,7 +11,7 @@ func (p *pair) scanAll(pageRecords int, between func()) (seen plain, largest int
 	seen = plain{}
 	for cursor, first := uint64(0), true; first || cursor != 0; first = false {
 		shown := 0
-		cursor = p.Scan(cursor, func(space Space, name, value []byte) bool {
+		cursor = p.Walker.Scan(cursor, func(space Space, name, value []byte) bool {
 			p.collect(seen)(space, name, value)
 			shown++
 			return shown >= pageRecords
@@ -84,11 +84,11 @@ func TestCursorsDoNotShowWhereTheIndexSplits(t *testing.T) {
 			}
 		}
 		for range 10 * chunks {
-			split.split(Position(split.random.Uint64N(chunks << tagBits)))
+			split.index.split(Position(split.random.Uint64N(chunks << tagBits)))
 		}
 		for range 300 {
 			from, all := plain.random.Uint64N(scanGroups<<tagBits), func(Space, []byte, []byte) bool { return false }
-			if a, b := plain.Scan(from, all), split.Scan(from, all); a != b {
+			if a, b := plain.Walker.Scan(from, all), split.Walker.Scan(from, all); a != b {
 				t.Fatalf("%s: from %#x one table goes on at %#x, and the other at %#x", name, from, a, b)
 			}
 		}

@@ -22,7 +22,7 @@ func (c Config) FixedBytes() int64 {
 
 // IndexBytes is the memory of the index beyond one segment for each chunk.
 func (t *Table) IndexBytes() int64 {
-	return max(t.segments.items-int64(len(t.chunks)), 0)*int64(segmentBytes) + t.spilled*spillBytes
+	return max(t.index.segments.items-int64(len(t.index.chunks)), 0)*int64(segmentBytes) + t.index.spilled*spillBytes
 }
 
 // RecordBytes is the memory that a record of any size takes, with its part of the

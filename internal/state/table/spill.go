@@ -21,16 +21,16 @@ func deepest(records int) uint32 {
 // spillBytes is a slot in a list that may be half empty.
 const spillBytes = 2 * 8
 
-func (t *Table) spill(d *directory, s slot) {
+func (x *index) spill(d *directory, s slot) {
 	d.checkSpilled() // or it might go in the wrong place
 	i, _ := slices.BinarySearch(d.spilled, s)
 	d.spilled = slices.Insert(d.spilled, i, s)
 	d.spilledCheck += mix(uint64(s), 0)
-	t.spilled++
+	x.spilled++
 }
 
 // unspill removes a slot from the list, and reports whether it was there.
-func (t *Table) unspill(d *directory, s slot) bool {
+func (x *index) unspill(d *directory, s slot) bool {
 	if len(d.spilled) == 0 {
 		return false
 	}
@@ -42,7 +42,7 @@ func (t *Table) unspill(d *directory, s slot) bool {
 		d.spilled = append([]slot(nil), d.spilled...)
 	}
 	d.spilledCheck -= mix(uint64(s), 0)
-	t.spilled--
+	x.spilled--
 	return true
 }
 

@@ -57,11 +57,12 @@ type Config struct {
 // Table maps keys to values.
 type Table struct {
 	arena
+	Walker Walker
+	Filler Filler
+
+	index    index
 	slabs    slabs
 	holes    holes
-	segments slab
-	chunks   []directory
-	spilled  int64 // slots, in all chunks
 	hashKeys [Spaces]keyed.Key
 	shift    uint // from a hash to a Position
 	// version counts the records that have come, moved and gone. movedAt is what it was after the last of those, by
@@ -70,19 +71,14 @@ type Table struct {
 	movedAt             [256]uint64
 	usage               [Spaces]Usage
 	crowding            crowding
-	filling             filling
 	watcher             Watcher
 	expected            []*Key
 	burst               prefetch.Burst
 	// addresses and strays are the working space of FetchExpected.
 	addresses []uintptr
 	strays    []stray
-	// page is the memory of what slotsFrom last returned.
-	page []slot
 	// fresh is where Put makes a record.
 	fresh []byte
-	// spareLoans save allocations on the heap.
-	spareLoans []Loan
 }
 
 // Usage is what one space holds.
@@ -93,20 +89,21 @@ func New(config Config) *Table {
 	if bits.OnesCount(uint(config.Chunks)) != 1 || config.Chunks > 1<<24 {
 		panic(fmt.Sprintf("table: %d chunks is not a power of two up to 2^24", config.Chunks))
 	}
-	return &Table{
+	t := &Table{
 		arena:   newArena(config),
 		slabs:   newSlabs(config),
-		holes:   newHoles(config),
-		chunks:  make([]directory, config.Chunks),
 		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
 		version: 1, allMovedAt: 1,
 	}
+	t.index, t.holes = index{arena: &t.arena, chunks: make([]directory, config.Chunks)}, newHoles(t, config)
+	t.Walker.table, t.Filler.table = t, t
+	return t
 }
 
 // Clear empties a table on the heap, and keeps its memory. No loan may be used again.
 func (t *Table) Clear() {
-	t.memory, t.free, t.segments, t.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
-	clear(t.chunks)
+	t.memory, t.free, t.index.segments, t.index.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
+	clear(t.index.chunks)
 	t.crowding.crowded = 0
 	t.holes.bytes, t.holes.sparedBytes, t.holes.slabs = 0, 0, t.holes.slabs[:0]
 	clear(t.slabs.small)
@@ -202,7 +199,7 @@ func (t *Table) Get(k *Key) []byte {
 func (t *Table) GetAt(k *Key) (Space, []byte) {
 	if k.slot = k.likely; k.likelyAt < t.lastMoveNear(k) {
 		k.slot = 0
-		t.slotsAt(k.position, func(s slot) bool { k.slot = s; return false })
+		t.index.slotsAt(k.position, func(s slot) bool { k.slot = s; return false })
 	}
 	if k.slot == 0 {
 		return 0, nil
@@ -257,13 +254,13 @@ func (t *Table) putAnew(k *Key, value []byte) {
 		copy(t.memory[old:], r)
 		return
 	}
-	at := t.place(s, classBytes(class), k.position)
+	at := t.holes.place(s, classBytes(class), k.position)
 	copy(t.memory[at:], r)
 	if k.slot == 0 {
-		t.insert(k.position, at)
+		t.index.insert(k.position, at)
 	} else {
-		t.repoint(k.position, old, at)
-		t.vacate(k.Chunk(), old)
+		t.index.repoint(k.position, old, at)
+		t.holes.vacate(k.Chunk(), old)
 	}
 	if t.warmer == nil {
 		t.forgetPlaces() // on the heap, all memory may have moved
@@ -285,8 +282,8 @@ func (t *Table) Delete(k *Key) {
 	t.noteMove(k.position)
 	hole := k.slot.offset()
 	t.account(k, t.memory[hole:], -1)
-	t.remove(k.position, hole)
-	t.vacate(k.Chunk(), hole)
+	t.index.remove(k.position, hole)
+	t.holes.vacate(k.Chunk(), hole)
 }
 
 func (t *Table) lastPosition(s *slab) Position {
@@ -299,7 +296,7 @@ func (t *Table) lastPosition(s *slab) Position {
 
 // kept returns a position that has lain in memory without a check. It may be wrong, but is safe to look up.
 func (t *Table) kept(p Position) Position {
-	if p.chunk() >= len(t.chunks) {
+	if p.chunk() >= len(t.index.chunks) {
 		panic(Damage("a position that was kept"))
 	}
 	return p
@@ -351,7 +348,7 @@ func (t *Table) search(k *Key) {
 		return
 	}
 	k.slot, k.value = 0, nil
-	t.slotsAt(k.position, func(s slot) bool { return !t.foundIn(s, k) })
+	t.index.slotsAt(k.position, func(s slot) bool { return !t.foundIn(s, k) })
 }
 
 // foundIn reports whether a slot in use is the key's, and if so tells the key.

@@ -67,7 +67,7 @@ func (p *pair) collect(into plain) func(Space, []byte, []byte) {
 
 func (p *pair) walkAll(between func()) plain {
 	seen := plain{}
-	for next := p.Walk(0, p.collect(seen)); next != 0; next = p.Walk(next, p.collect(seen)) {
+	for next := p.Walker.Walk(0, p.collect(seen)); next != 0; next = p.Walker.Walk(next, p.collect(seen)) {
 		between()
 	}
 	return seen
@@ -77,12 +77,12 @@ func TestAgainstAPlainMap(t *testing.T) {
 	for _, config := range []Config{{Chunks: 1}, {Chunks: 8, OffHeap: true}} {
 		p := newPair(t, config)
 		for _, putChance := range []float64{0.9, 0.05, 0.7, 0} { // grow and shrink, twice
-			before := p.segments.items
+			before := p.index.segments.items
 			for range 50_000 {
 				p.change(16_000, putChance)
 			}
-			if grew := p.segments.items > before; grew != (putChance > 0.5) || p.segments.items == before {
-				t.Errorf("the index went from %d to %d segments", before, p.segments.items)
+			if grew := p.index.segments.items > before; grew != (putChance > 0.5) || p.index.segments.items == before {
+				t.Errorf("the index went from %d to %d segments", before, p.index.segments.items)
 			}
 			var records int64
 			for space := range Space(Spaces) {
@@ -133,7 +133,7 @@ func TestAFilledTableIsLikeOneThatGrew(t *testing.T) {
 		}
 		var fillers sync.WaitGroup
 		for chunk := range batches {
-			fillers.Go(func() { filled.Fill(chunk, &batches[chunk]) })
+			fillers.Go(func() { filled.Filler.Fill(chunk, &batches[chunk]) })
 		}
 		fillers.Wait()
 		if filled.usage != grown.usage || filled.IndexBytes() > grown.IndexBytes() {
@@ -218,7 +218,7 @@ func TestSearchesStayShortWhileRecordsComeAndGo(t *testing.T) {
 		table.Hash(&k, 0, fmt.Append(nil, i-records))
 		table.Delete(&k)
 		table.Hash(&k, 0, fmt.Append(nil, i))
-		for w, more := table.wayTo(k.position); more; more = w.stepBeyond(rowOn(table.memory, &w)) {
+		for w, more := table.index.wayTo(k.position); more; more = w.stepBeyond(rowOn(table.memory, &w)) {
 			rows++
 		}
 		table.Put(&k, nil)

@@ -19,7 +19,7 @@ type hold struct {
 }
 
 func newPool() *Pool {
-	p := NewPool(table.New(table.Config{Chunks: 1}))
+	p := NewPool(&table.New(table.Config{Chunks: 1}).Filler)
 	return &p
 }
 

@@ -68,7 +68,7 @@ func (a *Accounts) listMarked(r *busyRecord, leaving []byte) {
 		return
 	}
 	found := false
-	a.store.Table.VisitAt(r.position, record.SpaceAccounts, func(name, value []byte) {
+	a.store.Table.Walker.VisitAt(r.position, record.SpaceAccounts, func(name, value []byte) {
 		if string(name) == string(leaving) {
 			value = nil
 		}

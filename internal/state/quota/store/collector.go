@@ -66,7 +66,7 @@ func (s *collector) sweepPage(records int) (reclaimed int) {
 		records = ShortPageRecords
 	}
 	s.Visited, s.found, s.garbage, s.ends = 0, 0, s.garbage[:0], command.Never
-	next := s.store.Table.Sweep(s.Cursor, records, s.noteGarbage)
+	next := s.store.Table.Walker.Sweep(s.Cursor, records, s.noteGarbage)
 	s.visitHolds()
 	if s.found <= MostReclaimed {
 		laps := s.moveOn(next, s.ends)

@@ -57,7 +57,7 @@ func (c *Copier) Step(dst []byte) (entries []byte, done bool) {
 
 func (c *Copier) walk(dst []byte, owners bool) []byte {
 	m := c.m
-	c.position = m.Table.Walk(c.position, func(space table.Space, name, b []byte) {
+	c.position = m.Table.Walker.Walk(c.position, func(space table.Space, name, b []byte) {
 		switch {
 		case (space == record.SpaceHolds) == owners:
 		case space == record.SpaceHolds && record.IsPageName(name):

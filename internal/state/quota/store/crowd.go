@@ -102,8 +102,8 @@ func (cs *census) partsOf(chunk int) map[int]int64 {
 	visit := func(space table.Space, name, value []byte) {
 		parts[cs.Ledger.tenantOfRecord(space, name)] += table.Weight(len(name), len(value))
 	}
-	for at := cs.table.Walk(table.ChunkStart(chunk), visit); at != 0 && at.Chunk() == chunk; {
-		at = cs.table.Walk(at, visit)
+	for at := cs.table.Walker.Walk(table.ChunkStart(chunk), visit); at != 0 && at.Chunk() == chunk; {
+		at = cs.table.Walker.Walk(at, visit)
 	}
 	if cs.Crowds.parts == nil {
 		cs.Crowds.parts = map[int]map[int]int64{}

@@ -93,7 +93,7 @@ func (ls *Lapses) noteJointAt(at Ending, clock command.Time, count *lapseCount) 
 	}
 	count.last = at
 	ls.EndingsLookedAt++
-	ls.store.Table.VisitAt(at.position(), record.SpaceOnce, func(name, b []byte) {
+	ls.store.Table.Walker.VisitAt(at.position(), record.SpaceOnce, func(name, b []byte) {
 		if record := record.DecodeRemembered(b); record.End() == at.time {
 			count.left -= ls.noteBudgets(name, record, clock)
 		}
@@ -179,7 +179,7 @@ func (ls *Lapses) fetchEndings(block []Ending, keys []table.Key) {
 	}
 	ls.store.Table.FetchExpected()
 	for i, each := range block {
-		ls.store.Table.VisitAt(each.position(), record.SpaceHolds, func(name, _ []byte) {
+		ls.store.Table.Walker.VisitAt(each.position(), record.SpaceHolds, func(name, _ []byte) {
 			counter, _ := record.SplitHoldName(name)
 			ls.store.Table.Hash(&keys[i], record.SpaceKeys, counter)
 			ls.store.Table.Expect(&keys[i])

@@ -201,7 +201,7 @@ func (cs *census) RecountSome() (more bool) {
 		visited++
 	}
 	for segments := 0; segments < stepSegments && visited < stepRecords; segments++ {
-		if r.position = cs.table.Walk(r.position, visit); r.position == 0 {
+		if r.position = cs.table.Walker.Walk(r.position, visit); r.position == 0 {
 			cs.Ledger, cs.Recount, cs.Crowds.parts = r.Ledger, nil, nil
 			return false
 		}

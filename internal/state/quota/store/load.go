@@ -187,7 +187,7 @@ func (ld *Loader) loadOwners(chunk int, entries []byte) error {
 	if err != nil {
 		return err
 	}
-	ld.store.Table.Fill(chunk, batch)
+	ld.store.Table.Filler.Fill(chunk, batch)
 
 	ld.Lock()
 	defer ld.Unlock()

@@ -24,12 +24,12 @@ func (ids *IDs) namedKeyOfDraw(b record.BudgetDraw) (key []byte) {
 	var hash [8]byte
 	copy(hash[8-record.KeyHashBytes:], b[record.BudgetHeadBytes:])
 	at := ids.store.Table.PositionOfHash(record.Le.Uint64(hash[:]))
-	ids.store.Table.VisitAt(at, record.SpaceOnce, func(id, stored []byte) {
+	ids.store.Table.Walker.VisitAt(at, record.SpaceOnce, func(id, stored []byte) {
 		if name, isBooks := command.BooksOf(id); isBooks && record.DecodeRemembered(stored).Deadline > ids.store.Clock && b.IsOf(name) {
 			key = name
 		}
 	})
-	ids.store.Table.VisitAt(at, record.SpaceKeys, func(name, stored []byte) {
+	ids.store.Table.Walker.VisitAt(at, record.SpaceKeys, func(name, stored []byte) {
 		var v record.Value
 		if ids.store.DecodeValue(&v, stored); v.Deadline() > ids.store.Clock && b.IsOf(name) {
 			key = name
@@ -44,7 +44,7 @@ func (ids *IDs) counterHolding(b record.BudgetDraw) (key []byte) {
 	if !known || b.Held() <= 0 {
 		return nil
 	}
-	ids.store.Table.VisitAt(at, record.SpaceKeys, func(name, stored []byte) {
+	ids.store.Table.Walker.VisitAt(at, record.SpaceKeys, func(name, stored []byte) {
 		var v record.Value
 		if ids.store.DecodeValue(&v, stored); v.Holds.Generation == b.Draw().Generation && v.Deadline() > ids.store.Clock && b.IsOf(name) {
 			key = name
@@ -78,7 +78,7 @@ func (ids *IDs) locateCounters(names []byte) (unnamed [][]byte) {
 		}
 	}
 	for at, more := table.Position(0), len(sought) > 0; more; more = at != 0 {
-		at = ids.store.Table.Walk(at, visit)
+		at = ids.store.Table.Walker.Walk(at, visit)
 	}
 	for _, key := range unnamed {
 		ids.noteCounter(key)

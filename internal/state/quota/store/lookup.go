@@ -26,14 +26,14 @@ func (s *Store) AnyCrowded() bool { return s.Table.AnyCrowded() }
 
 // WalkAll shows every record to visit, which must change none.
 func (s *Store) WalkAll(visit func(space table.Space, name, b []byte)) {
-	for at := s.Table.Walk(0, visit); at != 0; {
-		at = s.Table.Walk(at, visit)
+	for at := s.Table.Walker.Walk(0, visit); at != 0; {
+		at = s.Table.Walker.Walk(at, visit)
 	}
 }
 
 // ScanPage shows the records that this group serves, from a place on, until visit has had enough.
 func (s *Store) ScanPage(place uint64, visit func(space table.Space, name, b []byte) (enough bool)) (next uint64) {
-	return s.Table.Scan(place, func(space table.Space, name, b []byte) bool {
+	return s.Table.Walker.Scan(place, func(space table.Space, name, b []byte) bool {
 		return s.Place.shows(space, name) && visit(space, name, b)
 	})
 }

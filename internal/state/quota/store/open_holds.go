@@ -155,7 +155,7 @@ func (ls *Lapses) unlistHold(held *table.Key) {
 // unlistShared leaves an ending that two holds may share, since that of one may be gone already. One too many only costs a barrier a look.
 func (ls *Lapses) unlistShared(x Ending) {
 	holds := 0
-	if x.time <= ls.OpenHolds.disownedUntil && ls.store.Table.IsShared(x.position()) {
+	if x.time <= ls.OpenHolds.disownedUntil && ls.store.Table.Walker.IsShared(x.position()) {
 		ls.visitHoldsAt(x, func([]byte, record.Hold) { holds++ })
 	}
 	if holds <= 1 {
@@ -172,7 +172,7 @@ func (ls *Lapses) unlistDisowned(x Ending) {
 // visitHoldsAt shows the records that have an ending. There is seldom more than one.
 func (ls *Lapses) visitHoldsAt(x Ending, visit func(holdName []byte, h record.Hold)) {
 	ls.EndingsLookedAt++
-	ls.store.Table.VisitAt(x.position(), record.SpaceHolds, func(name, b []byte) {
+	ls.store.Table.Walker.VisitAt(x.position(), record.SpaceHolds, func(name, b []byte) {
 		key, _ := record.SplitHoldName(name)
 		if h := record.DecodeHold(b); h.Deadline == x.time && ownerBits(key) == x.ownerBits() {
 			visit(name, h)

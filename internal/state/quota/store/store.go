@@ -60,7 +60,7 @@ func New(config capacity.Config) *Store {
 	records := table.New(config.Table())
 	ks := &Store{
 		Config: config, Fixed: config.FixedFootprint(), Limits: config.Limits(), Table: records, Format: format.Supported.Newest,
-		Deadlines: DeadlineTrees{deadlines.NewPool(records)}, Census: census{config: config, table: records},
+		Deadlines: DeadlineTrees{deadlines.NewPool(&records.Filler)}, Census: census{config: config, table: records},
 		Expiries: expiries{byTick: map[int64]*[]table.Position{}}, SweepMap: newSweepMap(config, records),
 		Changes: changes.NewLog(config.OffHeap),
 	}

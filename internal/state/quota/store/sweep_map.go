@@ -25,7 +25,7 @@ type sweepMap struct {
 
 func newSweepMap(config capacity.Config, t *table.Table) sweepMap {
 	stretches := 16 * uint64(config.Chunks)
-	return sweepMap{quietUntil: make([]command.Time, stretches), shift: bits.TrailingZeros64(t.Cursors() / stretches)}
+	return sweepMap{quietUntil: make([]command.Time, stretches), shift: bits.TrailingZeros64(t.Walker.Cursors() / stretches)}
 }
 
 func (o *sweepMap) Doubt() { o.doubtedLaps, o.lostHolds = 1, 0 }
@@ -48,7 +48,7 @@ func (s *Store) NoteEnd(at table.Position, ends command.Time) {
 }
 
 func (s *Store) quietUntil(at table.Position) *command.Time {
-	return &s.SweepMap.quietUntil[s.SweepMap.stretchOf(s.Table.CursorOf(at))]
+	return &s.SweepMap.quietUntil[s.SweepMap.stretchOf(s.Table.Walker.CursorOf(at))]
 }
 
 // isQuiet reports whether the sweeper can leave a stretch out.
@@ -82,7 +82,7 @@ func (s *collector) skipQuiet(mostLaps float64) (laps float64) {
 // moveOn follows a page from the cursor up to next, where what is left becomes garbage no sooner than ends.
 // Each stretch that began in the page starts afresh. It returns the part of a lap by which it has moved the cursor.
 func (s *collector) moveOn(next uint64, ends command.Time) (laps float64) {
-	o, from, lap := &s.store.SweepMap, s.Cursor, s.store.Table.Cursors()
+	o, from, lap := &s.store.SweepMap, s.Cursor, s.store.Table.Walker.Cursors()
 	next = cmp.Or(next, lap)
 	if last := o.stretchOf(next); next != lap && o.startOf(last) > from && s.isQuiet(last) {
 		next = o.startOf(last) // from where it can be skipped
