@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -55,8 +54,15 @@ func Judge(history []Op, options Options) Finding {
 	if err != nil {
 		return Finding{Verdict: Undecided, Why: err.Error()}
 	}
-	// Nearly every history needs few lost commands in a row, and the long runs are where the time goes.
-	for _, cuts := range []shortCuts{{1, true}, {2, true}, {4, true}, {math.MaxInt, true}, {math.MaxInt, false}} {
+	ahead, blind := foresightOf(s.answered), foresight{}
+	for _, cuts := range []shortCuts{
+		// Nearly every history needs few lost commands in a row, and the long runs are where the time goes.
+		{1, true, ahead}, {2, true, ahead}, {math.MaxInt, true, ahead},
+		// A bound makes the search turn back sooner, which helps if it went wrong long before it got stuck.
+		{4, true, ahead},
+		// Foresight is misled by a lost command that has deleted the customer.
+		{2, true, blind}, {math.MaxInt, false, blind},
+	} {
 		if s.run(cuts) {
 			return Finding{Verdict: Held}
 		}
@@ -84,8 +90,10 @@ type step struct {
 // shortCuts leave orders out, to find a likely one sooner.
 type shortCuts struct {
 	lostInARow int
-	// skipIdleTime tries a lost command only soon after the command before it, or shortly before the next, and where that one's statements allow.
+	// skipIdleTime tries a lost command only soon after the command before it, or shortly before the next.
 	skipIdleTime bool
+	// ahead leaves out what later reads rule out, and names idle periods that are tried all the same.
+	ahead foresight
 }
 
 // A search goes depth first, and remembers where it has failed.
@@ -245,7 +253,7 @@ func dueOf(rest []*step) *step {
 
 func (s *search) tryEach(candidates []*step, at position) bool {
 	due := dueOf(at.rest)
-	within := window{latest: (due.Return + int64(s.Tolerance)) / 1e6, busyFrom: (due.Call - int64(s.Tolerance)) / 1e6, skipIdleTime: s.skipIdleTime}
+	within := window{latest: (due.Return + int64(s.Tolerance)) / 1e6, busyFrom: (due.Call - int64(s.Tolerance)) / 1e6, skipIdleTime: s.skipIdleTime, stops: s.ahead.starts}
 	if due.Copy != nil { // it may have been taken at any moment of minutes
 		within.busyFrom = within.latest
 	}
@@ -268,37 +276,11 @@ func (s *search) tryEach(candidates []*step, at position) bool {
 		outcomes, skipped := s.outcomes(s.state(), st, within)
 		s.leftOut = s.leftOut || skipped
 		for i, next := range outcomes {
-			if outcomes[i] = nil; s.skipIdleTime && st.Reply == Lost && s.contradictsStatements(next, due) {
-				s.leftOut = true // the customer may be deleted and set again in between
+			if outcomes[i] = nil; s.ahead.rulesOut(next.customers[s.customer], due) {
+				s.leftOut = true // a lost command may delete the customer, and dates are not judged
 			} else if !s.gaveUp && s.place(st, next, at) {
 				return true
 			}
-		}
-	}
-	return false
-}
-
-// contradictsStatements reports that the step which is due has read a statement that the model has written otherwise. Statements
-// never change, so that need not wait until many lost commands have been tried in every order, and in every period.
-func (s *search) contradictsStatements(m *Model, due *step) bool {
-	report, _ := due.Reply.(map[string]any)
-	read, _ := report["statements"].([]any)
-	c := m.customers[s.customer]
-	if c == nil || len(read) == 0 {
-		return false
-	}
-	w := &c.wallet
-	open := int64(len(w.statements)) + 1 // the number that the present period will get, if it has changed
-	for _, statement := range read {
-		fields, _ := statement.(map[string]any)
-		switch n, _ := fields["number"].(int64); {
-		case n >= 1 && n < open && !reflect.DeepEqual(blurStatement(w.statements[n-1]), blurStatement(statement)):
-			return true
-		case n == open && w.changed:
-			totals, _ := fields["totals"].(map[string]any)
-			end, _ := fields["end"].(int64)
-			requests, _ := totals["requests"].(int64)
-			return end > w.end || end < w.start || requests < w.totals["requests"]
 		}
 	}
 	return false

@@ -59,3 +59,53 @@ func TestManyLostCommandsAreFoundByTheStatementsTheyLeft(t *testing.T) {
 		t.Error("a cost that was charged twice has held")
 	}
 }
+
+// A record is an honest history of the model.
+type record struct {
+	model *Model
+	ops   []Op
+}
+
+// note has a command sent at one time and run at another, in milliseconds. Unless those are the same, its reply is lost.
+func (d *record) note(sent, ran int64, line string) {
+	const began, ms = 10 * day, 1e6
+	op := Op{Words: strings.Fields(line), Call: (began + sent) * ms, Return: (began + sent) * ms}
+	if op.Reply = d.model.Do(began+ran, op.Words...); sent != ran {
+		op.Reply = Lost
+	}
+	d.ops = append(d.ops, op)
+}
+
+func (d *record) mustHold(t *testing.T, patience int) {
+	t.Helper()
+	if f := Judge(d.ops, Options{Patience: patience}); f.Verdict != Held {
+		t.Errorf("%s: %s", f.Verdict, f.Why)
+	}
+}
+
+// The commands ran when a partition healed, long after they were sent and long before anybody looked.
+func TestLostCommandsAreFoundInTheMidstOfIdleTime(t *testing.T) {
+	d := record{model: NewModel()}
+	d.note(0, 0, "TH.ACCOUNT SET acme allowance 500 lease 1000 every 2000")
+	for i, line := range []string{"TH.CHARGE acme cost 1", "TH.CHARGE acme cost 2", "TH.CHARGE acme cost 4", "TH.CHARGE acme cost 8"} {
+		d.note(1, 60*second+int64(i)*second, line)
+	}
+	d.note(2*minute, 2*minute, "TH.ACCOUNT GET acme")
+	d.mustHold(t, 1000)
+}
+
+func TestTotalsStartAgainAfterADeletion(t *testing.T) {
+	for name, deletedAt := range map[string]int64{"answered": 30, "lost": 31} {
+		t.Run(name, func(t *testing.T) {
+			d := record{model: NewModel()}
+			d.note(0, 0, "TH.ACCOUNT SET acme allowance 500 lease 1000 every 2000")
+			d.note(10, 10, "TH.CHARGE acme cost 9")
+			d.note(20, 20, "TH.ACCOUNT SET acme suspended yes")
+			d.note(30, deletedAt, "TH.ACCOUNT DEL acme")
+			d.note(40, 40, "TH.ACCOUNT SET acme allowance 500 lease 1000 every 2000")
+			d.note(50, 60, "TH.CHARGE acme cost 1")
+			d.note(minute, minute, "TH.ACCOUNT GET acme")
+			d.mustHold(t, 1000)
+		})
+	}
+}

@@ -83,6 +83,15 @@ func (c *customer) nextChange() int64 {
 type window struct {
 	latest, busyFrom int64
 	skipIdleTime     bool
+	stops            []int64 // are not skipped
+}
+
+// skipFrom returns the next time that is tried, if now is idle.
+func (w window) skipFrom(now int64) int64 {
+	if i, _ := slices.BinarySearch(w.stops, now); i < len(w.stops) {
+		return min(w.stops[i], w.busyFrom-idleMargin)
+	}
+	return w.busyFrom - idleMargin
 }
 
 // idleMargin is longer than a call lasts under the shortest lease.
@@ -121,7 +130,7 @@ func (t *timing) outcomes(m *Model, st *step, within window) (states []*Model, s
 			states = append(states, next)
 		}
 		if now = end; st.Reply == Lost && within.skipIdleTime && now > first+idleMargin && now < within.busyFrom-idleMargin {
-			now, skipped = within.busyFrom-idleMargin, true
+			now, skipped = within.skipFrom(now), true
 		}
 	}
 	return states, skipped
