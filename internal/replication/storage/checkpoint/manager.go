@@ -129,10 +129,11 @@ const rereadEvery, rereadFor = time.Second, 30 * time.Second
 
 // pace is where things stood when a delta or a merge began. Its schedule is measured from there.
 type pace struct {
-	at          ownClock
-	log         uint64
-	inflowBytes int64
-	deltas      int
+	at           ownClock
+	log          uint64
+	inflowBytes  int64
+	deltas       int
+	writtenBytes int64
 	// Its last step began at this time by the replica's own clock, with so many bytes done.
 	steppedAt        time.Duration
 	steppedFromBytes int64
@@ -274,7 +275,7 @@ func (k *Manager) MayCut() bool { return len(k.waiting) < 4 }
 // before it is then no longer needed.
 func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd uint64) {
 	cut := Cut{ID: id, Cover: cover, Checkpoint: checkpoint}
-	d := &waitingDelta{delta: delta{cut: cut, logStart: logStart}, pace: pace{at: k.clock, log: logEnd}}
+	d := &waitingDelta{delta: delta{cut: cut, logStart: logStart}, pace: pace{at: k.clock, log: logEnd, writtenBytes: k.store.WrittenBytes()}}
 	// The first of the frequent cuts is still a large one. It is written at twice the usual pace, and no faster.
 	d.span = min(max(k.spanBetweenCuts(), k.spanSince(k.cutAtLog)/2), 1)
 	k.waiting = append(k.waiting, d)
@@ -378,7 +379,7 @@ func (k *Manager) stepBytes(p *pace, share, lag float64, doneBytes, totalBytes i
 	owedBytes := func(share float64) int64 { return int64(share*float64(totalBytes)) - doneBytes }
 	overdue, wanted := owedBytes(share-lag/2), k.leastBytesIn(k.clock.now-p.at.now)-doneBytes
 	if k.crawls(p, doneBytes) {
-		overdue = max(overdue, usualStepBytes)
+		overdue = max(overdue, k.stride.hurriedBytes())
 	}
 	due := share >= 1 || overdue >= 0 || owedBytes(share*k.clock.paceSince(p.at)) >= 0
 	if !due && !(k.clock.running && (wanted >= 0 || k.mayHurry(p, doneBytes))) {
@@ -420,11 +421,11 @@ func (k *Manager) starves(p pace, doneBytes int64) bool {
 	return k.isAwaited() && k.leastBytesIn(k.now-p.at.real)-doneBytes > mostStepBytes
 }
 
-// crawls reports such work that has not made even half of the least pace. On crowded cores a small step takes as
-// long as a large one, and few fit in a turn. So it then waits for no turn, and takes steps of the usual size.
-// On a slow disk it must crawl, or commands would pay.
+// crawls reports work that starves, and writes little. On crowded cores a small step takes as long as a large one, and few
+// fit in a turn. So it then waits for no turn. Commands would pay for that on a slow disk, so it stops once the
+// state is being written at half of the least pace. That is counted after compression.
 func (k *Manager) crawls(p *pace, doneBytes int64) bool {
-	return k.starves(*p, doneBytes) && 2*doneBytes < k.leastBytesIn(k.now-p.at.real) && !k.stride.holdsUpTheLog()
+	return k.starves(*p, doneBytes) && 2*(k.store.WrittenBytes()-p.writtenBytes) < k.leastBytesIn(k.now-p.at.real)
 }
 
 // advanceDelta aims to be done when the next cut is three quarters due. It gives way to a merge
@@ -486,7 +487,7 @@ func (k *Manager) beginMerge(blocked bool) {
 	case cut == nil:
 		return
 	}
-	k.merge, k.mergePace = newMerge(v, *cut), pace{at: k.clock, log: k.log.End, inflowBytes: k.inflowBytes(), deltas: v.deltas}
+	k.merge, k.mergePace = newMerge(v, *cut), pace{at: k.clock, log: k.log.End, inflowBytes: k.inflowBytes(), deltas: v.deltas, writtenBytes: k.store.WrittenBytes()}
 }
 
 // mergeShare is how much of the merge is due. All is, when the next checkpoint is three quarters

@@ -74,24 +74,42 @@ func paceOfAnAwaitedMerge(t *testing.T, loggedBytes uint64) float64 {
 // On crowded cores any step takes a whole turn, however small it is.
 func TestAnAwaitedMergeDoesNotCrawlThroughItsTurns(t *testing.T) {
 	t.Parallel()
+	if rested := restOfAnAwaitedMerge(t, stride{}); rested > time.Second/2 {
+		t.Errorf("it rested for %v", rested)
+	}
+}
+
+// The work itself slows the log's syncs there, as it does on a slow disk.
+func TestAnAwaitedMergeThatSlowsTheLogDoesNotCrawlEither(t *testing.T) {
+	t.Parallel()
+	slowed := stride{calm: time.Millisecond, met: 3 * time.Millisecond, shortenedBytes: usualStepBytes - leastStepBytes}
+	if bytes := slowed.hurriedBytes(); bytes != leastStepBytes {
+		t.Errorf("it takes steps of %d bytes", bytes)
+	}
+	if rested := restOfAnAwaitedMerge(t, slowed); rested > time.Second/2 {
+		t.Errorf("it rested for %v", rested)
+	}
+}
+
+// restOfAnAwaitedMerge has five replicas take turns, and each step last for one of those.
+func restOfAnAwaitedMerge(t *testing.T, s stride) (rested time.Duration) {
 	n := newLargeNode(t)
 	k := n.manager
 	k.BytesPerSecond = 16 << 20
 	k.Seat = func() Seat { return Seat{Among: 5, Time: n.now} }
 	k.Await(n.checkpoint(largeKeys))
 	n.applyLargeDelta()
-	run, rested := k.Go, time.Duration(0)
+	run := k.Go
 	k.Go = func(urgent bool, work func() error, done func()) {
 		rested -= timeouts.CleanupTurn
 		run(urgent, work, done)
 	}
+	k.stride = s
 	for end := uint64(2); k.merging(); end++ {
 		n.now, rested = n.now+timeouts.CleanupTurn, rested+timeouts.CleanupTurn
 		k.Advance(n.now, LogState{End: end, Durable: end}, false)
 	}
-	if rested > time.Second/2 {
-		t.Errorf("it rested for %v", rested)
-	}
+	return rested
 }
 
 // Each step at low priority takes an hour here, as if other programs had the cores.

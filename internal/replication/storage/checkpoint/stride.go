@@ -77,8 +77,14 @@ func (s *stride) judge(longer time.Duration) {
 	}
 }
 
-// holdsUpTheLog tells a slow disk from crowded cores, which slow all syncs alike.
-func (s *stride) holdsUpTheLog() bool { return s.calm > 0 && s.met > s.calm*3/2 }
+// hurriedBytes is the step of work that has fallen far behind. Syncs that are all uneven alike are no reason
+// to keep it small. Where those that meet a write take longer, commands would pay for a larger one.
+func (s *stride) hurriedBytes() int64 {
+	if s.calm > 0 && s.met > s.calm*3/2 {
+		return s.bytes()
+	}
+	return usualStepBytes
+}
 
 func (s *stride) set(bytes int64) {
 	s.shortenedBytes = usualStepBytes - min(max(bytes, leastStepBytes), usualStepBytes)
