@@ -91,6 +91,23 @@ func TestAnAwaitedMergeThatSlowsTheLogDoesNotCrawlEither(t *testing.T) {
 	}
 }
 
+// A slow disk feels only what is written, so a state that compresses need not be held to half of the least pace.
+func TestAnAwaitedMergeThatWritesLittleMakesUpItsLag(t *testing.T) {
+	t.Parallel()
+	n := newLargeNode(t)
+	k := n.manager
+	k.BytesPerSecond = 16 << 20
+	p := pace{at: k.clock, writtenBytes: n.WrittenBytes()}
+	k.Await(n.View().Head.ID)
+	k.now += time.Second
+	if !k.crawls(&p, 10<<20) {
+		t.Error("it waits for its turn, 6 MiB behind, though it has written nothing")
+	}
+	if p.writtenBytes -= 8 << 20; k.crawls(&p, 10<<20) {
+		t.Error("it waits for no turn, though it has written 8 MiB in a second")
+	}
+}
+
 // restOfAnAwaitedMerge has five replicas take turns, and each step last for one of those.
 func restOfAnAwaitedMerge(t *testing.T, s stride) (rested time.Duration) {
 	n := newLargeNode(t)
