@@ -707,5 +707,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 7940: [A replica forgot its own backlog](7940-a-replica-forgot-its-own-backlog.md)
 - 7941: [A replica 30 ms away held up all](7941-a-replica-30-ms-away-held-up-all.md)
 - 8300: [A few old commands passed for a storm](8300-a-few-old-commands-passed-for-a-storm.md)
+- 8501: [A checkpoint that was asked for crawled again](8501-an-awaited-checkpoint-crawled-again.md)
 
 <!-- End of the generated part. -->
