@@ -73,6 +73,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1623: [Pace the batches, and not the loop](1623-pace-the-batches-and-not-the-loop.md)
 - 2110: [Rarer elections cost more than they save](2110-rarer-elections-cost-more.md)
 - 5450: [The replica is twelve packages, and the request path sees it through ten methods](5450-the-replica-in-twelve-packages.md)
+- 8700: [Types with one job, a client without the edge, and a product that did not shrink](8700-no-type-with-many-jobs.md)
 - 6400: [Fast ballots stay, though one sequence is quicker](6400-fast-ballots-stay.md)
 - 6401: [Four delays under load](6401-four-delays-under-load.md)
 - 6402: [The proposer describes its batch](6402-the-proposer-describes-its-batch.md)

@@ -108,7 +108,7 @@ type Browser interface {
 	// Scan returns about count keys from the cursor on. Zero starts and ends.
 	// Only an admin of every key may start with command.FreshScan.
 	Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error)
-	// List is Scan for other records, as in quota.Machine.
+	// List is Scan for other records, as in quota.Browser.
 	List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error)
 	// Events reads the feed. The caller screens and finishes the page.
 	Events(ctx context.Context, q events.Query) (events.Page, error)

@@ -21,7 +21,7 @@ type Loader struct {
 	sessions *replies.Sessions
 	sweeper  *Sweeper
 
-	// The lock covers all of the machine that Table.Fill does not.
+	// The lock covers all of the machine that the table's Fill does not.
 	sync.Mutex
 	spareBatches []*table.Batch
 	// bareSets counts the counters that say that they have holds, and have been given none yet.
