@@ -214,6 +214,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6000: [One path for every check](6000-one-path-for-every-check.md)
 - 6001: [Where the executor's instructions go](6001-where-the-executors-instructions-go.md)
 - 7000: [Following the executor into a real replica](7000-following-the-executor.md)
+- 8100: [Accounts, instruction by instruction](8100-accounts-instruction-by-instruction.md)
 - 6601: [What a loop waits for](6601-what-a-loop-waits-for.md)
 - 6801: [A core for each thread that clients wait for](6801-a-core-for-each-thread.md)
 - 7800: [The tail, partly traced](7800-the-tail-traced.md)
