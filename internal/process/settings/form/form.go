@@ -26,10 +26,15 @@ type Field struct {
 	unended int
 	// last is the value with which the file ends.
 	last *yaml.Node
+	// slips go with every error, since a no-break space can also give valid YAML of another shape.
+	slips string
 }
 
 // quotedAnchor is the only part of the parser's errors that comes from the file.
 var quotedAnchor = regexp.MustCompile(`anchor '.*'`)
+
+// generalAdvice follows a syntax error in a file that has no Slips.
+const generalAdvice = `; indent with spaces, and put quotes around a value that holds any of : # * [ { \`
 
 // Read returns all of a file, which must hold one document at most.
 func Read(path string) (Field, error) {
@@ -37,14 +42,13 @@ func Read(path string) (Field, error) {
 	if err != nil {
 		return Field{}, err
 	}
-	whole := Field{Name: "the file", path: path, line: 1, unended: 1 + bytes.Count(text, []byte("\n"))}
+	whole := Field{Name: "the file", path: path, line: 1, unended: 1 + bytes.Count(text, []byte("\n")), slips: Slips(text)}
 	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var document yaml.Node
 		if err := decoder.Decode(&document); err == io.EOF {
 			return whole, nil
 		} else if err != nil {
-			return Field{}, fmt.Errorf("%s: %s; indent with spaces, and put quotes around a value that holds any of : # * [ { \\",
-				path, quotedAnchor.ReplaceAllString(err.Error(), "anchor"))
+			return Field{}, fmt.Errorf("%s: %s%s", path, quotedAnchor.ReplaceAllString(err.Error(), "anchor"), cmp.Or(whole.slips, generalAdvice))
 		}
 		switch next := whole.child(whole.Name, document.Content[0].Line, document.Content[0]); {
 		case next.Blank():
@@ -58,7 +62,7 @@ func Read(path string) (Field, error) {
 }
 
 func (f Field) child(name string, line int, node *yaml.Node) Field {
-	return Field{Name: name, path: f.path, line: line, node: cmp.Or(node.Alias, node), unended: f.unended, last: f.last}
+	return Field{Name: name, path: f.path, line: line, node: cmp.Or(node.Alias, node), unended: f.unended, last: f.last, slips: f.slips}
 }
 
 // Given reports that the field is in the file, even if it is blank.
@@ -71,7 +75,9 @@ func (f Field) Blank() bool { return f.node == nil || f.node.ShortTag() == "!!nu
 func (f Field) IsList() bool { return f.node != nil && f.node.Kind == yaml.SequenceNode }
 
 // Blame puts the field's file and line before an error.
-func (f Field) Blame(err error) error { return fmt.Errorf("%s:%d: %w", f.path, f.line, err) }
+func (f Field) Blame(err error) error {
+	return fmt.Errorf("%s:%d: %w%s", f.path, f.line, err, f.slips)
+}
 
 // Errorf makes an error whose sentence begins with the field's name.
 func (f Field) Errorf(format string, args ...any) error {
@@ -124,7 +130,7 @@ func shown(name string) string {
 func (f Field) Known(names ...string) (map[string]Field, error) {
 	known := map[string]Field{}
 	for _, name := range names {
-		known[name] = Field{Name: name, path: f.path, line: f.line}
+		known[name] = Field{Name: name, path: f.path, line: f.line, slips: f.slips}
 	}
 	fields, err := f.Fields()
 	for _, field := range fields {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -99,28 +99,13 @@ func (s *Set) add(file File) error {
 	return p.err
 }
 
-// slips are what editors and web pages put into a file, and the library's errors do not name.
-var slips = []struct {
-	pattern *regexp.Regexp
-	advice  string
-}{
-	{regexp.MustCompile(`(?m)^ *\t[ \t]*[^\s#]`), "is indented with a tab; use spaces"},
-	{regexp.MustCompile(`(?m)^[^#\n]*\x{A0}`), "has a no-break space; use a plain one"},
-	{regexp.MustCompile("(?m)^```"), "is a Markdown fence; remove it"},
-}
-
 // syntaxError gives the library's errors the same file:line form as ours.
 func syntaxError(file File, err error) error {
 	message := fmt.Sprintf("%s: %v", file.Name, err)
 	if rest, ok := strings.CutPrefix(err.Error(), "yaml: line "); ok {
 		message = file.Name + ":" + rest
 	}
-	for _, slip := range slips {
-		if at := slip.pattern.FindIndex(file.Text); at != nil {
-			message += fmt.Sprintf(" (line %d %s)", 1+bytes.Count(file.Text[:at[0]], []byte("\n")), slip.advice)
-		}
-	}
-	return errors.New(message)
+	return errors.New(message + form.Slips(file.Text))
 }
 
 func (p *parser) domain(n *yaml.Node) {
