@@ -138,7 +138,11 @@ func TestSupportSetsShowsAndListsAccounts(t *testing.T) {
 	d.expect("", "set", "acme", "allowance", "5000", "calls", "3")
 	d.expect("", "set", "acme", "calls", "-")
 	d.expect("", "set", "acme2", "from", "2027-03-15")
-	if out := d.run("", "show", "acme2"); !strings.Contains(out, "from 1805068800000\n") {
+	if out := d.run("", "show", "acme2"); !strings.Contains(out, "from 2027-03-15T00:00:00Z\n") {
+		t.Error(out)
+	}
+	d.expect("", "set", "acme2", "from", "2027-03-15T00:00:00.25Z")
+	if out := d.run("", "show", "acme2") + d.run("", "show", "acme2", "--json"); !strings.Contains(out, "from 2027-03-15T00:00:00.25Z\n") || !strings.Contains(out, "1805068800250") {
 		t.Error(out)
 	}
 	for _, n := range []int64{4500, 600} {

@@ -23,7 +23,7 @@ func Write(w io.Writer, path string, a client.Account) error {
 	row := func(label, format string, args ...any) { fmt.Fprintf(table, label+"\t"+format+"\n", args...) }
 	row("account", "%s", Printable(path))
 	row("tier", "%s", Printable(cmp.Or(a.Tier, "none")))
-	row("options", "%s", pairs(a.Options, Printable))
+	row("options", "%s", pairs(withDate(a.Options), Printable))
 	row("used", "%s", pairs(a.Used, status.Commas))
 	row("left", "%s", pairs(a.Left, status.Commas))
 	row("open calls", "%s", status.Commas(a.Calls))
@@ -39,6 +39,15 @@ func Write(w io.Writer, path string, a client.Account) error {
 		}
 	}
 	return table.Flush()
+}
+
+// withDate writes the option "from" as a date, which OptionValue reads back to the millisecond.
+func withDate(options client.Terms) client.Terms {
+	if ms, err := strconv.ParseInt(options["from"], 10, 64); err == nil {
+		options = maps.Clone(options)
+		options["from"] = time.UnixMilli(ms).UTC().Format(time.RFC3339Nano)
+	}
+	return options
 }
 
 func pairs[T any](all map[string]T, show func(T) string) string {

@@ -26,6 +26,7 @@ function facts(title, rows) {
 }
 
 const amount = ([label, n]) => [label, exact(n)];
+const option = ([name, value]) => [name, name === "from" ? when(value) : value];
 const room = ([label, n]) => [label, exact(n), n > 0 ? "" : "red"];
 
 function moneyFacts({ available, allowance_left, promotions, balance, held }) {
@@ -62,7 +63,7 @@ function levelFigure({ path, account, problem }) {
       isCustomer ? moneyFacts(account) : "",
       facts("Left in its limits", Object.entries(account.left).map(room)),
       facts("Used in this period", [...Object.entries(account.used), ["open calls", account.calls]].map(amount)),
-      facts("Its own options", Object.entries(account.options)),
+      facts("Its own options", Object.entries(account.options).map(option)),
       isCustomer ? refusalTable(account.refusals) : ""));
 }
 
