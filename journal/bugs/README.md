@@ -708,5 +708,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 7941: [A replica 30 ms away held up all](7941-a-replica-30-ms-away-held-up-all.md)
 - 8300: [A few old commands passed for a storm](8300-a-few-old-commands-passed-for-a-storm.md)
 - 8501: [A checkpoint that was asked for crawled again](8501-an-awaited-checkpoint-crawled-again.md)
+- 8850: [`members` showed addresses that `members set` refused](8850-members-showed-addresses-that-it-refused.md)
 
 <!-- End of the generated part. -->

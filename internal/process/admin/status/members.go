@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/members"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // gatherVoters is Gather for addresses that may be from before a change of members. The answers are then those of
@@ -116,10 +119,23 @@ func (v View) WriteMembers(w io.Writer) error {
 	return table.Flush()
 }
 
-func namePeers(members []Member, answers []Answer) {
-	if newest := newestOf(answers); newest != nil {
-		for id, v := range newest.Voters[:min(len(newest.Voters), len(members))] {
-			members[id].Peer = v.Address
+// namePeers gives each voter the address by which a change of voters finds it. That is the one that it has for itself,
+// which for a founder need not be its entry in another's --peers.
+func namePeers(voters []Member, answers []Answer) {
+	newest := newestOf(answers)
+	if newest == nil {
+		return
+	}
+	for id, v := range newest.Voters[:min(len(newest.Voters), len(voters))] {
+		switch own := voters[id].Report; {
+		case newest.Epoch == 0 && own != nil && own.Address != "":
+			voters[id].Peer = own.Address
+		case members.LacksHost(v.Address) && newest.ID != roster.Nobody: // so it is on the machine of the voter that lists it
+			machine, _, _ := net.SplitHostPort(newest.Address)
+			_, port, _ := net.SplitHostPort(v.Address)
+			voters[id].Peer = net.JoinHostPort(machine, port)
+		default:
+			voters[id].Peer = v.Address
 		}
 	}
 }

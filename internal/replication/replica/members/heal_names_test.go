@@ -81,10 +81,12 @@ func TestAnAbsentFounderFindsItsPlaceAfterAHealing(t *testing.T) {
 	})
 }
 
-func TestAChangeOfVotersTakesAFoundersAddressWithoutAHost(t *testing.T) {
+func TestAChangeOfVotersTakesAFoundersOwnNameAndSaysWhereToFindIt(t *testing.T) {
 	n := founder(0, "a:7000", ":7000")
-	knownbug.Expect(t, "K16", "the voter :7000 does not answer", func() error {
-		_, err := answeredBy(&Preparation{Addresses: []string{":7000"}}, n.shared.Self.Address).plan(n)
-		return err
-	})
+	if _, err := answeredBy(&Preparation{Addresses: []string{"a:7000"}}, "a:7000").plan(n); err != nil {
+		t.Error(err)
+	}
+	if _, err := answeredBy(&Preparation{Addresses: []string{":7000"}}, "a:7000").plan(n); !strings.Contains(fmt.Sprint(err), "as 'tallyhouse members' does") {
+		t.Errorf("the plan's obstacle is %v", err)
+	}
 }

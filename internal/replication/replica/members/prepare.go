@@ -158,8 +158,12 @@ func (c *Changer) knownAddresses() []string {
 }
 
 func (c *Changer) whySilent(address string) error {
-	if c.shared.Membership.Voters.Find(address) != roster.Nobody {
-		return fmt.Errorf("the voter %s does not answer: start it, or leave it out", address)
+	if voters := c.shared.Membership.Voters; voters.Find(address) != roster.Nobody {
+		silent := fmt.Errorf("the voter %s does not answer: start it, or leave it out", address)
+		if voters.Epoch == 0 { // a founder may call itself otherwise than these flags do
+			return fmt.Errorf("%w; if it runs, name it as 'tallyhouse members' does when --http lists every voter", silent)
+		}
+		return silent
 	}
 	for f := range c.Followers.All(c.shared.Now) {
 		if f.Address == address {
