@@ -27,6 +27,25 @@ Each row is against the row before it.
 
 `calls` takes 0.96 of what it did. The first row alone, without its hashing, gave 0.95 to 0.96: the profile had shown waits in the first load from a record that a group had fetched long before.
 
+With all the keys, and without the compiler's profile, the whole change gave 0.87.
+
+## In a cluster
+
+These are five replicas and four edges on 32 cores, three runs of each in turn, of 40 s and then 8 s at the peak. 209a88bc still has the compiler's old profile. No answer was wrong.
+
+| | 5a3419e0 | 209a88bc |
+|---|---|---|
+| missed at 300,000 a second, % | 18.6, 19.0, 24.8 | 5.4, 10.8, 5.2 |
+| its p99, ms | 82, 102, 119 | 34, 42, 30 |
+| commands that failed, thousands | 218, 244, 244 | 30, 21, 0 |
+| peak, thousands a second | 309, 305, 300 | 342, 375, 365 |
+| the host withheld, % | 1.2, 0.9, 2.5 | 1.7, 0.4, 0.4 |
+
+**The slow spells come every six seconds, and the workload makes them.** We first blamed checkpoints. But an end takes the place of a new request, and the load begins at its full rate.
+So it sends only `TH.BEGIN` for three seconds, then only `TH.END` for three, and so on. A replay with all the keys and no checkpoints has the same beat.
+There a second of `TH.BEGIN` takes 1.25 to 1.4 times as long as one of `TH.END`, since it adds records. From the 36th second it takes up to 1.6 times, since it also removes old receipts and sweeps.
+That is when all three new runs had a long spell. Traffic that mixes the two should miss less at this rate. We did not time that, and left the workload as it is.
+
 ## What lost
 
 | | new time over old | |
@@ -34,7 +53,7 @@ Each row is against the row before it.
 | [A second thread reads each command and hashes its names](../experiments/hot-path/read-ahead.patch) | 0.78 to 0.88, in five runs | see below |
 | 32,768 busy places, for 4,096 | 0.98 | It lists 112 bytes a command, for 181. But taking the changes would stop the executor eight times as long. |
 | Groups of 12 or of 64 commands | 1.01, 1.00 | |
-| Asking two commands ahead; asking for a new id's row again | 1.01; 1.01 | |
+| Asking two commands ahead; asking for a new id's row again | 1.01; 1.01, and 1.02 with all the keys | |
 | Asking for each address once, and not twice | 1.00 | |
 | Not asking for the first line of every record together | 1.03 | |
 | [No calls in the loop that fetches records; a shorter seal; fewer calls on the way to a record](../experiments/hot-path/fewer-calls.patch) | 1.01; 0.98; 0.99 to 1.00 | The seal was wrong for a key that has no name. |
