@@ -21,15 +21,19 @@ func TestReplicasAgreeOnAccounts(t *testing.T) {
 	followMany(t, cmp.Or(*histories, count), newWorldOfAccounts)
 }
 
-// newWorldOfAccounts has most of its commands on those. Its time may go in hours, so that unset levels end too.
 func newWorldOfAccounts(seed uint64, t *tools) *world {
 	w := newWorld(seed, t)
 	w.original.Close()
+	w.useAccounts(seed)
+	w.original = w.newMachine(w.config, w.inForce)
+	return w
+}
+
+// useAccounts puts most of a world's commands on those. Its time may go in hours, so that unset levels end too.
+func (w *world) useAccounts(seed uint64) {
 	w.inForce.format, w.accounts = w.newest, accountcheck.NewGenerator(seed, accountcheck.Wild)
 	w.unitMs = among[int64](w, 1, 300, 1500, 1500, 4000, 5*hourMs)
 	w.config.SessionHorizon = time.Duration(60*w.unitMs) * time.Millisecond
-	w.original = w.newMachine(w.config, w.inForce)
-	return w
 }
 
 // onAccounts is a command on an account or a tier, or the purge of a record that the original lists.

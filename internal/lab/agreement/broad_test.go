@@ -45,6 +45,9 @@ func newBroadWorld(seed uint64, newest format.Number, t *tools) *world {
 			w.customers = append(w.customers, w.newCustomer(number))
 		}
 	}
+	if newest >= format.Ten && w.IntN(3) == 0 {
+		w.useAccounts(seed)
+	}
 	w.original = w.newMachine(w.config, w.inForce)
 	return w
 }

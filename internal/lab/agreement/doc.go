@@ -26,7 +26,7 @@
 //	version03_test.go  the commands over which replicas of version 0.3 could differ, which are left out
 //	player/            plays a history in either source
 //
-// The other commit is the last release. Before you rebuild a part, name a later one, so that the newest format is compared too:
+// The other commit is the last release. Before you rebuild a part, name a later one, so that the newest format, with its accounts, is compared too:
 //
 //	go test ./internal/lab/agreement -run Engines -histories 5000 -reference main
 //	go test ./internal/lab/agreement -run Engines -histories 1 -first-history 541 -reference main
