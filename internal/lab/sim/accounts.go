@@ -89,11 +89,16 @@ func (w *world) openAccounts(dial func() *conn) {
 	w.billing = b
 }
 
-// insistThrough sends a command until it has run, or has found no room for its record or its session.
+// insistThrough sends a command until it has run, or has found no room.
 func (b *billing) insistThrough(dial func() *conn, s spoken) command.Reply {
+	return b.insistUnless(nil, dial, s)
+}
+
+// insistUnless also gives up at one refusal, if that is not nil.
+func (b *billing) insistUnless(refusal command.Reply, dial func() *conn, s spoken) command.Reply {
 	var r *request
 	if !b.runUntil(recoveryLimit, func() bool {
-		if r != nil && (r.ran() || r.reply.Code() == command.CodeOOM || lacksASession(r.reply)) {
+		if r != nil && (r.ran() || r.reply.Code() == command.CodeOOM || refusal != nil && bytes.Equal(r.reply, refusal)) {
 			return true
 		}
 		if r == nil || r.conn.broken || r.reply != nil && b.now > r.answeredAt+heartbeat {
@@ -108,8 +113,6 @@ func (b *billing) insistThrough(dial func() *conn, s spoken) command.Reply {
 	}
 	return r.reply
 }
-
-func lacksASession(r command.Reply) bool { return bytes.Equal(r, command.SessionsCrowded) }
 
 // fillStore leaves room for no new record, and some calls open.
 func (b *billing) fillStore() {
@@ -179,9 +182,9 @@ func (b *billing) settleOr(dial func() *conn, dialOwnerOf func(customer string) 
 		return
 	}
 	b.billing = nil
-	b.insistThrough(dial, b.changeTier()) // which makes up for any that reached only some groups
+	b.insistUnless(command.SessionsCrowded, dial, b.changeTier()) // which makes up for any that reached only some groups
 	for call := range b.calls {
-		if lacksASession(b.insistThrough(dial, end(call+1))) {
+		if bytes.Equal(b.insistUnless(command.SessionsCrowded, dial, end(call+1)), command.SessionsCrowded) {
 			b.reach("ended a call without a session")
 			b.insistThrough(func() *conn { return dialOwnerOf(customerOf(call + 1)) }, end(call+1))
 		}
