@@ -100,8 +100,8 @@ func (a *admission) judgePipe(user *auth.User, pipes *admit.Pipes) {
 }
 
 // noteCommand comes before a command is forwarded.
-func (a *admission) noteCommand(cmd *commandSpec, user *auth.User, pipes *admit.Pipes) {
-	if !a.hasAsked && cmd.flags&stores == 0 {
+func (a *admission) noteCommand(cmd *commandSpec, args [][]byte, user *auth.User, pipes *admit.Pipes) {
+	if !a.hasAsked && !cmd.onlyStores(args) {
 		a.hasAsked = true
 		a.judgePipe(user, pipes)
 	}

@@ -174,6 +174,9 @@ func TestAPipelineThatOnlyStoresValuesIsPatientBesideAnother(t *testing.T) {
 		if isPatient(dial(), "INCR k%d", deep) || isPatient(second, "INCR k%d", 1) {
 			t.Error("one that counts was patient")
 		}
+		if !isPatient(dial(), "TH.ACCOUNT SET k%d calls 1", deep) || isPatient(dial(), "TH.ACCOUNT GET k%d", deep) {
+			t.Error("setting accounts must be patient, and reading them must not")
+		}
 	})
 }
 

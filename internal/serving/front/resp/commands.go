@@ -43,6 +43,11 @@ const (
 var storing = strings.Fields(`set setex psetex setnx mset msetnx msetex hset hmset hsetnx lpush rpush sadd zadd
 	del unlink expire pexpire expireat pexpireat persist th.account th.grant`)
 
+// onlyStores takes the arguments with the name. One subcommand of TH.ACCOUNT is a read.
+func (cmd *commandSpec) onlyStores(args [][]byte) bool {
+	return cmd.flags&stores != 0 && !(cmd.name == "th.account" && syntax.Is(args[1], "GET"))
+}
+
 func forwarded(plain *syntax.Command) *commandSpec {
 	cmd := &commandSpec{name: plain.Name, arity: plain.Arity, plain: plain, syntax: plain.Syntax, summary: plain.Summary}
 	if plain.ReadOnly {

@@ -153,7 +153,7 @@ func (r *request) aside(fence submit.Fence, turns *share.Turns, work func() erro
 
 // forward sends a command on its way to the backend.
 func (r *request) forward(cmd *commandSpec, args [][]byte) error {
-	r.admission.noteCommand(cmd, r.user, &r.server.pipes)
+	r.admission.noteCommand(cmd, args, r.user, &r.server.pipes)
 	if !r.transaction.open && r.admission.sheds() {
 		r.admission.refused++
 		r.pipe.addAnswered(replyOverloaded)
