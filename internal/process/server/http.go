@@ -17,14 +17,13 @@ import (
 
 func (n *node) serveHTTP(b backend) {
 	n.http = httpd.NewServer(httpd.Config{
-		Handler: n.screen(n.routes(b)), IsQuick: web.IsQuick, Refuse: web.Refuse, Loop: n.loop,
+		Handler: n.screen(n.routes(b)), IsQuick: web.IsQuick, Loop: n.loop,
 		Places: n.connections, Bytes: n.requestBytes, TLS: n.guard.Certs.Server(), Log: n.Log,
 	})
-	port := limit.Lobby(poll.Watch(n.httpPort), lobbySize(), n.loop)
+	port := limit.Lobby(poll.Watch(n.httpPort), lobbySize(), n.loop, &n.http.Strain)
 	n.countConnections("http", n.http.Stats)
 	n.collect(func(m admin.Scrape) {
 		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Stats().Held))
-		m.Counter("http_requests_shed_total", "HTTP requests refused at once, since they had waited while their user's callers were giving up.", n.http.Shed())
 	})
 	n.run("--http", func() error { return n.http.Serve(port) })
 }

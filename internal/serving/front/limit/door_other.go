@@ -16,6 +16,6 @@ func Door(port net.Listener) net.Listener { return port }
 func ReadingDoor(port net.Listener) net.Listener { return port }
 
 // Lobby does too.
-func Lobby(port net.Listener, _ int, _ *poll.Loop) net.Listener { return port }
+func Lobby(port net.Listener, _ int, _ *poll.Loop, _ *Strain) net.Listener { return port }
 
 func giveWay(net.Listener) { runtime.Gosched() }

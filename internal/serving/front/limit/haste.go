@@ -16,8 +16,8 @@ const (
 	freshWait = StaleWait / 4
 )
 
-// Haste says which of one party's requests to refuse before any work is spent on them. It is the same rule for
-// a gRPC connection's calls and a user's HTTP requests. It is safe for concurrent use.
+// Haste says which of a connection's requests to refuse before any work is spent on them. It is for
+// gRPC, whose callers give a request up and keep the connection. It is safe for concurrent use.
 //
 // Most of a request's cost comes before the backend can refuse it. So if callers retry what they give up, their requests can
 // wait for a thread for good, each to be served too late. A caller that is refused at once uses up its tries at once, and

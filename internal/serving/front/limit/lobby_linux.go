@@ -21,6 +21,8 @@ const (
 	sweepEvery = 10 * time.Millisecond
 	// closedInARow connections take about as long as the loop's connections do before they give way.
 	closedInARow = 32
+	// lookEvery is for a storm, in which there is more to wait for than a dial.
+	lookEvery = time.Millisecond
 )
 
 // Lobby lets the newest connection in first while there is a crowd, of which it holds up to size. The port must be from poll.Watch.
@@ -34,9 +36,12 @@ const (
 // So the lobby empties the kernel's queue before it lets anybody in, and spends as little as it can on those who leave.
 //
 // The address with the fewest guests goes before the others. So a probe, or a client that is not in the storm, does not wait for it.
-func Lobby(port net.Listener, size int, loop *poll.Loop) net.Listener {
+//
+// In a storm most dials of its addresses do not get this far (storm_linux.go). While the strain says that
+// the server is late, few of their guests get in, since each would take the time of a caller who is inside.
+func Lobby(port net.Listener, size int, loop *poll.Loop, strain *Strain) net.Listener {
 	if watched, ok := port.(barePort); ok {
-		return &lobby{barePort: watched, size: size, loop: loop, parties: map[netip.Addr]*party{}}
+		return &lobby{barePort: watched, size: size, loop: loop, parties: map[netip.Addr]*party{}, storm: storm{decoy: decoy{port: watched}, strain: strain}}
 	}
 	return port
 }
@@ -60,9 +65,11 @@ type lobby struct {
 	// turns counts those that have been let in, and closed those that have left.
 	turns, closed uint
 	// sweptAt is when the last sweep ended. In a storm one takes longer than sweepEvery, and nobody would get in between two.
-	sweptAt time.Time
-	bares   []poll.Bare // room for a sweep
-	census  poll.Census
+	sweptAt  time.Time
+	bares    []poll.Bare // room for a sweep
+	census   poll.Census
+	storm    storm
+	isClosed bool
 }
 
 type guest struct {
@@ -84,21 +91,37 @@ func (g guest) isSpare() bool {
 // Accept closes the connections that were given up in a crowd, unread.
 func (l *lobby) Accept() (net.Conn, error) {
 	for {
-		g, ok := l.next()
-		if !ok {
+		if g, ok := l.next(); ok {
+			if conn, err := g.Conn(l.loop); err == nil {
+				return conn, nil
+			}
+		} else if l.isIdle() {
 			return l.barePort.Accept()
-		}
-		if conn, err := g.Conn(l.loop); err == nil {
-			return conn, nil
+		} else {
+			time.Sleep(lookEvery)
 		}
 	}
 }
 
-// next reports false if there are no guests, and nobody outside.
+func (l *lobby) isIdle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.isClosed || len(l.guests) == 0 && l.storm.halvings == 0
+}
+
+// next reports false if nobody is to get in yet.
 func (l *lobby) next() (guest, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.fill(); len(l.guests) > 0; {
+	if l.isClosed {
+		return guest{}, false
+	}
+	l.fill()
+	// One of the storm's guests gets in at each step, however late the server is.
+	if now := time.Now(); !l.storm.step(now, l.guestsOfStorm) && l.storm.isOn(now) && l.storm.strain.IsLate(now) {
+		return l.takeBystander()
+	}
+	for len(l.guests) > 0 {
 		crowd := len(l.guests) > narrowest
 		due := len(l.guests) == l.size || time.Since(l.guests[0].since) > longestInLobby
 		g := l.take(!crowd || due && (l.turns%oldestShare == 0 || l.guests[0].isSpare()))
@@ -111,8 +134,28 @@ func (l *lobby) next() (guest, bool) {
 	return guest{}, false
 }
 
+func (l *lobby) guestsOfStorm() (guests int) {
+	for address, p := range l.parties {
+		if l.storm.includes(address) {
+			guests += p.size
+		}
+	}
+	return guests
+}
+
+// takeBystander returns the newest guest whose address is not in the storm.
+func (l *lobby) takeBystander() (guest, bool) {
+	for at, g := range slices.Backward(l.guests) {
+		if !l.storm.includes(g.From()) {
+			return l.takeAt(at), true
+		}
+	}
+	return guest{}, false
+}
+
 // dismiss lets the loop run now and then. With one thread, those who are inside would otherwise wait until they gave up too.
 func (l *lobby) dismiss(g guest) {
+	l.storm.noteLeaver(time.Now(), g.From())
 	g.Close()
 	if l.closed++; l.closed%closedInARow == 0 {
 		runtime.Gosched()
@@ -162,6 +205,10 @@ func (l *lobby) take(oldest bool) guest {
 	if !oldest {
 		at = l.newestOfSmallestParty()
 	}
+	return l.takeAt(at)
+}
+
+func (l *lobby) takeAt(at int) guest {
 	g := l.guests[at]
 	if l.uncount(g); at == 0 {
 		l.guests = l.guests[1:]
@@ -192,6 +239,8 @@ func (l *lobby) Close() error {
 	err := l.barePort.Close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.isClosed = true
+	l.storm.decoy.close()
 	for len(l.guests) > 0 {
 		l.take(true).Close()
 	}

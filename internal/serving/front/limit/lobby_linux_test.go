@@ -13,7 +13,7 @@ import (
 )
 
 func newLobby(t *testing.T, size int) *lobby {
-	l := Lobby(newDoor(t).kernelPort, size, nil).(*lobby)
+	l := Lobby(newDoor(t).kernelPort, size, nil, new(Strain)).(*lobby)
 	t.Cleanup(func() { l.Close() })
 	return l
 }

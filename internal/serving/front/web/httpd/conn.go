@@ -33,9 +33,8 @@ type conn struct {
 	isIdle atomic.Bool
 	// user is nil unless the latest request has been trusted.
 	user atomic.Pointer[auth.User]
-	// latest is nil unless the request before this one was trusted. haste is that user's.
-	latest *auth.User
-	haste  *limit.Haste
+	// wasTrusted is of the request before this one.
+	wasTrusted bool
 }
 
 func newConn(s *Server, socket *poll.Conn, place, bytes *share.Claim) *conn {
@@ -110,8 +109,8 @@ func (c *conn) answer() (more bool) {
 	w.begin(c, request, began.Add(timeouts.HTTPResponse))
 	if c.server.config.IsQuick(request) {
 		defer e.release()
-		if handle = c.handleOnLoop; c.mustShed(began) {
-			handle = c.shed
+		if handle = c.handleOnLoop; c.wasTrusted {
+			c.server.Strain.Begin(began, c.socket.Age())
 		}
 	}
 	if !handle(w, request) || w.finish() != nil {
@@ -123,21 +122,10 @@ func (c *conn) answer() (more bool) {
 	return !w.isLast
 }
 
-func (c *conn) mustShed(now time.Time) bool {
-	if c.latest == nil {
-		return false
-	}
-	c.haste.Begin()
-	return c.haste.Refuses(now, c.socket.Age)
-}
-
 // takeTurns follows each request. Those without a good credential get only the strangers' share of the processors.
 func (c *conn) takeTurns() {
 	user := c.user.Swap(nil)
-	if user != nil && user != c.latest {
-		c.haste = c.server.hasteOf(user)
-	}
-	if c.latest = user; user == nil {
+	if c.wasTrusted = user != nil; user == nil {
 		c.socket.Aside(c.place.GiveWay)
 		return
 	}

@@ -67,25 +67,11 @@ func (c *conn) handle(w *response, r *http.Request) (ok bool) {
 func (c *conn) handleOnLoop(w *response, r *http.Request) (ok bool) {
 	*r = *r.WithContext(c.onLoop)
 	ok = c.handle(w, r)
-	if user := c.user.Load(); user != nil && c.life.Err() != nil {
-		c.server.hasteOf(user).GiveUp(time.Now())
+	if c.user.Load() != nil && c.life.Err() != nil {
+		c.server.Strain.GiveUp(time.Now())
 	}
 	return ok
 }
-
-// shed refuses a request by limit.Haste, and leaves its connection open. It has not looked at the
-// credential, and takes the request for one of the user who sent the last.
-func (c *conn) shed(w *response, _ *http.Request) (ok bool) {
-	c.user.Store(c.latest)
-	c.server.shed.Add(1)
-	c.server.config.Refuse(w, errShed)
-	if w.body.skip() && c.input.hasEnded() {
-		c.haste.GiveUp(time.Now())
-	}
-	return true
-}
-
-var errShed = errors.New("overloaded; the request did not run")
 
 // Wake is for ask.Waiter.
 func (c *conn) Wake() { c.socket.Wake() }

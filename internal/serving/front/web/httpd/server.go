@@ -19,7 +19,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
@@ -30,9 +29,7 @@ type Config struct {
 	Handler http.Handler
 	// IsQuick reports that a request's handler blocks only in its body, its response, ask.Run and Aside.
 	// It must keep nothing of the request or the response but strings.
-	IsQuick func(*http.Request) bool
-	// Refuse answers a quick request that has not run, and may be tried again.
-	Refuse        func(http.ResponseWriter, error)
+	IsQuick       func(*http.Request) bool
 	Loop          *poll.Loop
 	Places, Bytes *share.Room
 	TLS           *tls.Config
@@ -41,12 +38,12 @@ type Config struct {
 
 // Server is safe for concurrent use.
 type Server struct {
+	// Strain is for the listener, if that is a limit.Lobby.
+	Strain limit.Strain
+
 	config   Config
 	entrance *limit.Entrance
-	// refused counts connections, and shed requests.
-	refused, shed atomic.Uint64
-	// hastes has a *limit.Haste by the name of each user that has been trusted.
-	hastes sync.Map
+	refused  atomic.Uint64
 
 	// No connection is added once the entrance is closed.
 	mu    sync.Mutex
@@ -86,18 +83,6 @@ func (s *Server) forget(c *conn) {
 	delete(s.conns, c)
 	s.open.Done()
 }
-
-func (s *Server) hasteOf(user *auth.User) *limit.Haste {
-	name := user.Name()
-	haste, known := s.hastes.Load(name)
-	if !known {
-		haste, _ = s.hastes.LoadOrStore(name, new(limit.Haste))
-	}
-	return haste.(*limit.Haste)
-}
-
-// Shed returns how many requests have been refused in a storm, without their handlers.
-func (s *Server) Shed() uint64 { return s.shed.Load() }
 
 // Stats returns how many connections are open, and how many have been refused.
 func (s *Server) Stats() (open int64, refused uint64) {
