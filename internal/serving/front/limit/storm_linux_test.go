@@ -40,6 +40,7 @@ func TestADecoyTakesOnlyItsAddressesDialsAndLeavesNothingBehind(t *testing.T) {
 				t.Skip(err)
 			}
 			defer port.Close()
+			port.(*net.TCPListener).SetDeadline(time.Now().Add(20 * time.Second))
 			d := decoy{port: port.(kernelPort)}
 			if err := errors.Join(d.renew(), d.steer([]netip.Addr{quiet, netip.MustParseAddr("2001:db8::1")}, nearlyAll)); err != nil {
 				t.Fatal(err)
