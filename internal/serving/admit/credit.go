@@ -17,6 +17,10 @@ const (
 	longestUntold = 150 * time.Millisecond
 	// The rate, and a window that is not used up, move by a meanStep'th of the difference in an interval.
 	meanStep = 8
+	// The shortest path rises by a riseShare'th of the time. So one that has really grown by 40 ms is believed in under half a second.
+	riseShare = 16
+	// wary outlasts the gap between an overload and its relapse.
+	wary = time.Second
 )
 
 // Untold stands for the queue of a server that does not report it, as one of version 0.3.
@@ -29,7 +33,10 @@ func aimOn(path time.Duration) time.Duration { return max(leastAim, path/2) }
 // credit limits the cost of the commands in flight, so that they queue further on for as long as is aimed at.
 //
 // Replies say how much of their round trip was a queue. The rest is the path: distance, disks, and waits for
-// a core. To send less would not shorten that, so it is never a reason to.
+// a core. To send less would not shorten that, so it is no reason to.
+//
+// But in an overload every thread on the way is busy, and each step takes longer the more is in flight. So
+// then a path that is half as long again as the shortest of late, and over leastAim, counts as a queue too.
 type credit struct {
 	inFlight int
 	// boarding has left the queue, and Fly has yet to be told of it.
@@ -44,6 +51,8 @@ type credit struct {
 	// path falls to the heardPath at once, and rises to it only as time passes. So it
 	// follows a disk that has become slow, and after a stall the next replies undo it.
 	path time.Duration
+	// shortest is like path, but rises slowly. waryUntil is a while after some user was last overloaded.
+	shortest, waryUntil time.Duration
 	// rate is the cost that is served in a second, stalls aside.
 	rate float64
 
@@ -76,6 +85,10 @@ func (c *credit) time(trip, queued time.Duration) {
 		return
 	}
 	c.queued, c.heardPath = queued, max(trip-queued, 0)
+	if c.shortest = min(c.shortest, c.heardPath); c.now < c.waryUntil {
+		c.heardPath = min(c.heardPath, max(leastAim, c.shortest*3/2))
+		queued = max(queued, trip-c.heardPath)
+	}
 	aim := aimOn(c.heardPath)
 	// The second term is larger in a smaller window, so that processes which compete come to equal parts.
 	// It also lets a small window queue for longer, which keeps a slow cluster busy while that goes round in one clump.
@@ -92,6 +105,7 @@ func (c *credit) time(trip, queued time.Duration) {
 // tend returns the interval that has just ended, if one has.
 func (c *credit) tend(now time.Duration, queued int) (ended *interval) {
 	c.path = min(c.heardPath, c.path+now-c.now)
+	c.shortest += (now - c.now) / riseShare
 	c.now, c.boarding = now, 0
 	if over := c.current.extend(now, max(intervalLength, c.path)); !over || c.current.answered == 0 && queued+c.inFlight > 0 {
 		return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 // newClumpedModel has replies come back together, up to 10 ms apart, and gateways that never retry.
@@ -116,4 +117,35 @@ func TestAnOverloadOfReplicasThatReportNothingLeavesAnswersInTime(t *testing.T) 
 		m.told = func(time.Duration) time.Duration { return Untold }
 		return answersInTime(m, g, 0, 400*ms)
 	})
+}
+
+// Every thread on the way is busy, so most round trips grow with what is in flight. No replica calls that a queue.
+func TestAnOverloadDoesNotLengthenItsOwnPath(t *testing.T) {
+	q := New(Config{Deadline: second, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
+	var source Source
+	// live serves half of what is asked, and returns the last round trip. Once in 20 ms a command meets no busy thread.
+	live := func(from, to, distance time.Duration) (trip time.Duration) {
+		for now := from; now < to; now += ms {
+			q.Submit(now, &source, packOf(40, "a"), submit.Terms{})
+			q.Tend(now, Overloaded)
+			for range 20 {
+				takeOne(q, now)
+			}
+			q.Fly(q.RequestCredit())
+			q.RequestCredit()
+			if trip = distance + time.Duration(q.InFlight())*second/capacity; now%(20*ms) == 0 {
+				q.Timed(distance, 0)
+			}
+			q.Fly(-20)
+			q.Served(20)
+			q.Timed(trip, 0)
+		}
+		return trip
+	}
+	if trip := live(0, 3*second, 2*ms); trip > 20*ms {
+		t.Errorf("a path of 2 ms has grown to %v", trip)
+	}
+	if live(3*second, 4*second, 40*ms); q.Path() < 40*ms {
+		t.Errorf("one that is really 40 ms is taken for %v", q.Path())
+	}
 }

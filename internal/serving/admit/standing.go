@@ -91,6 +91,7 @@ func (q *Queue) judge(w *interval) {
 		heavy := 4*s.sent*senders >= 3*sent // nearly an equal part, or more
 		if s.judge(w, &q.config, u, heavy); s.overloaded {
 			u.calmFor.Store(0)
+			q.credit.waryUntil = w.ended + wary
 		} else {
 			u.calmFor.Add(int64(w.length()))
 		}
