@@ -133,19 +133,19 @@ func TestAnOverloadDoesNotLengthenItsOwnPath(t *testing.T) {
 			}
 			q.Fly(q.RequestCredit())
 			q.RequestCredit()
-			if trip = distance + time.Duration(q.InFlight())*second/capacity; now%(20*ms) == 0 {
-				q.Timed(distance, 0)
-			}
+			trip = distance + time.Duration(q.InFlight())*second/capacity
 			q.Fly(-20)
 			q.Served(20)
-			q.Timed(trip, 0)
+			if q.Timed(trip, 0); now%(20*ms) == 0 {
+				q.Timed(distance, 0)
+			}
 		}
 		return trip
 	}
-	if trip := live(0, 3*second, 2*ms); trip > 20*ms {
+	if trip := live(0, 4*second, 2*ms); trip > 20*ms {
 		t.Errorf("a path of 2 ms has grown to %v", trip)
 	}
-	if live(3*second, 4*second, 40*ms); q.Path() < 40*ms {
+	if live(4*second, 5*second, 40*ms); q.Path() < 40*ms {
 		t.Errorf("one that is really 40 ms is taken for %v", q.Path())
 	}
 }
