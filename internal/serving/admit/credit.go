@@ -17,10 +17,12 @@ const (
 	longestUntold = 150 * time.Millisecond
 	// The rate, and a window that is not used up, move by a meanStep'th of the difference in an interval.
 	meanStep = 8
-	// The shortest path rises by a riseShare'th of the time. So one that has really grown by 40 ms is believed in under half a second.
+	// The shortest path rises by a riseShare'th of the time. So one that has really grown to 25 ms is believed in a quarter of a second.
 	riseShare = 16
 	// wary outlasts the gap between an overload and its relapse.
 	wary = time.Second
+	// A path of distant or more is believed as it is. Long ones vary by themselves, and to shorten one would bring no answer in time.
+	distant = 2 * standingAge
 )
 
 // Untold stands for the queue of a server that does not report it, as one of version 0.3.
@@ -85,7 +87,7 @@ func (c *credit) time(trip, queued time.Duration) {
 		return
 	}
 	c.queued, c.heardPath = queued, max(trip-queued, 0)
-	if c.shortest = min(c.shortest, c.heardPath); c.now < c.waryUntil {
+	if c.shortest = min(c.shortest, c.heardPath); c.now < c.waryUntil && c.heardPath < distant {
 		c.heardPath = min(c.heardPath, max(leastAim, c.shortest*3/2))
 		queued = max(queued, trip-c.heardPath)
 	}

@@ -133,7 +133,7 @@ func TestAnOverloadDoesNotLengthenItsOwnPath(t *testing.T) {
 			}
 			q.Fly(q.RequestCredit())
 			q.RequestCredit()
-			trip = distance + time.Duration(q.InFlight())*second/capacity
+			trip = distance + min(time.Duration(q.InFlight())*second/capacity, 30*ms)
 			q.Fly(-20)
 			q.Served(20)
 			if q.Timed(trip, 0); now%(20*ms) == 0 {
@@ -142,10 +142,10 @@ func TestAnOverloadDoesNotLengthenItsOwnPath(t *testing.T) {
 		}
 		return trip
 	}
-	if trip := live(0, 4*second, 2*ms); trip > 20*ms {
+	if trip := live(0, 10*second, 2*ms); trip > 20*ms {
 		t.Errorf("a path of 2 ms has grown to %v", trip)
 	}
-	if live(4*second, 5*second, 40*ms); q.Path() < 40*ms {
-		t.Errorf("one that is really 40 ms is taken for %v", q.Path())
+	if live(10*second, 11*second, 25*ms); q.Path() < 25*ms {
+		t.Errorf("one that is really 25 ms is taken for %v", q.Path())
 	}
 }
