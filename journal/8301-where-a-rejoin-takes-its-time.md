@@ -29,7 +29,21 @@ These are single runs, in which the host withheld 0.1%, except for 4.5% in the l
 At most 0.03% missed in the worst ten seconds of any of them. Fresh cuts take a quarter to a third off the history, and cost the others nothing that we could see.
 Donors that do not rest gain a second more, but p99 is at 1.5 times the usual already, so they go on resting.
 
-Two more runs lost 15% and 9% of the cores' time to the host. They took 19.5 s as it was, and 20.5 s with fresh cuts, of which 11.2 and 12.0 were the history. Four fifths of the others' requests or more were late in the worst ten seconds, also before the wipe in the first. **So on crowded hosts the aim stays missed, and what limits it is the executor's spare capacity.**
+Two more runs lost 15% and 9% of the cores' time to the host. They took 19.5 s as it was, and 20.5 s with fresh cuts, of which 11.2 and 12.0 were the history. Four fifths of the others' requests or more were late in the worst ten seconds, also before the wipe in the first. **So on crowded hosts the aim stays missed, and what limits it there is the executor's spare capacity.**
+
+## On separate machines
+
+The brief's run was made again on 9e2c01ff, without fresh cuts, on 8-core machines whose hosts withheld 8 to 40%. **The aim was missed by more than twice.**
+
+| seconds | its own state, in vain | fetching | loading | the history | it serves after |
+|---|---|---|---|---|---|
+| away for 15 minutes; the coordinator was killed during the fetch | 7.0 | **20.0**, for 384 MB | 2.7 | 4.7 | 34.4 |
+| that coordinator, away for 40 s | 4.9 | 4.6, for 156 MB | 4.0 | **9.7** | 23.2 |
+
+So after a long absence the fetch is the largest part there. We have no profile of it. Three donors were left, each with half a core at most, and after 15 minutes of traffic they fold many more deltas than in our short runs.
+Even if they did not rest, and no state were loaded in vain, about 17 s would remain. To do better, donors would have to send their layers unfolded.
+
+That log also shows a flaw in the line of progress, which we did not mend. A replica's own old chunks count as done, so it said 2,048 of 2,048 for most of the fetch. Its estimate of the time was about right.
 
 ## Wrong guesses
 
@@ -38,5 +52,5 @@ Two more runs lost 15% and 9% of the cores' time to the host. They took 19.5 s a
 
 ## Not built
 
-- **Asking the peers before loading one's own state** would save 3 s. It needs a replica that has a state on its disk and none in memory, and that must load after all if the peers go. That is one more standing among the rules for giving up a state ([68](68-proof-before-giving-up-a-state.md)).
+- **Asking the peers before loading one's own state** would save 3 s, or 7 on those machines. It needs a replica that has a state on its disk and none in memory, and that must load after all if the peers go. That is one more standing among the rules for giving up a state ([68](68-proof-before-giving-up-a-state.md)).
 - **One more round of changes after the load,** applied to the keys in memory, would take the load out of the lag. On paper it costs about 2 s, and so pays only where the load takes over four.

@@ -27,11 +27,25 @@ Bursts of late requests began 92 and 103 ms after starts, while other replicas' 
 | the next second, with both down | 1, 797 | 0, 0 |
 | both start again | 152, 939 | **2, 5** |
 
+Then b94603d7 and the change ran in turn, three times each, at 340,000 a second. The host withheld at most 0.7%.
+
+| | as it was | it keeps off from its start |
+|---|---|---|
+| one is stopped, nine times | 0 to 5 | 0 to 3 |
+| it starts again | 186, 3, 72; 10, 9, 0; 16, 13, 0 | **1, 0, 0; 0, 0, 0; 2, 0, 0** |
+| two are killed, of which one coordinates | 4; 2; 1 | 1; 11; 0 |
+| the next second, with both down | 3; 0; 0 | 0; 0; 0 |
+| both start again | 215; 251; 139 | **0; 5; 0** |
+| **missed in the worst ten seconds** | 4.95; 4.13; 2.75% | **0.25; 0.48; 0.09%** |
+
+**The aim of 0.1% was met in one run of three.** The first had 17 ms of late traffic before any fault. In the second, two thirds of the late traffic came outside those seconds, and was not traced.
+The gain is for replicas that share a machine. One that has its own took no other's cores before.
+
 Two kills no longer cost 88 to 245 ms, so 7601's queue of blocks has done its work.
 
 **A wrong guess:** that a load fills the common cores, so that all threads give their own cores back. The second column also had that rule switched off, but in the first it never applied.
 
 ## What is left
 
-A bare majority hides no stall. In the first run's last fault, the three executors that were left had waits of 24 to 45 ms, and the cluster was overloaded for five seconds.
+A bare majority hides no stall. In the last fault of the very first run, the three executors that were left had waits of 24 to 45 ms, and the cluster was overloaded for five seconds.
 A replica that comes back at this load also needs 2 to 9 s, since its executor has little to spare ([8301](8301-where-a-rejoin-takes-its-time.md)). With two of them, the majority is bare for that long.

@@ -16,6 +16,8 @@ The user was then overloaded for half a second, in which whatever waited 3 ms wa
 
 Those two had backlogs of over 512. An edge hides a replica's refusal. Both rounds passed, since no probe met the five verdicts while it had to be spared, so the verdicts are the evidence and the rounds are not.
 
+A whole plain round with seed 7401 then passed on three cores, which it shared with other tests for part of the time.
+
 **Our first guess was wrong:** that a loader's patient commands were counted in the backlog. They are, but no verdict came from that.
 
 The test is `TestAClumpOfLateCommandsIsNoStorm`.
