@@ -287,6 +287,9 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7500: [The queue is measured, and not inferred](7500-the-queue-is-measured.md)
 - 7510: [Only a stall is excused](7510-only-a-stall-is-excused.md)
 - 7701: [Storms over HTTP and gRPC: a sleeping loop kept the processor](7701-a-sleeping-loop-kept-the-processor.md)
+- 8200: [A decoy for storms of dials](8200-a-decoy-for-storms-of-dials.md)
+- 8201: [An overload lengthens its own path](8201-an-overload-lengthens-its-own-path.md)
+- 8202: [Loads that only store are all patient](8202-loads-that-only-store.md)
 
 ## Hostile clients
 

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
 
-func TestAStormOfHTTPCallersEndsAfterASurge(t *testing.T) {
+func TestAStormOfACrowdAtTheReplicasEndsAfterAStall(t *testing.T) {
 	*binary = localtest.PlainBinary(t)
 	cores, err := ownCores()
 	if err != nil {
@@ -21,12 +21,12 @@ func TestAStormOfHTTPCallersEndsAfterASurge(t *testing.T) {
 	}
 	knownbug.Expect(t, "K20", "service was not normal", func() error {
 		for range 3 {
-			ended, err := storm{httpPools, oneCore, surge}.play(cores)
+			ended, err := storm{crowd, replicas, stall}.play(cores)
 			if err != nil {
 				t.Fatal(err)
 			}
 			if !ended {
-				return errors.New("service was not normal from two seconds after the surge")
+				return errors.New("service was not normal from two seconds after the stall")
 			}
 		}
 		return nil

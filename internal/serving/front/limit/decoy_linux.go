@@ -25,7 +25,7 @@ type decoy struct {
 	listener net.Listener
 }
 
-// renew opens a listener in place of the last, whose callers get a reset if they send again.
+// renew opens a listener in place of the last, whose callers can then never get in. If they wait on, they get a reset.
 // Were they to get in once the storm is over, there would be a flood of requests that nobody waits for.
 func (d *decoy) renew() error {
 	const tcpFlags, ack = 13, 0x10

@@ -5,10 +5,12 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 )
 
@@ -134,4 +136,19 @@ func TestWhileTheServerIsLateAStormsGuestsWaitAndOthersGetIn(t *testing.T) {
 	if _, err := l.Accept(); !errors.Is(err, net.ErrClosed) || l.storm.decoy.listener != nil {
 		t.Errorf("a closed lobby gave %v, and its storm is %+v", err, l.storm)
 	}
+}
+
+func TestAnotherUserAtAStormsAddressGetsIn(t *testing.T) {
+	l := newLobby(t, crowd)
+	l.storm.begin(time.Now(), true)
+	l.storm.keepOut(time.Now(), nearlyAll)
+	knownbug.Expect(t, "K64", "reset", func() error {
+		conn := callFrom(t, storming, l, "another user's")
+		l.storm.keepOut(time.Now(), 0)
+		conn.SetReadDeadline(time.Now().Add(20 * time.Second))
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		return nil
+	})
 }
