@@ -76,7 +76,8 @@ def field(i: int, name: str) -> str:
 
 def follow_rejoin(i: int) -> None:
     """Prints, twice a second, the stage and the chunks or the thousands of commands done, and the cores used. PROFILE names a file for the history's profile."""
-    steps, applied, ticks, profiling = [], 0, 0, None
+    steps: list[str] = []
+    applied, ticks, profiling = 0, 0, None
     while not says(i, b"role:voter") and len(steps) < 80:
         time.sleep(0.5)
         stage, now = field(i, "catch_up_stage")[:1], int(field(i, "commands_applied") or applied)
