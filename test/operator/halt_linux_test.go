@@ -15,7 +15,7 @@ import (
 
 // buildWithABug returns a tallyhouse that panics once it has applied a command with the word "poison" in it.
 func buildWithABug(t *testing.T) string {
-	const applies, planted = "m.ApplyBatches(j.batches)\n", `
+	const applies, planted = "m.Applier.ApplyBatches(j.batches)\n", `
 		for _, b := range j.batches {
 			for _, c := range b.Commands {
 				if planted.Contains(c, []byte("poison")) {
