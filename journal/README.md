@@ -427,6 +427,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7820: [Where the time goes, with accounts](7820-where-the-time-goes-with-accounts.md)
 - 7401: [Rounds of the check from outside, with accounts](7401-rounds-of-the-check-from-outside-with-accounts.md)
 - 8400: [Three questions for separate machines](8400-three-questions-for-separate-machines.md)
+- 8401: [The brief's run, whole, and groups that share machines](8401-the-briefs-run-whole.md)
+- 8402: [The harder target, at full size](8402-the-harder-target.md)
 - 8500: [The long checks on the rebuilt engine, packs, credit and accounts](8500-the-long-checks-on-0.4.md)
 
 ## Other decisions
