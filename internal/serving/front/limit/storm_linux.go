@@ -14,6 +14,8 @@ const (
 	stormStep, mostHalvings = 10 * time.Millisecond, 8
 	// The storm is over when no dial has been kept out for stormLingers.
 	stormLingers = time.Second
+	// It is also over when lastLeavers guests take over stormFades to leave. Patient callers can keep a crowd going by themselves.
+	lastLeavers, stormFades = 16, 2 * time.Second
 )
 
 // storm keeps most dials of callers who give up away from a lobby, and so leaves the process its time for those who are inside.
@@ -28,6 +30,8 @@ type storm struct {
 	left        map[netip.Addr]int
 	leavers     int
 	countedFrom time.Time
+	// fedAt is when the count last reached a multiple of lastLeavers.
+	fedAt time.Time
 	// addresses are in the storm. The decoy has been told of so many.
 	addresses []netip.Addr
 	steered   int
@@ -53,7 +57,10 @@ func (s *storm) noteLeaver(now time.Time, address netip.Addr) {
 			s.addresses = append(s.addresses, address)
 		}
 	}
-	if s.leavers++; s.leavers >= stormLeavers && !s.isOn(now) && s.strain.AreGivingUp(now) {
+	if s.leavers++; s.leavers%lastLeavers == 0 {
+		s.fedAt = now
+	}
+	if s.leavers >= stormLeavers && !s.isOn(now) && s.strain.AreGivingUp(now) {
 		s.lastsTill = now.Add(stormLingers)
 	}
 }
@@ -65,6 +72,8 @@ func (s *storm) step(now time.Time, guests func() int) bool {
 	}
 	halvings := s.halvings
 	switch waiting := guests(); {
+	case now.Sub(s.fedAt) > stormFades:
+		halvings, s.lastsTill = 0, now
 	case waiting > narrowest && s.strain.IsLate(now):
 		halvings += 3 // each that gets in now makes one inside give up
 	case waiting > narrowest:

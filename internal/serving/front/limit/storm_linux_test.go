@@ -94,7 +94,9 @@ func TestAStormNeedsUsersWhoGiveUpAndEndsWithItsCrowd(t *testing.T) {
 	live := func(span time.Duration, guests int) {
 		for end := now.Add(span); now.Before(end); now = now.Add(stormStep) {
 			s.strain.Begin(now, time.Second)
-			s.step(now, func() int { return guests })
+			if s.step(now, func() int { return guests }); guests > 0 {
+				s.noteLeaver(now, storming)
+			}
 		}
 	}
 	s.begin(now, false)
@@ -107,6 +109,21 @@ func TestAStormNeedsUsersWhoGiveUpAndEndsWithItsCrowd(t *testing.T) {
 	}
 	if live(2*stormLingers, 0); s.isOn(now) || s.decoy.listener != nil {
 		t.Fatalf("afterwards it is %+v", s)
+	}
+}
+
+// A proxy that dials for each request keeps the lobby full. Its checks of health connect and leave.
+func TestACrowdOfPatientCallersKeepsNoStormGoing(t *testing.T) {
+	s, now := &newLobby(t, crowd).storm, time.Now()
+	s.begin(now, true)
+	for step := range 2 * stormFades / stormStep {
+		now = now.Add(stormStep)
+		if s.step(now, func() int { return crowd }); step%50 == 0 {
+			s.noteLeaver(now, storming)
+		}
+	}
+	if s.isOn(now) || s.decoy.listener != nil {
+		t.Errorf("it is %+v", s)
 	}
 }
 
