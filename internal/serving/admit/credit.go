@@ -39,6 +39,7 @@ func aimOn(path time.Duration) time.Duration { return max(leastAim, path/2) }
 //
 // But in an overload every thread on the way is busy, and each step takes longer the more is in flight. So
 // then a path that is half as long again as the shortest of late, and over leastAim, counts as a queue too.
+// One that varies by itself is measured against its calm mean instead. Otherwise the credit would stay small, and keep the overload going.
 type credit struct {
 	inFlight int
 	// boarding has left the queue, and Fly has yet to be told of it.
@@ -55,6 +56,8 @@ type credit struct {
 	path time.Duration
 	// shortest is like path, but rises slowly. waryUntil is a while after some user was last overloaded.
 	shortest, waryUntil time.Duration
+	// calmPath is the mean while there is credit to spare.
+	calmPath time.Duration
 	// rate is the cost that is served in a second, stalls aside.
 	rate float64
 
@@ -87,8 +90,9 @@ func (c *credit) time(trip, queued time.Duration) {
 		return
 	}
 	c.queued, c.heardPath = queued, max(trip-queued, 0)
+	c.current.paths += time.Duration(cost) * min(c.heardPath, distant)
 	if c.shortest = min(c.shortest, c.heardPath); c.now < c.waryUntil && c.heardPath < distant {
-		c.heardPath = min(c.heardPath, max(leastAim, c.shortest*3/2))
+		c.heardPath = min(c.heardPath, max(leastAim, max(c.shortest, c.calmPath)*3/2))
 		queued = max(queued, trip-c.heardPath)
 	}
 	aim := aimOn(c.heardPath)
@@ -119,6 +123,9 @@ func (c *credit) tend(now time.Duration, queued int) (ended *interval) {
 	}
 	if !w.limited {
 		c.window += (float64(max(c.starting, c.needed(calmSlack))) - c.window) / meanStep
+		if w.answered > 0 && now >= c.waryUntil {
+			c.calmPath += (w.paths/time.Duration(w.answered) - c.calmPath) / meanStep
+		}
 	}
 	return w
 }

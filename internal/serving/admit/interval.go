@@ -10,6 +10,8 @@ type interval struct {
 	overtime time.Duration
 	// These are costs: what was answered, the part of it that met next to no queue, and the most in flight.
 	answered, unqueued, peak int
+	// paths is the sum over what was answered.
+	paths time.Duration
 	// limited says that the credit was used up.
 	limited bool
 }

@@ -149,3 +149,14 @@ func TestAnOverloadDoesNotLengthenItsOwnPath(t *testing.T) {
 		t.Errorf("one that is really 25 ms is taken for %v", q.Path())
 	}
 }
+
+// The path is 2 ms for two fifths of the time and otherwise 30, whatever is in flight.
+func TestAnOverloadEndsWithItsCauseOnAPathThatVaries(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.pipeline, m.distance = 8192, func(now time.Duration) time.Duration { return during(0, 40*ms, 2*ms, 30*ms)(now % (100 * ms)) }
+	g := m.add(64, &group{rate: during(second, 2*second, 2.0*capacity, 0.8*capacity), giveUp: 100 * ms})
+	if m.run(6 * second); g.refusals == 0 || sum(&g.failed, 4*second, 6*second) > 0 {
+		t.Errorf("these failed: %v", g.failed[:60])
+	}
+}
