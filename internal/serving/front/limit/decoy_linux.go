@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -15,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// decoy is a second listener on a port, to which the kernel steers most dials of some addresses. It answers the dial, and
-// ignores all that follows. So the caller seems to have a connection, and gives up on it as usual, while this process does nothing.
+// decoy is a second listener on a port, to which the kernel steers most dials of some addresses. Nobody accepts them.
+// They are reset unread, all in one system call. A filter that ignored them would cost less, but some kernels allow it only to root.
 //
 // The kernel numbers a port's listeners as they begin, and gives the number of one that closes to the last.
 // A filter says which number gets each dial. So the port itself is 0, and the decoy is 1.
@@ -25,19 +24,10 @@ type decoy struct {
 	listener net.Listener
 }
 
-// renew opens a listener in place of the last, whose callers can then never get in. If they wait on, they get a reset.
+// renew opens a listener in place of the last, whose callers then get a reset.
 // Were they to get in once the storm is over, there would be a flood of requests that nobody waits for.
 func (d *decoy) renew() error {
-	const tcpFlags, ack = 13, 0x10
-	onlyDials := attach(unix.SO_ATTACH_FILTER, []bpf.Instruction{
-		bpf.LoadAbsolute{Off: tcpFlags, Size: 1},
-		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: ack, SkipTrue: 1},
-		bpf.RetConstant{Val: math.MaxUint32},
-		bpf.RetConstant{Val: 0},
-	})
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return cmp.Or(control(raw, sharePort(1)), control(raw, onlyDials))
-	}}
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return control(raw, sharePort(1)) }}
 	config.SetMultipathTCP(false)
 	if err := d.controlPort(sharePort(1)); err != nil {
 		return err
@@ -64,7 +54,7 @@ func (d *decoy) steer(addresses []netip.Addr, halvings int) error {
 	for _, address := range addresses {
 		filter = append(filter, bpf.JumpIf{Cond: bpf.JumpEqual, Val: keyOf(address), SkipFalse: 1}, toDecoy)
 	}
-	return d.controlPort(attach(unix.SO_ATTACH_REUSEPORT_CBPF, append(filter, toPort)))
+	return d.controlPort(attach(append(filter, toPort)))
 }
 
 // close may be called at any time, and leaves the port as it was.
@@ -103,7 +93,7 @@ func loadKeyOfSender() []bpf.Instruction {
 	}, v6...)
 }
 
-func attach(option int, filter []bpf.Instruction) func(fd int) error {
+func attach(filter []bpf.Instruction) func(fd int) error {
 	return func(fd int) error {
 		assembled, err := bpf.Assemble(filter)
 		if err != nil {
@@ -113,7 +103,7 @@ func attach(option int, filter []bpf.Instruction) func(fd int) error {
 		for _, word := range assembled {
 			words = append(words, unix.SockFilter{Code: word.Op, Jt: word.Jt, Jf: word.Jf, K: word.K})
 		}
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, option, &unix.SockFprog{Len: uint16(len(words)), Filter: &words[0]})
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(words)), Filter: &words[0]})
 	}
 }
 

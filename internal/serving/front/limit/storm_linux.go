@@ -20,8 +20,8 @@ const (
 
 // storm keeps most dials of callers who give up away from a lobby, and so leaves the process its time for those who are inside.
 //
-// To accept and close a connection costs a third of a request, and each request has three tries. So near the capacity no way of
-// turning dials away ends a storm, unless it costs nothing. Here the lobby gets as many as it can let in, and a decoy the rest.
+// To accept and close a connection costs a third of a request, and each request has three tries. So near the capacity a storm
+// ends only if dials are turned away for less. Here the lobby gets as many as it can let in, and a decoy the rest.
 type storm struct {
 	decoy  decoy
 	strain *Strain
