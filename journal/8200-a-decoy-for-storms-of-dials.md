@@ -2,6 +2,8 @@
 
 **The problem.** Storms of HTTP callers that hang up and dial again [did not end](7701-a-sleeping-loop-kept-the-processor.md) from about 70% of the capacity. **Now most do, but not all.**
 
+**The filter that ignored callers was taken out again, since only root may set it.** The figures below were measured as root, with that filter. [8900](8900-a-decoy-that-needs-no-privilege.md) has what replaced it.
+
 **The roofline** is 7701's: a try that is turned away must cost under a third of a request, which takes 42 to 55 µs. We measured four ways.
 
 | | µs of the edge |

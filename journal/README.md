@@ -290,6 +290,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 8200: [A decoy for storms of dials](8200-a-decoy-for-storms-of-dials.md)
 - 8201: [An overload lengthens its own path](8201-an-overload-lengthens-its-own-path.md)
 - 8202: [Loads that only store are all patient](8202-loads-that-only-store.md)
+- 8900: [A decoy that needs no privilege, and two overloads that kept themselves going](8900-a-decoy-that-needs-no-privilege.md)
 
 ## Hostile clients
 
