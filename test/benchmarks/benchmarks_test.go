@@ -46,11 +46,15 @@ end
 ario series took 65 s
 run commit=new rate=300000
 norrland p99=8 miss=0.01
+peak norrland rate=2100 failed=0
+peak metered rate=600
 catch-up p99=9 miss=0 baseline=10 checkpoint=12
 plot catch-up stride=0.5 marks=calm@0.2 points=4/8/9/300/0,4/8/9/300/0c
 end
 run commit=new rate=300000
 norrland p99=41 miss=3.5 failed=7 wrong=2
+peak norrland rate=1900 failed=3
+peak metered rate=500
 flat broken=1
 catch-up p99=30 miss=2 baseline=4 checkpoint=10 catch-up=5
 plot catch-up stride=0.5 marks=wipe_3@0.2 points=4/8/9/300/0,9/30/55/280/6000ud
@@ -59,8 +63,9 @@ end
 	page, dir := rendered(t, data, "before\n"+beginMark+"stale\n"+endMark+"after\n")
 	for _, want := range []string{
 		"before\n", "after\n", "2 runs of commit new",
-		"| 8 to 41 |  | 0.01 to 3.5% | 7 |",
-		"| at most 0.01% | 0.01 to 3.5% | **missed** in 1 of 2 runs |",
+		"| 8 to 41 | 0.01 to 3.5% | 7 | 0.01%: **missed** in 1 of 2 runs |",
+		"| `norrland` | 1900 to 2100 | 3 | 2000: **missed** in 1 of 2 runs |",
+		"| `metered` | 500 to 600 |  | 1200: **missed** |",
 		"| at most 2x | 1.2 to 2.5x | **missed** in 1 of 2 runs |",
 		"| at most 2x | 1.25x | met, but measured in only 1 of 2 runs |",
 		"In run 2, `norrland` had 2 wrong", "In run 2, `flat` did not finish",

@@ -35,7 +35,7 @@ func checkMainJob() error {
 		misses = append(misses, crowdTargets(connections)...)
 	}
 	now := &page{runs: runs}
-	now.targets(slices.Concat(misses, speedTargets, coreTargets))
+	now.targets("Targets, met and missed", slices.Concat(misses, speedTargets(), coreTargets))
 	fmt.Print(now.String(), "\n", text)
 	return setbacks(now, &page{runs: recorded})
 }
@@ -56,7 +56,7 @@ func setbacks(now, recorded *page) error {
 	for _, trouble := range now.runs[0].troubles() {
 		found = append(found, errors.New(trouble))
 	}
-	return errors.Join(slices.Concat(found, worse(now, recorded, speedTargets, toleratedExcess), worse(now, recorded, coreTargets, toleratedCores))...)
+	return errors.Join(slices.Concat(found, worse(now, recorded, speedTargets(), toleratedExcess), worse(now, recorded, coreTargets, toleratedCores))...)
 }
 
 func worse(now, recorded *page, targets []target, tolerated float64) (found []error) {

@@ -33,7 +33,7 @@ func render(dataPath, pagePath string) error {
 	p.introduction()
 	p.waits()
 	p.peaks()
-	p.targets(allTargets())
+	p.targets("Against the baseline and the skeleton", slices.Concat(slowdownTargets, p99Targets, coreTargets))
 	if err := p.plots(filepath.Dir(dataPath)); err != nil {
 		return err
 	}
@@ -133,26 +133,24 @@ var timed = []struct{ line, label string }{
 func (p *page) waits() {
 	thousands := p.figures(header, "rate")[0] / 1000
 	p.table(fmt.Sprintf("Waits at %.0f,000 commands a second", thousands),
-		"workload", "keys, millions", "p50, ms", "p99, ms", "longest, ms", "miss share", "failed, in all runs", "cores")
-	row := func(line, label string) {
+		"workload", "p50, ms", "p99, ms", "miss share", "failed, in all runs", "target for the miss share")
+	row := func(line, label, judgement string) {
 		span := func(field, unit string) string { return p.figures(line, field).span(unit) }
 		if span("p99", "") != "" {
-			p.row(label, span("keys", ""), span("p50", ""), span("p99", ""), span("max", ""), span("miss", "%"),
-				p.figures(line, "failed").sum(), span("cores", ""))
+			p.row(label, span("p50", ""), span("p99", ""), span("miss", "%"), p.figures(line, "failed").sum(), judgement)
 		}
 	}
-	row("skeleton", "*the skeleton*")
+	row("skeleton", "*the skeleton*", "")
 	for _, t := range timed {
-		row(t.line, t.label)
+		row(t.line, t.label, p.judgement(missShare(t.line, t.label, mostMissOf(t.line))))
 	}
 }
 
 func (p *page) peaks() {
-	p.table("The peak", "workload", "keys, millions", "answers a second, thousands", "failed, in all runs")
-	for _, t := range timed {
-		if line := "peak " + t.line; len(p.figures(line, "rate")) > 0 {
-			p.row("`"+t.line+"`", p.figures(line, "keys").span(""), p.figures(line, "rate").span(""), p.figures(line, "failed").sum())
-		}
+	p.table("The peak", "workload", "answers a second, thousands", "failed, in all runs", "target")
+	for _, w := range peakAims {
+		t := peak(w.line, w.thousands)
+		p.row("`"+w.line+"`", t.measured(p).span(""), p.figures("peak "+w.line, "failed").sum(), p.judgement(t))
 	}
 }
 

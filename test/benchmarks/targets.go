@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // The most that may miss in the worst 10 seconds, in percent.
@@ -69,16 +68,22 @@ func slowdown(during string) target {
 		func(p *page) figures { return p.ratios("catch-up", during, "catch-up", "baseline") }}
 }
 
+var slowdownTargets = []target{slowdown("checkpoint"), slowdown("catch-up")}
+
+var p99Targets = []target{overSkeleton("p99 of", "metered", "p99", 2.5), overSkeleton("p99 of", "norrland", "p99", 2)}
+
+var peakAims = []struct {
+	line      string
+	thousands float64
+}{{"accounts", 800}, {"calls", 350}, {"plans", 300}, {"requests", 500}, {"metered", 1200}, {"norrland", 2000}}
+
 // speedTargets vary little between runs on a calm machine, so one run can tell that they have got worse.
-var speedTargets = []target{
-	overSkeleton("p99 of", "metered", "p99", 2.5),
-	overSkeleton("p99 of", "norrland", "p99", 2),
-	peak("accounts", 800),
-	peak("calls", 350),
-	peak("plans", 300),
-	peak("requests", 500),
-	peak("metered", 1200),
-	peak("norrland", 2000),
+func speedTargets() []target {
+	all := slices.Clone(p99Targets)
+	for _, w := range peakAims {
+		all = append(all, peak(w.line, w.thousands))
+	}
+	return all
 }
 
 var coreTargets = []target{overSkeleton("cores for", "metered", "cores", 2), overSkeleton("cores for", "norrland", "cores", 1.5)}
@@ -91,20 +96,17 @@ func crowdTargets(connections int) []target {
 	}
 }
 
-func allTargets() []target {
-	all := slices.Concat([]target{slowdown("checkpoint"), slowdown("catch-up")}, speedTargets, coreTargets)
-	for _, t := range timed {
-		all = append(all, missShare(t.line, strings.TrimSuffix(t.label, atLowerRate), mostMissOf(t.line)))
-	}
-	return all
-}
-
-func (p *page) targets(all []target) {
-	p.table("Targets, met and missed", "", "target", "measured", "")
+func (p *page) targets(title string, all []target) {
+	p.table(title, "", "target", "measured", "")
 	for _, t := range all {
 		measured := t.measured(p)
 		p.row(t.what, fmt.Sprint(t.side, " ", rounded(t.bound, 3), t.unit), measured.span(t.unit), t.verdict(measured, len(p.runs)))
 	}
+}
+
+// judgement is a target's bound and its verdict, for a row that has the figures already.
+func (p *page) judgement(t target) string {
+	return rounded(t.bound, 3) + t.unit + ": " + t.verdict(t.measured(p), len(p.runs))
 }
 
 func (t target) verdict(measured figures, runs int) string {
@@ -117,6 +119,8 @@ func (t target) verdict(measured figures, runs int) string {
 	switch {
 	case len(measured) == 0:
 		return "not measured at this commit"
+	case missed == runs:
+		return "**missed**"
 	case missed > 0:
 		return fmt.Sprintf("**missed** in %d of %d runs", missed, len(measured))
 	case len(measured) < runs:
