@@ -51,6 +51,25 @@ The next design to time is a refusal by the kernel for single addresses: a secon
 
 Plain heads are now parsed into memory that is used again, closing a source wakes nobody, and JSON strings are passed over in one step.
 On the busy host, one run each, a small request went from 83 to 65 µs and a large one from 169 to 109, while RESP's went from 29 to 24 and from 39 to 42.
-**The calm machine shows no gain for the small one:** 67 µs, as in [1872](1872-http-on-the-loop.md), and 2.7 times RESP. The old code was not run beside it. The [table](../docs/benchmarks.md#the-interfaces) has all twenty rows.
+**The calm machine shows no gain for the small one:** 67 µs, as in [1872](1872-http-on-the-loop.md), and 2.7 times RESP. The old code was not run beside it. The [table](#the-interfaces) has all twenty rows.
 
 A third of the 67 is system calls, since a slow client is woken for each reply. The handlers take 29%, with no part above 6%. To halve that, a body must be read straight into a command, with no `http.Request`.
+
+## The interfaces
+
+`make interfaces` takes 1 from a window through each interface, with stock clients, five replicas and one edge, and checks every answer. The Go client needs no edge.
+A small request has one key of 24 bytes, and a large one eight of 100. The waits are at 10,000 requests a second. The peak is that of 1,024 callers, and the processor times are for a request at that peak.
+This is one run on 32 AMD cores, with `ARGS='-length 1s -rate 10000'`. Each cell has the small request, and then the large.
+
+| | p50, ms | p99, ms | peak, thousands a second | edge, µs | replicas, µs | client, µs |
+|---|---|---|---|---|---|---|
+| RESP | 2.9; 3.3 | 5.0; 6.7 | 149; 89 | 25; 37 | 37; 112 | 55; 78 |
+| RESP, TLS | 3.4; 3.4 | 8.9; 8.3 | 143; 85 | 32; 47 | 40; 115 | 62; 81 |
+| script | 4.2; 4.7 | 10; 9.5 | 103; 35 | 39; 62 | 88; 320 | 64; 97 |
+| script, TLS | 4.6; 5.8 | 31; 13 | 92; 33 | 48; 72 | 94; 332 | 71; 103 |
+| HTTP | 2.7; 4.7 | 6.0; 12 | 55; 41 | 67; 134 | 88; 165 | 170; 224 |
+| HTTP, TLS | 3.3; 5.0 | 6.8; 12 | 57; 36 | 77; 158 | 88; 184 | 174; 241 |
+| gRPC | 3.0; 3.2 | 5.4; 6.4 | 93; 57 | 36; 84 | 56; 166 | 111; 117 |
+| gRPC, TLS | 3.3; 3.4 | 6.6; 6.3 | 101; 56 | 35; 86 | 52; 169 | 104; 120 |
+| Go client | 2.4; 2.5 | 4.2; 4.3 | 239; 114 | | 27; 85 | 17; 29 |
+| Go client, TLS | 2.4; 2.9 | 5.0; 6.1 | 234; 87 | | 28; 110 | 16; 32 |

@@ -74,6 +74,6 @@ Both rules left a crowd no claims, where it has five to seven, and left `metered
 
 ## Whole runs
 
-Three are in [runs.txt](../docs/benchmarks/runs.txt), and [the benchmarks](../docs/benchmarks.md#accounts-and-the-latest-runs) have their main figures. The hosts withheld 5.4% of e40ba062's, and 0.06 and 10.7% of afc42886's, with spells of up to 46%.
+Three are in [runs.txt](../docs/benchmarks/runs.txt). The hosts withheld 5.4% of e40ba062's, and 0.06 and 10.7% of afc42886's, with spells of up to 46%.
 One calm run does not replace three, so the main tables stay. Its peaks are in the ranges of 664347b9, but that `norrland` is 4% above and `plans` 3% below. `norrland` missed 0.024%, which is over its target.
 Beyond the peak, `calls`, `plans` and `requests` now miss 60 to 70%, where they missed 83 to 99%, though some answers still take a second.

@@ -427,6 +427,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7802: [The brief's run, on crowded hosts](7802-the-briefs-run-on-crowded-hosts.md)
 - 7820: [Where the time goes, with accounts](7820-where-the-time-goes-with-accounts.md)
 - 7401: [Rounds of the check from outside, with accounts](7401-rounds-of-the-check-from-outside-with-accounts.md)
+- 8000: [Every target of 0.4, and where the time goes](8000-every-target-and-where-the-time-goes.md)
 - 8400: [Three questions for separate machines](8400-three-questions-for-separate-machines.md)
 - 8401: [The brief's run, whole, and groups that share machines](8401-the-briefs-run-whole.md)
 - 8402: [The harder target, at full size](8402-the-harder-target.md)
