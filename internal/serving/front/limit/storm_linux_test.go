@@ -90,13 +90,12 @@ func (s *storm) begin(now time.Time, usersGiveUp bool) {
 
 func TestAStormNeedsUsersWhoGiveUpAndEndsWithItsCrowd(t *testing.T) {
 	s, now := &newLobby(t, crowd).storm, time.Now()
-	// live keeps the server late, as any busy user can.
+	// live keeps the server late, as any busy user can. Guests go on leaving, so only a smaller crowd can end the storm.
 	live := func(span time.Duration, guests int) {
 		for end := now.Add(span); now.Before(end); now = now.Add(stormStep) {
 			s.strain.Begin(now, time.Second)
-			if s.step(now, func() int { return guests }); guests > 0 {
-				s.noteLeaver(now, storming)
-			}
+			s.step(now, func() int { return guests })
+			s.noteLeaver(now, storming)
 		}
 	}
 	s.begin(now, false)
