@@ -1,11 +1,11 @@
 # 8000. Every target of 0.4, and where the time goes
 
 **Problem.** The published tables were older than accounts and the new credit, and most targets for faults and overload had never been timed on calm cores.
-**Short commands now meet their target, and a replica that fails is hardly felt. Every peak is missed, since the executor is full. A tenant beside a storm, and two storms in five, are missed too.** No answer was wrong.
+**Short commands now meet their target in most runs, and a replica that fails is hardly felt. Every peak is missed, since the executor is full. A tenant beside a storm, and two storms in five, are missed too.** No answer was wrong.
 
-All runs have five replicas and four edges on 32 AMD cores, with one disk. We took six machines. Each host withheld at most 0.1% of 24 busy cores at first, so none was given up. One turned busy later.
+All runs have five replicas and four edges on 32 AMD cores, with one disk. We took seven machines. Each host withheld at most 0.1% of 24 busy cores at first, so none was given up. One turned busy later.
 The figures are of 2e8088db unless another commit is named. Its three whole runs are in [runs.txt](../docs/benchmarks/runs.txt), and the host withheld 0.6, 0.1 and 0.0% of them. They last 10 to 40 s, where the targets ask for a minute.
-One change to the credit and to HTTP's storms came after them, in 1b8c7111.
+One change to the credit and to HTTP's storms came after them, in 1b8c7111. Only the overload and the tenant were timed again, with 0521acc5, which has it.
 
 ## The main job
 
@@ -53,18 +53,19 @@ We had hoped that [the workload's beat](8100-accounts-instruction-by-instruction
 ## Faults and overload
 
 These have `metered` with a tenth or a twentieth of the keys, and the host withheld at most 0.7% unless that is said.
-The capacity is only roughly known. In steps of 5 s with 5a3419e0, of which 7% was withheld, 400, 440, 480 and 520 thousand a second missed 1.05, 4.0, 1.5 and 32%. We take it to be 480,000.
+The capacity is only roughly known. In steps of 5 s with 5a3419e0, of which 7% was withheld, 400, 440, 480 and 520 thousand a second missed 1.05, 4.0, 1.5 and 32%. With 0521acc5, and 1.1% withheld, they missed 21, 1.6, 2.3 and 14%.
+So no step met the definition, which allows 1%, and the first step after a load is erratic. We take the capacity to be 480,000, which is on the high side.
 
 | | 5a3419e0 | now | target | | for a miss |
 |---|---|---|---|---|---|
 | storms at 85% that end in 2 s | 9 of 14, by RESP and the Go client | 1 of 5, chosen for being hard; [8 of 11](8200-a-decoy-for-storms-of-dials.md) on the way, most by HTTP and gRPC | all | **missed** | [7500](7500-the-queue-is-measured.md); two credits, and [the designs for HTTP](8200-a-decoy-for-storms-of-dials.md#the-designs). Named deadlines and the other timeouts were not run. |
-| answers in time in a minute's overload | 277,000 of 1,050,000; 2.2% withheld | 430,000 of 1,440,000 | 85% of the capacity | met | |
+| answers in time in a minute's overload | 277,000 of 1,050,000; 2.2% withheld | 430,000 of 1,440,000, with a p99 of 55 ms; 0521acc5, 1.4% withheld: 356,000, and 160 ms | 85% of the capacity | **missed** in one of two | [8201](8201-an-overload-lengthens-its-own-path.md#the-designs). Those two ran on different machines, so we cannot say whether the last change cost that. |
 | missed at 70%, %: the coordinator killed, frozen or slow, stops, and two killed | 0.32 and 0.01, by mistake at 51%; b94603d7 at 70%: 3.6 | 0.09; [three earlier runs](8302-a-restart-beside-others.md#real-processes), with stops and two killed: 0.25, 0.48, 0.09 | 0.1 | **missed** in two of four | [7601](7601-where-a-fault-at-the-peak-is-felt.md), with two designs; [8302](8302-a-restart-beside-others.md). |
 | all restarted in turn | 0.101, at 51% | 0.089 | 0.1 | met, in one run | |
 | silence at a kill, after 40 s of a closed loop with two replicas slowed | at most 36 ms | not run again | 100 ms | met | |
 | a replica that was down for 15 minutes votes | | [34 s](8401-the-briefs-run-whole.md) on crowded hosts; a wiped one 8.6 s here | 15 s | **missed** | [8301](8301-where-a-rejoin-takes-its-time.md); fresh cuts, and donors that do not rest. |
-| [a tenant](../experiments/rival-tenant/beside-a-storm) at 50,000 a second, %: alone; beside a bulk load; large commands | 0.05; 0.082; 0.027 | 0.16; 0.067; 0.04 | 0.1 more | met | |
-| beside a storm | 42 | 20 | 0.1 more | **missed** | [8201](8201-an-overload-lengthens-its-own-path.md#the-designs), with three designs. |
+| [a tenant](../experiments/rival-tenant/beside-a-storm) at 50,000 a second, %: alone; beside a bulk load; large commands | 0.05; 0.082; 0.027 | 0.16; 0.067; 0.04. With 0521acc5: 0.063; 0.19; 0.073 | 0.1 more | **missed** once, by 0.03 | Not traced. |
+| beside a storm | 42 | 20; with 0521acc5, 32 | 0.1 more | **missed** | [8201](8201-an-overload-lengthens-its-own-path.md#the-designs), with three designs. |
 
 In the run that missed 0.09%, no fault made more than 1 ms of traffic late, and a calm second made 6.
 `make p99` passed once, with 5df44ed6: 1.02 times the baseline in checkpoints, 1.42 in catch-ups, and no request missed.
