@@ -432,6 +432,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 8401: [The brief's run, whole, and groups that share machines](8401-the-briefs-run-whole.md)
 - 8402: [The harder target, at full size](8402-the-harder-target.md)
 - 8500: [The long checks on the rebuilt engine, packs, credit and accounts](8500-the-long-checks-on-0.4.md)
+- 8950: [The last check from outside of 0.4](8950-the-last-check-from-outside-of-0.4.md)
 
 ## Other decisions
 
