@@ -51,6 +51,9 @@ const Nine Number = 9
 // Ten is the format of version 0.4.
 const Ten Number = 10
 
+// Eleven is the format of version 0.5.
+const Eleven Number = 11
+
 // FirstKeyed is the earliest whose hashes have secret keys. A backup from before it is given some as it is restored.
 const FirstKeyed Number = 6
 
@@ -58,7 +61,7 @@ const FirstKeyed Number = 6
 type Range struct{ Oldest, Served, Newest Number }
 
 // Supported is this release's range. It must include the newest format of the release before.
-var Supported = Range{Oldest: First, Served: Nine, Newest: Ten}
+var Supported = Range{Oldest: First, Served: Nine, Newest: Eleven}
 
 // Has reports whether f is in the range.
 func (r Range) Has(f Number) bool { return r.Oldest <= f && f <= r.Newest }
