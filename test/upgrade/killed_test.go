@@ -15,7 +15,7 @@ import (
 
 // killedFormats are those of which testdata has the folders of five replicas that were killed under load.
 // Each folder has a merged checkpoint, deltas and a log.
-var killedFormats = []format.Number{format.First, format.Eight, format.Nine}
+var killedFormats = []format.Number{format.First, format.Eight, format.Nine, format.Ten}
 
 func TestFoldersOfEarlierReleasesOpenInPlace(t *testing.T) {
 	this := thisRelease(t)

@@ -23,7 +23,7 @@ import (
 
 func TestBackupsOfEarlierBuildsRestoreWhole(t *testing.T) {
 	this := thisRelease(t)
-	for _, f := range []format.Number{1, 3, 5, 7, 8, 9} {
+	for _, f := range []format.Number{1, 3, 5, 7, 8, 9, 10} {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, this, local.Config{Replicas: 3, Backup: unpackBackup(t, f)})

@@ -69,7 +69,7 @@ func TestReleasedFormatsKeepTheirMeanings(t *testing.T) {
 		recordHistories(t, format.Number(*recordFormat))
 		return
 	}
-	for _, f := range []format.Number{format.First, format.Eight, format.Nine} {
+	for _, f := range []format.Number{format.First, format.Eight, format.Nine, format.Ten} {
 		for n, r := range readRecordings(t, f) {
 			m := recordedIn(f)
 			var sums []uint64

@@ -4,7 +4,7 @@
 # of the files is that an earlier build wrote them. If TestNoKilledFolderHasEveryAcknowledgedCommandByItself
 # then fails, no add was chosen while the coordinator was frozen, so make them again.
 #
-#   ./make.sh 9 dab38e5e          # a backup, and the folders of five replicas that were killed under load; so too 7 81f52bb8 and 8 7a5f177f
+#   ./make.sh 10 4ab09ed1         # a backup, and the folders of five replicas that were killed under load; so too 7 81f52bb8, 8 7a5f177f and 9 dab38e5e
 #   ./make.sh 8 7a5f177f stopped  # only the folders of three replicas that panic at every start
 #   ./make.sh 5 617bf51 backup    # only a backup; so too 1 e883ede and 3 e42c5fc
 set -euo pipefail

@@ -20,10 +20,10 @@ type Release struct {
 }
 
 // Releases are those from which a cluster must be upgradable with no stop, oldest first.
-var Releases = []Release{{"0.3.0", format.Nine, "dab38e5e"}}
+var Releases = []Release{{"0.4.0", format.Ten, "4ab09ed1"}}
 
 // Retired are the releases before those. Their data must open, once all their replicas have been stopped.
-var Retired = []Release{{"v0.1.0", format.First, "81f52bb8"}, {"0.2.0", format.Eight, "7a5f177f"}}
+var Retired = []Release{{"v0.1.0", format.First, "81f52bb8"}, {"0.2.0", format.Eight, "7a5f177f"}, {"0.3.0", format.Nine, "dab38e5e"}}
 
 // Commit is any other source, by a name that git knows. It has the formats up to newest.
 func Commit(name string, newest format.Number) Release { return Release{name, newest, name} }
