@@ -67,7 +67,7 @@ func init() {
 		row("th.begin", -3, standsAlone, (*Translator).onAccounts, "path id [meter n ...] [LEFT]", "Opens a call that holds an estimate, or raises it."),
 		row("th.end", -3, standsAlone, (*Translator).onAccounts, "path id [IFOPEN] [meter n ...]", "Ends a call at its real amounts, once."),
 		row("th.grant", -4, standsAlone, (*Translator).onAccounts, "customer id n [EXPIRES unix_ms]", "Gives a customer money, once for each id."),
-		row("th.refund", 4, standsAlone, (*Translator).onAccounts, "customer id n", "Gives back what a customer's balance has paid, once for each id."),
+		row("th.refund", -4, standsAlone, (*Translator).onAccounts, "customer id n", "Gives back what a customer's balance has paid, once for each id."),
 		row("th.account", -3, standsAlone, (*Translator).onAccounts, "SET|GET|DEL|LIST path [argument ...]", "Sets, shows, deletes or lists accounts."),
 		row("th.tier", -2, standsAlone, (*Translator).onAccounts, "SET|GET|LIST [name] [option value ...]", "Sets, shows or lists tiers: terms that accounts share."),
 

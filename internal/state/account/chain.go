@@ -21,6 +21,8 @@ type chain struct {
 	closed *statement
 	// dayEnd is that of the customer's time.
 	dayEnd int64
+	// hasSaved is set whenever the customer's time is saved.
+	hasSaved bool
 
 	lower [MaxLevels - 1]level
 	all   [MaxLevels]*level
@@ -35,6 +37,14 @@ func (ch *chain) init(s *store, tiers *Tiers) {
 
 func (ch *chain) now() int64   { return ch.customer.at }
 func (ch *chain) last() *level { return ch.levels[len(ch.levels)-1] }
+
+// timeAt is the time that load would give the customer.
+func (ch *chain) timeAt(now int64) int64 {
+	if value := ch.store.Get(0, ch.names.level(0)); value != nil {
+		return max(now, usageOf(value).at)
+	}
+	return now
+}
 
 // load reads the levels of the names. If their customer is not known, only that is read: as an unset level, with the right time.
 // A level whose tier is missing gets none, and that is an error.
@@ -156,6 +166,7 @@ func (ch *chain) saveCustomer() {
 		ch.closed = nil
 	}
 	s.Put(0, KindCustomer, name, ch.customer.encoded())
+	ch.hasSaved = true
 }
 
 func (ch *chain) saveLevel(i int) {

@@ -52,6 +52,8 @@ type Command struct {
 	Cursor uint64
 	// Change is for OpSet and OpSetTier.
 	Change *Change
+	// Window is for any command that changes something. It needs format 11.
+	Window Window
 }
 
 // Customer is the start of the name of every record that the command writes, without its slash.
@@ -84,7 +86,12 @@ func checkRange(what string, n, least, most int64) error {
 }
 
 // Validate says why a command cannot be applied, whatever the state.
-func (c *Command) Validate() error { return c.validate(depthOf(c.Path)) }
+func (c *Command) Validate() error {
+	if err := c.validate(depthOf(c.Path)); err != nil || !c.Window.isGiven() {
+		return err
+	}
+	return c.Window.validateFor(c.Op)
+}
 
 func (c *Command) validate(depth int) error {
 	switch {

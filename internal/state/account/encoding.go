@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -25,7 +26,7 @@ func bitIf(set bool, bit byte) byte {
 func (c *Command) Append(dst []byte) command.Command {
 	switch c.Op {
 	case OpSetTier:
-		return command.Op{Kind: command.KindPlan, Key: command.TierKey(c.Path), Flags: command.FlagPlan, Facts: c.Change.append(nil)}.Append(dst)
+		return command.Op{Kind: command.KindPlan, Key: command.TierKey(c.Path), Flags: command.FlagPlan, Facts: c.Window.append(c.Change.append(nil))}.Append(dst)
 	case OpGetTier, OpListTiers:
 		return command.GetPlan(command.TierKey(c.Path)).Append(dst)
 	}
@@ -60,7 +61,7 @@ func (c *Command) appendArguments(dst []byte) []byte {
 	case OpSet:
 		dst = append(dst, c.Change.append(nil)...)
 	}
-	return dst
+	return c.Window.append(dst)
 }
 
 // Listing is what a valid OpList asks for, but for its Count. Its reply is the next cursor, and the first element of each item.
@@ -79,10 +80,27 @@ func (ch *Change) append(dst []byte) []byte {
 	return w.bytes
 }
 
-func decodeChange(encoded []byte) (*Change, error) {
-	ch, r := new(Change), reading(encoded)
-	ch.code(&r)
-	return ch, r.end()
+// decodeChange reads the Change of a command, and all that follows it.
+func (c *Command) decodeChange(encoded []byte, f format.Number) error {
+	c.Change = new(Change)
+	r := reading(encoded)
+	c.Change.code(&r)
+	if r.failed {
+		return errMalformed
+	}
+	return c.decodeRest(r.bytes, f)
+}
+
+// decodeRest reads what follows a command's arguments: a window, or nothing.
+func (c *Command) decodeRest(rest []byte, f format.Number) (err error) {
+	switch {
+	case len(rest) == 0:
+		return nil
+	case f < format.Eleven || !c.Op.takesWindow():
+		return errMalformed
+	}
+	c.Window, err = decodeWindow(rest)
+	return err
 }
 
 // Decode is safe on any bytes, and fails unless Append could have made them. The command then points into them.
@@ -93,17 +111,17 @@ func (c *Command) Decode(cmd command.Command) error {
 	switch op, _ := cmd.Op(); {
 	case op.Kind == command.KindAccount && op.Verb() != command.VerbPurge:
 		var r Request
-		r.Read(&op, nil)
+		r.Read(&op, nil, format.Supported.Newest)
 		*c = r.Command
 		return r.err
 	case op.IsOnTier() && !op.CopiesPlan():
-		return c.DecodeTier(&op)
+		return c.DecodeTier(&op, format.Supported.Newest)
 	}
 	return errMalformed
 }
 
 // decodeArguments reads all of a valid op of KindAccount but its path.
-func (c *Command) decodeArguments(op *command.Op) (err error) {
+func (c *Command) decodeArguments(op *command.Op, f format.Number) error {
 	r := command.NewReader(op.AccountArguments())
 	*c = Command{}
 	c.Op = Op(op.Verb())
@@ -117,22 +135,22 @@ func (c *Command) decodeArguments(op *command.Op) (err error) {
 	case OpGrant, OpRefund:
 		c.Promotion, c.ID, c.N, c.Expires = r.Byte()&hasPromotion != 0, r.Bytes(), r.Varint(), r.Varint()
 	case OpSet:
-		c.Change, err = decodeChange(r.Take(uint64(len(r.Rest()))))
+		return c.decodeChange(r.Rest(), f)
 	}
-	if err != nil || r.Broken() || !r.Done() || (len(c.ID) > 0) != (op.N&command.AccountHasID != 0) {
+	if r.Broken() || (len(c.ID) > 0) != (op.N&command.AccountHasID != 0) {
 		return errMalformed
 	}
-	return nil
+	return c.decodeRest(r.Rest(), f)
 }
 
 // DecodeTier is Decode for a valid op that IsOnTier, and copies none.
-func (c *Command) DecodeTier(op *command.Op) (err error) {
+func (c *Command) DecodeTier(op *command.Op, f format.Number) error {
 	*c = Command{Op: OpGetTier}
 	if c.Path, _ = command.TierOf(op.Key); len(c.Path) == 0 {
 		c.Op, c.Path = OpListTiers, nil
 	} else if op.Flags.Any(command.FlagPlan) {
 		c.Op = OpSetTier
-		if c.Change, err = decodeChange(op.Facts); err != nil {
+		if err := c.decodeChange(op.Facts, f); err != nil {
 			return err
 		}
 	}

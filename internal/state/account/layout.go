@@ -39,6 +39,9 @@ func init() {
 func (u *usage) bytes() *[usageBytes]byte { return (*[usageBytes]byte)(unsafe.Pointer(u)) }
 func (b *books) bytes() *[booksBytes]byte { return (*[booksBytes]byte)(unsafe.Pointer(b)) }
 
+// usageOf points into the value of a customer or a level.
+func usageOf(value []byte) *usage { return (*usage)(unsafe.Pointer((*[usageBytes]byte)(value))) }
+
 // record is its usage and its rest.
 func (l *level) record() *[MaxCustomerValueBytes]byte {
 	return (*[MaxCustomerValueBytes]byte)(unsafe.Pointer(l))

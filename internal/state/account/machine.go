@@ -29,6 +29,8 @@ func NewMachine(records Records, tiers *Tiers) *Machine {
 type Moment struct {
 	// Now may go back, but never to before the End of a record that has been freed.
 	Now int64
+	// Agreed is the agreed clock. No later request has an earlier Now.
+	Agreed int64
 	// Its id is judged as of its arrival, which lies between these, and less than command.Grace before Now. Zero means none.
 	Earliest, Latest int64
 }
@@ -51,7 +53,7 @@ var errHeldUp, errTierMissing = errors.New("held up"), errors.New(command.TextTi
 // Run appends a request's reply. One that gets an error has changed nothing.
 func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome) {
 	m.moment, m.outcome, m.chain.names = at, NoVerdict, &r.names
-	reply, err := m.run(dst, r, at.Now)
+	reply, err := m.run(dst, r)
 	switch {
 	case err == nil:
 		return reply, m.outcome
@@ -72,10 +74,18 @@ func appendError(dst []byte, code command.Code, err error) command.Reply {
 	return command.AppendError(dst, code, text[:min(len(text), MaxReplyBytes-headBytes)])
 }
 
-func (m *Machine) run(dst []byte, r *Request, now int64) (command.Reply, error) {
-	if r.err != nil {
+func (m *Machine) run(dst []byte, r *Request) (command.Reply, error) {
+	switch {
+	case r.err != nil:
 		return nil, r.err
+	case r.Window.isGiven():
+		return m.runWithin(dst, r)
 	}
+	return m.runOp(dst, r)
+}
+
+func (m *Machine) runOp(dst []byte, r *Request) (command.Reply, error) {
+	now := m.moment.Now
 	switch c := &r.Command; c.Op {
 	case OpCharge, OpBegin:
 		return m.request(dst, c, now)

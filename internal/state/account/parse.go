@@ -48,13 +48,25 @@ func ParseNamed(c *Command, name string, args [][]byte) error {
 		c.Path = p.next()
 	}
 	p.rest(c)
-	switch s := syntaxes[c.Op]; {
+	if c.Op.takesWindow() && p.takes("WITHIN") {
+		p.window(c)
+	}
+	switch {
 	case p.lacking || p.err == nil && len(p.args) > 0:
-		return fmt.Errorf("the syntax is %s", strings.Join(strings.Fields(s.name+" "+s.verb+" "+s.arguments), " "))
+		return errSyntax(c.Op)
 	case p.err != nil:
 		return p.err
 	}
 	return c.Validate()
+}
+
+func errSyntax(op Op) error {
+	s := syntaxes[op]
+	words := strings.Fields(s.name + " " + s.verb + " " + s.arguments)
+	if op.takesWindow() {
+		words = append(words, "[WITHIN from before]")
+	}
+	return fmt.Errorf("the syntax is %s", strings.Join(words, " "))
 }
 
 // parser takes arguments off a list, and keeps its first error.
@@ -86,6 +98,17 @@ func (p *parser) takes(word string) bool {
 	}
 	p.args = p.args[1:]
 	return true
+}
+
+// endsAt reports whether nothing but a window follows so many more arguments.
+func (p *parser) endsAt(i int) bool { return len(p.args) == i || isWord(p.args[i], "WITHIN") }
+
+func (p *parser) window(c *Command) {
+	from := p.number("WITHIN")
+	before := p.number("WITHIN")
+	var err error
+	c.Window, err = NewWindow(from, before)
+	p.fail(err)
 }
 
 func (p *parser) number(what string) int64 {
@@ -127,7 +150,7 @@ func (p *parser) rest(c *Command) {
 	case OpList:
 		p.listing(c)
 	case OpSet, OpSetTier:
-		for c.Change = new(Change); len(p.args) > 0; {
+		for c.Change = new(Change); !p.endsAt(0); {
 			name, value := p.next(), p.next()
 			p.fail(c.Change.Set(name, value))
 		}
@@ -136,8 +159,8 @@ func (p *parser) rest(c *Command) {
 
 func (p *parser) amounts(c *Command) {
 	var given [meters]bool
-	for len(p.args) > 0 && p.err == nil {
-		if c.Op != OpEnd && len(p.args) == 1 && p.takes("LEFT") {
+	for !p.endsAt(0) && p.err == nil {
+		if c.Op != OpEnd && p.endsAt(1) && p.takes("LEFT") {
 			c.Left = true
 			return
 		}

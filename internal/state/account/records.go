@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"unsafe"
 )
 
 // Place says which of a Request's records a name is. The first are its levels, from the customer down.
@@ -39,7 +38,7 @@ func IsReceipt(value []byte) bool { return len(value) == ReceiptBytes && le.Uint
 
 // Summary is a number in which a customer's time, and what it has used or holds, nearly always show.
 func Summary(customer []byte) uint64 {
-	u := (*usage)(unsafe.Pointer((*[usageBytes]byte)(customer)))
+	u := usageOf(customer)
 	return uint64(u.at + 3*u.inPeriod[Cost] + 5*u.inPeriod[Requests] + 7*u.inPeriod[Tokens] + 9*u.inPeriod[Units] + 11*u.holds.of(Cost) + 13*u.holds.calls())
 }
 

@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -13,10 +14,13 @@ type Request struct {
 	// purges is the kind of the record that a purge names, and otherwise zero.
 	purges Kind
 	err    error
+	// format is the one in force.
+	format format.Number
 }
 
 // Read takes a valid op of command.KindAccount. It appends a name to the buffer, and then points into both.
-func (r *Request) Read(op *command.Op, buffer []byte) []byte {
+func (r *Request) Read(op *command.Op, buffer []byte, f format.Number) []byte {
+	r.format = f
 	start := len(buffer)
 	buffer = op.AppendAccountName(buffer)
 	if r.purges = 0; op.Verb() == command.VerbPurge {
@@ -27,7 +31,7 @@ func (r *Request) Read(op *command.Op, buffer []byte) []byte {
 		}
 		return buffer
 	}
-	if r.err = r.decodeArguments(op); len(r.names.split(buffer[start:], len(op.Key))) > 0 {
+	if r.err = r.decodeArguments(op, f); len(r.names.split(buffer[start:], len(op.Key))) > 0 {
 		r.err = errPath
 	}
 	if r.err != nil {

@@ -51,7 +51,10 @@ const (
 // NeedsFormat10 is a proposer's refusal of an account or a tier.
 var NeedsFormat10 = AppendError(nil, CodeErr, "accounts and tiers need format 10: upgrade every replica and edge, and activate it")
 
-// ErrFormat10 is the same for a listing.
+// WindowNeedsFormat11 is a proposer's refusal of a try that says when it may run.
+var WindowNeedsFormat11 = AppendError(nil, CodeErr, "WITHIN needs format 11: upgrade every replica and edge, and activate it")
+
+// ErrFormat10 is NeedsFormat10 for a listing.
 var ErrFormat10 = errors.New(NeedsFormat10.String())
 
 // IsBelowFormat10 recognises that, also in the text that another process has sent.

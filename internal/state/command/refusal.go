@@ -98,5 +98,6 @@ var TooManyWithSliding = AppendError(nil, CodeErr, fmt.Sprintf("a hold with a sl
 
 // BreaksRule reports the replies with ERR that are a proposer's, and no outcome. Another proposer may take the command.
 func (r Reply) BreaksRule() bool {
-	return r.IsTooLongLived() || bytes.Equal(r, NeedsUpgrade) || bytes.Equal(r, NeedsFormat10) || bytes.Equal(r, TooManyWithSliding)
+	return r.IsTooLongLived() || bytes.Equal(r, NeedsUpgrade) || bytes.Equal(r, NeedsFormat10) || bytes.Equal(r, TooManyWithSliding) ||
+		bytes.Equal(r, WindowNeedsFormat11)
 }

@@ -10,7 +10,7 @@ import (
 func (a *Applier) runAccount(j *job) {
 	t, op := a.txn, &j.Parts[0].Op
 	now := max(t.Stamp, a.store.Clock)
-	at := account.Moment{Now: int64(now / command.Millisecond)}
+	at := a.store.Accounts.MomentAt(t.Stamp)
 	if op.N&command.AccountHasID != 0 {
 		earliest, latest := t.ArrivalOf(j.Body())
 		if !record.IdKept(earliest, now) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -27,13 +28,13 @@ var accountPosts = map[string]account.Op{
 func (a accountsAPI) route(mux *http.ServeMux) {
 	endpoint := a.api.endpoint
 	for name, op := range accountPosts {
-		mux.Handle("POST /v1/"+name, endpoint(a.post(op)))
+		mux.Handle("POST /v1/"+name, endpoint(a.post(op), "within"))
 	}
-	mux.Handle("POST /v1/account", endpoint(a.set(account.OpSet, "path"), "path"))
+	mux.Handle("POST /v1/account", endpoint(a.set(account.OpSet, "path"), "path", "within"))
 	mux.Handle("GET /v1/account", endpoint(a.get(account.OpGet, "path", "account"), "path"))
-	mux.Handle("DELETE /v1/account", endpoint(a.delete, "path"))
+	mux.Handle("DELETE /v1/account", endpoint(a.delete, "path", "within"))
 	mux.Handle("GET /v1/accounts", endpoint(a.list, "prefix", "cursor", "customers", "spent", "below"))
-	mux.Handle("POST /v1/tier", endpoint(a.set(account.OpSetTier, "name"), "name"))
+	mux.Handle("POST /v1/tier", endpoint(a.set(account.OpSetTier, "name"), "name", "within"))
 	mux.Handle("GET /v1/tier", endpoint(a.get(account.OpGetTier, "name", "options"), "name"))
 	mux.Handle("GET /v1/tiers", endpoint(a.listTiers))
 }
@@ -44,10 +45,27 @@ func (a accountsAPI) run(r *http.Request, user *auth.User, c *account.Command) (
 	if r.Method != http.MethodGet && len(r.Header.Values("Idempotency-Key")) > 0 {
 		return nil, badRequest(`send no Idempotency-Key here: an "id" in the body makes a charge, a call or a payment safe to repeat`)
 	}
+	if err := readWindow(c, r); err != nil {
+		return nil, err
+	}
 	if err := c.Validate(); err != nil {
 		return nil, badRequest("%v", err)
 	}
 	return a.api.runDated(r, user, c.Append(nil))
+}
+
+func readWindow(c *account.Command, r *http.Request) (err error) {
+	if r.URL.RawQuery == "" || !r.URL.Query().Has("within") {
+		return nil
+	}
+	fromText, beforeText, _ := strings.Cut(r.URL.Query().Get("within"), ",")
+	from, hasFrom := command.ParseInt([]byte(fromText))
+	before, hasBefore := command.ParseInt([]byte(beforeText))
+	c.Window, err = account.NewWindow(from, before)
+	if !hasFrom || !hasBefore || err != nil {
+		return badRequest(`"within" must be a time, a comma and a later time, in Unix milliseconds up to %d`, account.MaxDate)
+	}
+	return nil
 }
 
 func (a accountsAPI) post(op account.Op) action {

@@ -38,6 +38,20 @@ func (f *fixture) meterAnAccount() {
 	f.expect(`DELETE /v1/account?path=acme`, 200, `{"found":true}`)
 }
 
+func TestATryOutsideItsWindowGetsTheTime(t *testing.T) {
+	f := start(t, nil)
+	f.expect(`POST /v1/account?path=a&within=0,4000000000000 {}`, 200, `{}`)
+	for _, request := range []string{
+		`POST /v1/charge?within=0,1 {"path":"a"}`, `POST /v1/refund?within=0,1 {"customer":"a","id":"x","n":0}`,
+		`POST /v1/account?path=a&within=0,1 {}`, `DELETE /v1/account?path=a&within=0,1`, `POST /v1/tier?name=t&within=0,1 {}`,
+	} {
+		f.expect(request, 412, `{"error":"ERR","message":"late: the time is 1798761610000","time_ms":1798761610000}`)
+	}
+	for _, window := range []string{"", "5", "5,5", "x,5", "0,1,2"} {
+		f.expect(`POST /v1/charge?within=`+window+` {"path":"a"}`, 400, `a comma and a later time`)
+	}
+}
+
 func TestTotalsAreExactBeyondAFloat(t *testing.T) {
 	f := start(t, nil)
 	f.expect(`POST /v1/account?path=a {}`, 200, `{}`)

@@ -257,6 +257,7 @@ paths:
       summary: Charge an account, if every limit and its money allow
       description: With an id it is safe to repeat, for the customer's keep. No request on accounts takes an Idempotency-Key.
       parameters:
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
@@ -273,6 +274,7 @@ paths:
       summary: Open a call that holds an estimate, or raise it
       description: It is safe to repeat.
       parameters:
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
@@ -289,6 +291,7 @@ paths:
       summary: End a call at its real amounts
       description: They are charged past any limit. It is safe to repeat, for the customer's keep.
       parameters:
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
@@ -309,6 +312,7 @@ paths:
       summary: Give a customer money
       description: Needs the admin role. It is safe to repeat for 35 days.
       parameters:
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
@@ -329,6 +333,7 @@ paths:
       summary: Give back what a customer's balance has paid
       description: Needs the admin role. It is safe to repeat for 35 days.
       parameters:
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
@@ -350,6 +355,7 @@ paths:
       description: Needs the admin role.
       parameters:
         - {name: path, in: query, required: true, schema: {$ref: "#/components/schemas/Path"}}
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
@@ -382,6 +388,7 @@ paths:
       description: Needs the admin role.
       parameters:
         - {name: path, in: query, required: true, schema: {$ref: "#/components/schemas/Path"}}
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       responses:
         "200":
@@ -418,6 +425,7 @@ paths:
       description: Needs an admin of every key.
       parameters:
         - {name: name, in: query, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
+        - $ref: "#/components/parameters/Within"
         - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
@@ -700,6 +708,13 @@ components:
       description: Holds what Authorization would, and leaves that to the end user.
 
   parameters:
+    Within:
+      name: within
+      in: query
+      description: >-
+        Two times in Unix milliseconds, with a comma between them. This try runs only if its customer's time
+        is at least the first and less than the second, and otherwise gets 412. Needs format 11.
+      schema: {type: string, pattern: "^[0-9]+,[0-9]+$"}
     Deadline:
       name: Tallyhouse-Deadline-Ms
       in: header
@@ -748,6 +763,7 @@ components:
         | 401 | NOAUTH | no |
         | 403 | NOPERM | no |
         | 409 | WRONGTYPE | no: the key holds another kind of value |
+        | 412 | ERR | no: it came outside the window that it named |
         | 503 | TRYAGAIN, LOADING, CLUSTERDOWN | no: send it again |
         | 504 | UNKNOWN | maybe, at most once: repeat it only under the same Idempotency-Key |
         | 507 | OOM | no: there is no room for a new key |
@@ -1294,3 +1310,4 @@ components:
       properties:
         error: {type: string, enum: [ERR, NOAUTH, NOPERM, WRONGTYPE, TRYAGAIN, LOADING, CLUSTERDOWN, UNKNOWN, OOM]}
         message: {type: string}
+        time_ms: {type: integer, format: int64, description: "With status 412, the customer's time."}

@@ -233,5 +233,10 @@ func fail(w http.ResponseWriter, err error) {
 	if status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
-	respond(w, status, object{"error": failed.Code.String(), "message": failed.Text})
+	body := object{"error": failed.Code.String(), "message": failed.Text}
+	if timeMs, _, isMiss := account.MissOf(failed.Text); isMiss {
+		status = http.StatusPreconditionFailed
+		body["time_ms"] = timeMs
+	}
+	respond(w, status, body)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -37,13 +38,17 @@ func (r Records) Delete(_ account.Place, name []byte) {
 type Store struct {
 	Records Records
 	Tiers   map[string][]byte
+	// Format is the one in force.
+	Format format.Number
+	// agreed is the agreed clock.
+	agreed  int64
 	decoded account.Tiers
 	machine *account.Machine
 }
 
 // New returns an empty store.
 func New() *Store {
-	s := &Store{Records: Records{}, Tiers: map[string][]byte{}}
+	s := &Store{Records: Records{}, Tiers: map[string][]byte{}, Format: format.Supported.Newest}
 	s.machine = account.NewMachine(s.Records, &s.decoded)
 	return s
 }
@@ -67,19 +72,22 @@ func (s *Store) Do(now int64, args ...string) command.Reply {
 	case c.Op == account.OpList:
 		return s.list(c.Listing(), now)
 	}
-	return s.Apply(c.Append(nil), account.Moment{Now: now})
+	return s.Apply(c.Append(nil), account.Moment{Now: now, Agreed: s.agreed})
 }
 
 // Apply takes a valid command on an account or on tiers.
 func (s *Store) Apply(cmd command.Command, at account.Moment) command.Reply {
 	if op, _ := cmd.Op(); op.Kind == command.KindAccount {
 		var r account.Request
-		r.Read(&op, nil)
+		r.Read(&op, nil, s.Format)
 		reply, _ := s.machine.Run(nil, &r, at)
 		return reply
 	}
 	var c account.Command
 	if err := c.Decode(cmd); err != nil {
+		return account.AppendError(nil, err)
+	}
+	if err := c.Window.CheckForTier(at); err != nil {
 		return account.AppendError(nil, err)
 	}
 	reply, encoded := s.decoded.Run(nil, &c)
@@ -108,14 +116,17 @@ func (s *Store) list(l command.Listing, now int64) command.Reply {
 	return append(command.AppendArray(head, count), paths...)
 }
 
-// Sweep frees the records that have ended. No later command may be given an earlier time.
+// Sweep moves the agreed clock, and frees the records that have ended. No later command may be given an earlier time.
 func (s *Store) Sweep(now int64) {
+	s.agreed = now
 	maps.DeleteFunc(s.Records, func(_ string, value []byte) bool { return account.End(value) <= now })
 }
 
 // Reloaded returns a store that has nothing of this one but copies of its records and tiers.
 func (s *Store) Reloaded() (*Store, error) {
 	twin := New()
+	twin.Format = s.Format
+	twin.agreed = s.agreed
 	for name, value := range s.Records {
 		if err := account.Check([]byte(name), value); err != nil {
 			return nil, err

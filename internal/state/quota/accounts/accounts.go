@@ -49,7 +49,7 @@ const customerBytes, levelBytes = 336, 208
 func (k *Keeper) Expect(op *command.Op) {
 	k.expected = slices.Grow(k.expected, 1)[:len(k.expected)+1]
 	e, stored, valueBytes := &k.expected[len(k.expected)-1], &k.records.store.Accounts, customerBytes
-	k.names, op.Place = e.Read(op, k.names), uint32(len(k.expected))
+	k.names, op.Place = e.Read(op, k.names, k.records.store.Format), uint32(len(k.expected))
 	e.depth, e.hasID = e.Depth(), e.HasID()
 	for i := range e.keys[:e.depth] {
 		stored.Name(&e.keys[i], e.NameAt(account.Place(i)), valueBytes)

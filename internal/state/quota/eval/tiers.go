@@ -11,9 +11,12 @@ func (e *Evaluator) tierOp(op *command.Op, key *table.Key) {
 	var c account.Command
 	var err error
 	if name, _ := command.TierOf(op.Key); !op.CopiesPlan() {
-		err = c.DecodeTier(op)
+		err = c.DecodeTier(op, e.store.Format)
 	} else if op.Flags.Any(command.FlagPlan) {
 		err = account.CheckTier(name, command.PlanCopy(op.Facts).Plan())
+	}
+	if err == nil {
+		err = c.Window.CheckForTier(e.store.Accounts.MomentAt(e.txn.Stamp))
 	}
 	switch {
 	case err != nil:

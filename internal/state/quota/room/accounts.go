@@ -24,7 +24,7 @@ type accountFinder struct {
 func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
 	a, reach := &fd.accounts, account.ReachOf(op)
 	r, f := &a.request, Found{PaidBytes: int32(price.OpGrowth(op).MemoryBytes)}
-	a.names, a.keys = r.Read(op, a.names[:0]), a.keys[:0]
+	a.names, a.keys = r.Read(op, a.names[:0], fd.store.Format), a.keys[:0]
 	var wanted [account.MaxLevels + 1]price.Footprint
 	want := func(at account.Place, room func(nameBytes int) price.Footprint) {
 		wanted[len(a.keys)], a.keys = room(len(r.NameAt(at))), append(a.keys, &a.places[at])
@@ -68,4 +68,9 @@ func (fd *Finder) needOfAccountRecord(key *table.Key, wanted price.Footprint) (n
 		return need, lackingBytes
 	}
 	return store.NeedNothing, 0
+}
+
+func hasWindow(c *command.Decoded) bool {
+	op := &c.Parts[0].Op
+	return (op.Kind == command.KindAccount || op.IsOnTier()) && account.HasWindow(op)
 }

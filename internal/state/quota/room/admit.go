@@ -219,6 +219,9 @@ func (a *Admission) decide(c *command.Decoded, reserved bool) Decision {
 	if a.summary.Format < format.Ten && c.Parts[0].NeedsFormat10() {
 		return Decision{Refusal: command.NeedsFormat10}
 	}
+	if a.summary.Format < format.Eleven && hasWindow(c) {
+		return Decision{Refusal: command.WindowNeedsFormat11}
+	}
 	if c.Numbering.Chained {
 		return a.admitChained(c, reserved)
 	}

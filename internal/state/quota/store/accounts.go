@@ -22,6 +22,12 @@ type Accounts struct {
 	busy      busyRecords
 }
 
+// MomentAt is when a command with that stamp runs, but for its arrival.
+func (a *Accounts) MomentAt(stamp command.Time) account.Moment {
+	agreed := a.store.Clock
+	return account.Moment{Now: int64(max(stamp, agreed) / command.Millisecond), Agreed: int64(agreed / command.Millisecond)}
+}
+
 // Name readies a key for Fetch. Its value has about so many bytes.
 func (a *Accounts) Name(key *table.Key, name []byte, valueBytes int) {
 	a.store.Table.NameLong(key, record.SpaceAccounts, name, valueBytes)
