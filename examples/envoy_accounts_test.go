@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -39,15 +40,20 @@ type model struct {
 
 func startModel(t *testing.T, edge *local.Process, oldNew ...string) *model {
 	m := &model{example: newExample(t), edge: edge, finish: make(chan struct{})}
+	m.start(m, oldNew...)
+	return m
+}
+
+func (m *model) start(service http.Handler, oldNew ...string) {
+	t, edge := m.t, m.edge
 	m.store = redis.NewClient(&redis.Options{Addr: edge.Addr, ReadTimeout: localtest.Timeout, MaxRetries: -1})
-	behind := httptest.NewServer(m)
+	behind := httptest.NewServer(service)
 	t.Cleanup(func() { m.store.Close(); behind.Close() })
 	config := copyFile(t, "envoy/accounts.yaml", append(oldNew,
 		"port_value: 8000", "port_value: "+port(m.addr),
 		"port_value: 8001", "port_value: "+port(behind.Listener.Addr().String()),
 		"port_value: 9379", "port_value: "+port(edge.GRPC))...)
 	m.run(nil, needEnvoy(t), "-c", config, "--concurrency", "2", "--disable-hot-restart", "--log-level", "error")
-	return m
 }
 
 func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -55,6 +61,11 @@ func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/broken":
 		w.WriteHeader(http.StatusBadGateway)
+	case "/moved":
+		w.WriteHeader(http.StatusTemporaryRedirect)
+	case "/silent":
+	case "/upload":
+		io.Copy(io.Discard, r.Body)
 	case "/slow":
 		w.Header().Set("Trailer", "X-Tokens-Used")
 		io.WriteString(w, "Once")
@@ -192,6 +203,50 @@ func TestEnvoyChargesTheAccountOfItsTokenAndNoOther(t *testing.T) {
 	}
 	if lost := regexp.MustCompile(`reports_lost_total.* [1-9]\d*\n`).FindString(send("http://"+m.edge.HTTP+"/metrics", "").body); lost != "" {
 		t.Error(lost)
+	}
+}
+
+func TestEnvoyChargesNothingForARedirectOrForOptions(t *testing.T) {
+	needEnvoy(t)
+	t.Parallel()
+	m := startModel(t, localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Rules: "envoy/rules"}).Edges[0])
+	m.do("TH.ACCOUNT", "SET", "acme", "allowance", 1_000_000)
+	restOfTheDay()
+	for i, c := range []struct {
+		request, status string
+		tokens          int64
+	}{{"GET /moved", "307", 0}, {"OPTIONS /silent", "200", 0}, {"GET /silent", "200", estimate}, {"OPTIONS /", "200", tokensEach}} {
+		answer, _ := io.ReadAll(m.begin(c.request, member("acme", fmt.Sprint(i)), "Connection: close"))
+		if !strings.HasPrefix(string(answer), "HTTP/1.1 "+c.status) {
+			t.Fatalf("%s got %s", c.request, answer)
+		}
+		m.awaitUse(fmt.Sprint("acme/", i), c.tokens)
+	}
+}
+
+// begin sends the head of a request.
+func (m *model) begin(methodAndPath string, headers ...string) net.Conn {
+	conn, err := net.Dial("tcp", m.addr)
+	must(m.t, err)
+	m.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(localtest.Timeout))
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: model\r\n%s\r\n\r\n", methodAndPath, strings.Join(headers, "\r\n"))
+	return conn
+}
+
+func TestEnvoyEndsAnUploadThatWouldOutlastItsHold(t *testing.T) {
+	needEnvoy(t)
+	t.Parallel()
+	m := startModel(t, localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Rules: "envoy/rules"}).Edges[0], "300s", "1s")
+	m.do("TH.ACCOUNT", "SET", "acme", "allowance", 1_000_000, "lease", 600_000)
+	conn := m.begin("POST /upload", member("acme", "ann"), "Content-Length: 1000000")
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = io.WriteString(conn, "x")
+		}
+	}()
+	if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the upload goes on")
 	}
 }
 

@@ -19,13 +19,15 @@ static_resources:
               typed_config:
                 "@type": type.googleapis.com/envoy.extensions.filters.network.http_connection_manager.v3.HttpConnectionManager
                 stat_prefix: llm
+                # This must be less than the accounts' lease. A route's timeout will not do, since it begins only once the request is whole.
+                common_http_protocol_options: {max_stream_duration: 300s}
                 route_config:
                   virtual_hosts:
                     - name: llm
                       domains: ["*"]
                       routes:
                         - match: {prefix: /}
-                          route: {cluster: service, timeout: 300s} # less than the accounts' lease
+                          route: {cluster: service, timeout: 0s} # the limit above takes its place
                 http_filters:
                   # The account comes from a signed token, so a visitor cannot name another's.
                   - name: envoy.filters.http.jwt_authn
@@ -70,7 +72,7 @@ static_resources:
                             - metadata:
                                 descriptor_key: hits_addend
                                 metadata_key: {key: usage, path: [{key: tokens}]}
-                        # Any other may have a hold all the same, if the answer to its begin was lost.
+                        # Any other may have a hold all the same, or be about to get one, if its caller hung up before the begin was answered.
                         - apply_on_stream_done: true
                           actions: [{generic_key: {descriptor_key: step, descriptor_value: release}}, *customer, *member, *call]
                       timeout: 5s
@@ -78,10 +80,11 @@ static_resources:
                         transport_api_version: V3
                         grpc_service:
                           envoy_grpc: {cluster_name: tallyhouse-reports}
-                          # Try another edge if this one never took the call, as while it restarts.
+                          # Try again while an edge restarts, or if it is killed with the call. A repeat has the same id, and charges nothing more.
                           retry_policy: &retries
-                            retry_on: connect-failure,refused-stream
-                            num_retries: 5
+                            retry_on: connect-failure,refused-stream,reset
+                            num_retries: 15
+                            # Envoy also gives up on a try after max_interval, so make that the timeout.
                             retry_back_off: {base_interval: 0.002s, max_interval: 5s}
                             host_selection_retry_max_attempts: 5
                             retry_host_predicate:
@@ -104,6 +107,7 @@ static_resources:
                           envoy_grpc: {cluster_name: tallyhouse}
                           retry_policy: *retries
                   # Notes what an admitted request is to pay: the estimate, until the service says otherwise. So a caller who hangs up pays.
+                  # A redirect, an error and an answer to OPTIONS are free, unless they name a cost.
                   - name: envoy.filters.http.lua
                     typed_config:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.lua.v3.Lua
@@ -117,14 +121,16 @@ static_resources:
 
                           function envoy_on_request(request)
                             note(request, "1000")
+                            request:streamInfo():dynamicMetadata():set("usage", "method", request:headers():get(":method"))
                           end
 
                           function envoy_on_response(response)
-                            if not response:streamInfo():dynamicMetadata():get("usage") then
+                            local usage = response:streamInfo():dynamicMetadata():get("usage")
+                            if not usage then
                               return -- it was refused
                             end
-                            local failed = tonumber(response:headers():get(":status")) >= 400
-                            note(response, response:headers():get("x-tokens-used") or failed and "0")
+                            local unserved = tonumber(response:headers():get(":status")) >= 300 or usage.method == "OPTIONS"
+                            note(response, response:headers():get("x-tokens-used") or unserved and "0")
                             for _ in response:bodyChunks() do end
                             local trailers = response:trailers()
                             note(response, trailers and trailers:get("x-tokens-used"))
@@ -144,7 +150,7 @@ static_resources:
         - {grpc_health_check: {}, interval: 1s, no_traffic_interval: 1s, timeout: 2s, unhealthy_threshold: 2, healthy_threshold: 1}
       common_lb_config: {healthy_panic_threshold: {value: 1}}
       ignore_health_on_host_removal: true
-      typed_extension_protocol_options: &http2
+      typed_extension_protocol_options:
         envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
           "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
           explicit_http_config: {http2_protocol_options: {}}
@@ -160,7 +166,21 @@ static_resources:
     - name: tallyhouse-reports
       connect_timeout: 1s
       circuit_breakers: *breakers
-      typed_extension_protocol_options: *http2
+      typed_extension_protocol_options:
+        envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
+          "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
+          explicit_http_config: {http2_protocol_options: {}}
+          http_filters:
+            # Tells an edge that another may have the same end, so that they cannot both charge it after a long outage.
+            - name: envoy.filters.http.header_mutation
+              typed_config:
+                "@type": type.googleapis.com/envoy.extensions.filters.http.header_mutation.v3.HeaderMutation
+                mutations:
+                  request_mutations:
+                    - append: {header: {key: x-envoy-attempt-count, value: "%UPSTREAM_REQUEST_ATTEMPT_COUNT%"}, append_action: OVERWRITE_IF_EXISTS_OR_ADD}
+            - name: envoy.filters.http.upstream_codec
+              typed_config:
+                "@type": type.googleapis.com/envoy.extensions.filters.http.upstream_codec.v3.UpstreamCodec
       load_assignment: {cluster_name: tallyhouse-reports, endpoints: *edges}
 
     - name: service

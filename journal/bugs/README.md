@@ -709,5 +709,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 8300: [A few old commands passed for a storm](8300-a-few-old-commands-passed-for-a-storm.md)
 - 8501: [A checkpoint that was asked for crawled again](8501-an-awaited-checkpoint-crawled-again.md)
 - 8850: [`members` showed addresses that `members set` refused](8850-members-showed-addresses-that-it-refused.md)
+- 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
+- 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
+- 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)
+- 9403: [Envoy's example charged the estimate for a redirect](9403-envoys-example-charged-for-a-redirect.md)
 
 <!-- End of the generated part. -->

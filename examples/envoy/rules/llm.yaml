@@ -9,5 +9,5 @@ descriptors:
     value: end
     rate_limit: {algorithm: account, step: end, meter: tokens, price: 2}
   - key: step
-    value: release
-    rate_limit: {algorithm: account, step: end_if_open}
+    value: release # an end with no price, whose receipt also shuts out a begin that comes after it
+    rate_limit: {algorithm: account, step: end}

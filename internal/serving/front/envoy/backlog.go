@@ -122,7 +122,9 @@ func (b *backlog) markSent(s *sum, now time.Time) bool {
 		return false
 	}
 	s.Sent = true
-	s.End.noteTry(now)
+	if s.End != nil {
+		s.End.noteTry(now)
+	}
 	b.copy.update(s, 0)
 	return true
 }

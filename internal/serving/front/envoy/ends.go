@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -24,6 +26,9 @@ import (
 //
 // It has an id, so it can be sent again though it may have run: as it is while its receipt would
 // surely last, and later with IFOPEN. So a killed edge loses none that it had read.
+//
+// Envoy may repeat it too, to another edge, and then says so. A repeat is in doubt from the start, and so is
+// the first attempt until Envoy is known to have its answer.
 
 // ending is stored as part of a sum.
 type ending struct {
@@ -33,12 +38,27 @@ type ending struct {
 	// InDoubt means that an earlier try may have run. TriedMs is when that one was sent, or else the latest.
 	InDoubt bool
 	TriedMs int64
+	// MayBeRepeated means that Envoy may have missed our answer. The backlog's lock guards it.
+	MayBeRepeated bool
+
+	// caution is that of the try which has been marked as sent.
+	caution caution
 }
+
+// caution is what a try of an end must do so as not to charge a second time.
+type caution uint8
+
+const (
+	noCaution caution = iota
+	// runSoon is for one that counts on another try's receipt, and so must not wait out an outage.
+	runSoon
+	onlyIfOpen
+)
 
 var errEndInDoubt = errors.New("an earlier try may have charged it, and its call is no longer open")
 
 func newEnd(domain, user string, s *step, at time.Time) *sum {
-	end := &ending{Path: s.Path, ID: s.ID, Amounts: s.Amounts, IfOpen: s.IfOpen}
+	end := &ending{Path: s.Path, ID: s.ID, Amounts: s.Amounts, IfOpen: s.IfOpen, TriedMs: at.UnixMilli()}
 	call := command.AppendBytes(command.AppendBytes([]byte{0}, s.Path), s.ID) // no limit's target begins with an empty key
 	return &sum{ID: sumID{User: user, Target: string(call), Origin: originCall}, Domain: domain, End: end, Reports: 1, CameMs: at.UnixMilli()}
 }
@@ -51,20 +71,42 @@ func (e *ending) owes(cause error) bool {
 	return e.charges() && !(e.IfOpen && grpcCode(cause) == codes.InvalidArgument)
 }
 
-func (e *ending) noteTry(now time.Time) {
-	if e != nil && !e.InDoubt {
-		e.TriedMs = now.UnixMilli()
+// noteAttempt takes the call that has just brought the end.
+func (e *ending) noteAttempt(call *rpc.Call) {
+	e.MayBeRepeated = call.IsRepeatable
+	e.TriedMs -= call.Unread.Milliseconds()
+	if call.IsRepeat {
+		e.InDoubt = true
+		e.TriedMs -= cmp.Or(call.Timeout, timeouts.RepeatOfEnd).Milliseconds() // Envoy's attempts all lie within one timeout
 	}
 }
 
-// mayChargeTwice reports whether an earlier try may have left a receipt that could end before this one runs.
-func (e *ending) mayChargeTwice(now time.Time) bool {
-	return e.InDoubt && !e.IfOpen && now.Sub(time.UnixMilli(e.TriedMs)).Abs() > timeouts.RepeatOfEnd
+func (e *ending) noteTry(now time.Time) {
+	switch {
+	case !e.InDoubt && !e.MayBeRepeated:
+		e.TriedMs = now.UnixMilli()
+		e.caution = noCaution
+	case e.IfOpen || !e.charges():
+		e.caution = noCaution
+	case now.Sub(time.UnixMilli(e.TriedMs)).Abs() > timeouts.RepeatOfEnd: // the other try's receipt could end before this one runs
+		e.caution = onlyIfOpen
+	default:
+		e.caution = runSoon
+	}
+}
+
+// inherit is for an end that an earlier process has left, and which may or may not have been on its way.
+func (e *ending) inherit(wasSent bool) {
+	e.InDoubt = e.InDoubt || e.MayBeRepeated || wasSent
+	e.MayBeRepeated = false
 }
 
 func (e *ending) command(ifOpen bool) *account.Command {
 	return &account.Command{Op: account.OpEnd, Path: e.Path, ID: e.ID, Amounts: e.Amounts, IfOpen: e.IfOpen || ifOpen}
 }
+
+// try is the command of an end that has been marked as sent.
+func (e *ending) try() command.Command { return e.command(e.caution == onlyIfOpen).Append(nil) }
 
 func (e *ending) customer() string { return string(e.command(false).Customer()) }
 
@@ -143,9 +185,33 @@ func (b *backlog) doubt(s *sum) {
 	s.End.InDoubt = true
 }
 
+// confirm is for an end whose answer Envoy has got.
+func (b *backlog) confirm(s *sum) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.bySerial[s.serial] == s {
+		s.End.MayBeRepeated = false
+		b.copy.update(s, 0)
+	}
+}
+
+// confirmEnds follows the answer to a call.
+func (h *handler) confirmEnds(call *rpc.Call, checks []*check) {
+	if !call.IsRepeatable {
+		return
+	}
+	for _, c := range checks {
+		if c.step != nil && c.step.end != nil && c.err != nil {
+			kept := c.step.end
+			h.conn.AfterDelivery(func() { h.server.reports.backlog.confirm(kept) })
+		}
+	}
+}
+
 // announce comes before the first try of an end, and reports whether its call is to make that. If so, conclude must follow.
-func (r *reports) announce(domain *rules.Domain, user *auth.User, c *check, arrived time.Time) (sends bool) {
-	s := newEnd(domain.Name, user.Name(), c.step, r.dateOf(arrived))
+func (r *reports) announce(domain *rules.Domain, user *auth.User, call *rpc.Call, c *check) (sends bool) {
+	s := newEnd(domain.Name, user.Name(), c.step, r.dateOf(call.Arrived))
+	s.End.noteAttempt(call)
 	s.ID.Store, _ = r.store()
 	hasRoom, isFirst := r.backlog.addToTry(s, r.now())
 	if !hasRoom {
@@ -173,14 +239,19 @@ func (r *reports) conclude(c *check) {
 
 // sendEnd takes one that has been marked as sent.
 func (s *sender) sendEnd(caller ask.Caller, one *sum, done func(error)) {
-	onlyIfOpen := one.End.mayChargeTwice(s.reports.now())
-	s.line.Ask(caller, []command.Command{one.End.command(onlyIfOpen).Append(nil)}, func(replies []command.Reply, err error) {
+	caller.Persistent = one.End.caution != runSoon
+	s.line.Ask(caller, []command.Command{one.End.try()}, func(replies []command.Reply, err error) {
 		if err == nil {
 			err = ask.Failure(replies[0])
-		}
-		if err == nil && onlyIfOpen && string(replies[0]) == string(command.AppendInt(nil, 0)) {
-			s.reports.lose(one, lostUnknown, errEndInDoubt)
+			s.reports.noteIfNotOpen(one, replies[0])
 		}
 		done(err)
 	})
+}
+
+// noteIfNotOpen takes the reply to a try of an end.
+func (r *reports) noteIfNotOpen(s *sum, reply command.Reply) {
+	if s.End.caution == onlyIfOpen && string(reply) == string(command.AppendInt(nil, 0)) {
+		r.lose(s, lostUnknown, errEndInDoubt)
+	}
 }

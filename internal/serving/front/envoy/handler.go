@@ -168,6 +168,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		c.dater = &h.server.reports.dater
 	}
 	c.done = func(err error) {
+		defer h.confirmEnds(call, checks)
 		if hasReports {
 			sender := user
 			if err != nil {
@@ -190,7 +191,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.finish(call, response, err)
 	}
 	if domain != nil && domain.HasAccounts {
-		c.takeSteps(domain)
+		c.takeSteps(domain, call)
 	} else {
 		c.prepare(now, c.start)
 	}
@@ -198,6 +199,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 
 // shed answers a call of which no check will be run, by what its rules make of that.
 func (h *handler) shed(call *rpc.Call, user *auth.User, domain *rules.Domain, checks []*check) {
+	defer h.confirmEnds(call, checks)
 	forgo(checks, errNoRoom)
 	kept := h.server.reports.keep(domain, user, call, checks)
 	if refused(checks) || firstError(checks) != nil {
@@ -221,6 +223,7 @@ func (h *handler) tooLarge(call *rpc.Call, user *auth.User, message []byte) {
 	if err != nil {
 		h.server.reports.unread(errTooLarge)
 	}
+	defer h.confirmEnds(call, checks)
 	forgo(checks, errTooLarge)
 	refusal := &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}
 	if h.server.reports.keep(domain, user, call, checks) {

@@ -110,9 +110,12 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 	tooOld, unwritten, taken, lapsed := isTooOld(work), work.Count, 0, 0
 	work.Take(func(s *sum) {
 		unwritten -= int64(s.Reports)
+		if s.End != nil {
+			s.End.inherit(s.Sent)
+		}
 		switch {
 		case s.End != nil && !s.End.charges() && tooOld:
-		case s.Sent && (s.End == nil || tooOld):
+		case s.mayHaveRun() && (s.End == nil || tooOld):
 			r.loseLeft(s, lostUnknown, errEdgeEnded)
 		case tooOld:
 			lapsed += s.Reports
@@ -137,9 +140,7 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 func (r *reports) adopt(s *sum) {
 	domain := s.Domain
 	s.ID.inherited, s.Logged = true, false
-	if s.End != nil && s.Sent {
-		s.Sent, s.End.InDoubt = false, true
-	}
+	s.Sent = false
 	if r.backlog.add(s) {
 		r.senders.wake(domain)
 	} else {
@@ -163,12 +164,12 @@ func (r *reports) bequeath() {
 	for _, s := range left {
 		switch {
 		case s.End != nil && !s.End.charges():
-		case s.Sent && (s.End == nil || file == ""):
+		case s.mayHaveRun() && (s.End == nil || file == ""):
 			r.countAndLog(&s, lostUnknown, context.Canceled)
 		case file == "":
 			r.countAndLog(&s, lostStopped, context.Canceled)
 		case s.isMoney():
-			r.log.With(s.shown(r.config.Backend, s.Sent)...).Error("reported usage is left to the edge's next process; if none takes it over in time, run this command",
+			r.log.With(s.shown(r.config.Backend, s.mayHaveRun())...).Error("reported usage is left to the edge's next process; if none takes it over in time, run this command",
 				"file", file, "until", now.Add(timeouts.LeftUsage))
 		}
 	}

@@ -97,6 +97,9 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		s := c.sum(domain.Name, user.Name(), r.dateOf(came))
 		s.ID.Store, _ = r.store()
 		s.noteRefusal(c.err)
+		if s.End != nil {
+			s.End.noteAttempt(call)
+		}
 		if reason, err := r.vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if isUndated && r.sureHits(call, c) == 0 {
@@ -105,6 +108,9 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 			r.lose(s, lostNoRoom, c.err)
 		} else {
 			c.err, kept = keptAfter(c.err), true
+			if s.End != nil {
+				c.step.end = s
+			}
 			r.senders.wake(domain.Name)
 		}
 	}

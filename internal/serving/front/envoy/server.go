@@ -20,8 +20,8 @@
 //
 // Package rpc carries the calls, and handler.go takes them from it.
 //
-// A call carries no id, so one that Envoy repeats is charged again. Retries
-// behind an edge are another matter: they are numbered, and charge once.
+// Only the steps of an account's call carry an id, so any other call that Envoy repeats is charged
+// again. Retries behind an edge are another matter: they are numbered, and charge once.
 package envoy
 
 import (

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -96,7 +97,7 @@ func (c *check) absorb(later *check) bool {
 }
 
 // takeSteps is start for a domain of accounts. It takes one round.
-func (c *charging) takeSteps(domain *rules.Domain) {
+func (c *charging) takeSteps(domain *rules.Domain, call *rpc.Call) {
 	r, isRefused := c.server.reports, refused(c.checks)
 	var sent []*check
 	var commands []command.Command
@@ -105,7 +106,7 @@ func (c *charging) takeSteps(domain *rules.Domain) {
 		case s == nil || one.barred:
 			continue
 		case s.Op == account.OpEnd:
-			if !r.announce(domain, c.caller.User, one, c.arrived) {
+			if !r.announce(domain, c.caller.User, call, one) {
 				continue
 			}
 		case isRefused:
@@ -119,10 +120,16 @@ func (c *charging) takeSteps(domain *rules.Domain) {
 	if len(commands) > 0 {
 		c.progress.Asked(time.Now())
 	}
+	if call.IsRepeatable { // a copy that outlasted an outage could come after the receipt of another edge's
+		c.caller.Persistent = false
+	}
 	c.askAs(c.caller, commands, func(replies []command.Reply) {
 		c.caller = c.caller.FromNow()
 		for i, one := range sent {
 			one.recordStep(replies[i])
+			if end := one.step.end; end != nil {
+				r.noteIfNotOpen(end, replies[i])
+			}
 		}
 		c.blame(sent)
 		for _, one := range sent {
@@ -135,8 +142,11 @@ func (c *charging) takeSteps(domain *rules.Domain) {
 // command is only a look while the customer's usage waits here, since the holds that stood for it may have lapsed.
 // If the look is answered the request is refused, and otherwise it fares as any other in that outage or flood.
 func (s *step) command() command.Command {
-	if s.waitsForEnds {
+	switch {
+	case s.waitsForEnds:
 		return lookAtAccount(s.Path)
+	case s.end != nil:
+		return s.end.End.try()
 	}
 	return s.Append(nil)
 }

@@ -141,6 +141,11 @@ func (s *sum) look() command.Command {
 	return op.Append(nil)
 }
 
+// mayHaveRun is for a sum that is not in the backlog.
+func (s *sum) mayHaveRun() bool {
+	return s.Sent || s.End != nil && (s.End.InDoubt || s.End.MayBeRepeated)
+}
+
 func (s *sum) isBudget() bool { return s.Op.Kind == command.KindDebit }
 
 // isMoney reports whether an operator would want to charge the sum by hand.

@@ -51,6 +51,9 @@ type Call struct {
 	Unread time.Duration
 	// Timeout is how long after Arrived the client stops waiting. Zero means never.
 	Timeout time.Duration
+	// IsRepeatable means that the client counts its attempts, and so may make the call again if it misses the answer.
+	// IsRepeat means that this attempt is not the first.
+	IsRepeatable, IsRepeat bool
 	// Value is for the handler, to carry something from Screen to Handle.
 	Value any
 	// LargeBytes, if Screen sets it, takes the place of MaxRequestBytes. The call then never

@@ -53,6 +53,7 @@ type Conn struct {
 	owesWarning bool
 	out         output
 	account     account
+	delivery    delivery
 }
 
 // farewellPing follows a warning. Its answer shows that the client has seen that.

@@ -30,7 +30,7 @@ type headers struct {
 	// illegal means that something has come which HTTP/2 forbids.
 	illegal bool
 
-	verb, path, contentType, timeout, authorization string
+	verb, path, contentType, timeout, attempt, authorization string
 }
 
 // fieldSet has a bit for each pseudo-header of a request, and one for all other fields.
@@ -86,6 +86,8 @@ func (h *headers) addOrdinary(field hpack.HeaderField) {
 		h.contentType = h.keep(field.Value)
 	case "grpc-timeout":
 		h.timeout = h.keep(field.Value)
+	case "x-envoy-attempt-count":
+		h.attempt = h.keep(field.Value)
 	case "authorization":
 		if h.authorization == "" {
 			h.authorization = h.keep(field.Value)
@@ -109,8 +111,10 @@ func (h *headers) malformed() bool {
 	return h.illegal || h.seen&requiredFields != requiredFields || h.path == ""
 }
 
-// check also sets the call's timeout.
+// check also sets the call's timeout and attempt.
 func (h *headers) check(call *Call) error {
+	call.IsRepeatable = h.attempt != ""
+	call.IsRepeat = call.IsRepeatable && h.attempt != "1"
 	subtype, isGRPC := strings.CutPrefix(h.contentType, "application/grpc")
 	switch {
 	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':

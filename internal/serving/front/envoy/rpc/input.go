@@ -307,6 +307,8 @@ func (c *Conn) control(frame http2.Frame) error {
 			c.Wake()
 		} else if f.Data == farewellPing {
 			c.drain()
+		} else if f.Data == deliveryPing {
+			c.noteDelivery()
 		}
 	case *http2.PriorityFrame:
 		if f.StreamDep == f.StreamID {

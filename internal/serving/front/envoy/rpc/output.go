@@ -185,6 +185,7 @@ func (c *Conn) writeLoop(stream io.Writer, handler Handler) {
 	for lingering := false; ; {
 		<-c.wake
 		handler.Collect()
+		c.tellOfDelivery()
 		frames, charges, phase, idle := c.takeOutput()
 		if frames != nil {
 			if _, err := stream.Write(frames.Bytes()); err != nil {
