@@ -179,9 +179,9 @@ func ExampleAccounts_Call() {
 	}
 
 	call := c.Accounts().Call("acme/lab/key1")
-	admission, err := call.Hold(ctx, client.Amounts{Tokens: 1000})
+	admission, err := call.Hold(ctx, client.Amounts{Tokens: 1000, Cost: 2000})
 	if err == nil && admission.Granted {
-		call.Used(client.Amounts{Tokens: 700}) // once the work is done
+		call.Used(client.Amounts{Tokens: 700, Cost: 1400}) // once the work is done
 	}
 	if err := call.End(ctx); err != nil {
 		log.Print("not charged, or perhaps: ", call.ID(), err)

@@ -33,7 +33,7 @@ func TestPython(t *testing.T) {
 func TestNode(t *testing.T) {
 	t.Parallel()
 	n := newNode(t)
-	n.run(n.install(n.pack()), n.env, "node", "--test", "--test-concurrency=1", "dist/client.test.js", "dist/express.test.mjs")
+	n.run(n.install(n.pack()), n.env, "node", "--test", "--test-concurrency=1", "dist/client.test.js", "dist/express.test.mjs", "dist/readme.test.mjs")
 	n.run(n.install("git+file://"+n.repository), n.env, "node", "--test", "--test-name-pattern=stays exact", "dist/client.test.js")
 }
 

@@ -1,16 +1,20 @@
 """packages_test.go starts the cluster, and names its edge and the switch of its outage in the environment."""
 
+import asyncio
 import os
 import socket
 import threading
 import time
 import urllib.request
 import uuid
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from typing import Literal
 
+import uvicorn
+
 from tallyhouse import Account, Options, Tallyhouse
+from tallyhouse.asgi import App
 
 EDGE = os.environ["TALLYHOUSE_EDGE"]
 URL = f"redis://{EDGE}"
@@ -53,6 +57,18 @@ def outage() -> Iterator[None]:
         yield
     finally:
         opener.open(switch + "/up").close()
+
+
+@asynccontextmanager
+async def serving(app: App) -> AsyncIterator[tuple[str, int]]:
+    listener = socket.create_server(("127.0.0.1", 0))
+    server = uvicorn.Server(uvicorn.Config(app, log_level="critical"))
+    task = asyncio.create_task(server.serve([listener]))
+    try:
+        yield listener.getsockname()
+    finally:
+        server.should_exit = True
+        await asyncio.wait_for(task, PATIENCE)
 
 
 Fault = Literal["lose reply", "lose reply and close", "hold", "delay"]

@@ -1,11 +1,9 @@
 import asyncio
-import socket
 import unittest
 from collections.abc import AsyncIterator
 from contextlib import suppress
 
-import uvicorn
-from harness import PATIENCE, URL, Proxy, account, customer, outage, spent, until
+from harness import PATIENCE, URL, Proxy, account, customer, outage, serving, spent, until
 from starlette.applications import Starlette
 from starlette.middleware import Middleware
 from starlette.requests import Request
@@ -117,11 +115,7 @@ class Asgi(WithClient):
             return None if scope["path"] == "/free" else self.th.call(self.acme, cost=400)
 
         app = Starlette(routes=[Route("/{how}", self.answer)], middleware=[Middleware(Metered, call_for=call_for)])
-        listener = socket.create_server(("127.0.0.1", 0))
-        self.address = listener.getsockname()
-        server = uvicorn.Server(uvicorn.Config(app, log_level="critical"))
-        self.addAsyncCleanup(asyncio.wait_for, asyncio.create_task(server.serve([listener])), PATIENCE)
-        self.addCleanup(setattr, server, "should_exit", True)
+        self.address = await self.enterAsyncContext(serving(app))
 
     async def answer(self, request: Request) -> Response:
         async def stream() -> AsyncIterator[bytes]:
