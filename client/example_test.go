@@ -174,7 +174,7 @@ func ExampleClient_Events() {
 func ExampleAccounts_Call() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()
-	if err := c.Accounts().Set(ctx, "acme", client.Terms{"tokens/day": "5000"}); err != nil {
+	if err := c.Accounts().Set(ctx, "acme", client.Terms{"allowance": "10000", "tokens/day": "5000"}); err != nil {
 		log.Fatal(err)
 	}
 
