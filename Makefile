@@ -55,7 +55,7 @@ tools:
 sim:
 	go run ./internal/lab/sim/simulate -seeds 10000 $(ARGS)
 
-# 2,500 more that begin in format 9, and as many that recover a cluster of format 7 or 8.
+# 2,500 more that begin in format 10, and as many that recover a cluster of format 7, 8 or 9.
 sim-old:
 	go run ./internal/lab/sim/simulate -old -seeds 2500 $(ARGS)
 	go run ./internal/lab/sim/simulate -recovery -seeds 2500 $(ARGS)

@@ -21,7 +21,7 @@ func activateCommand() *cobra.Command {
 		Short: "End an upgrade, by putting a new format in force",
 		Long: `Puts a new format in force, once every replica votes and runs a release that has it.
 "tallyhouse status" gives its number. It needs an admin, and may be repeated.
-Below format 9 no command is taken until then, so a majority of the replicas is enough.
+Below format 10 no command is taken until then, so a majority of the replicas is enough.
 
 This cannot be undone. Until now the release before could be installed again. From now
 on it refuses the cluster and its folders, so take a backup first.`,

@@ -67,7 +67,7 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 	rewind.declare(cmd)
 	// This lets the release before run the new cluster. It is off because commands then keep that release's meanings; turn it on
 	// for a restore in the middle of an upgrade. There is no gain to measure; journal/1421 has the reasons.
-	cmd.Flags().BoolVar(&keep, "keep-format", false, "stay in the backup's format, or 9 if that is older, so that the release before can still be installed; the same on every replica")
+	cmd.Flags().BoolVar(&keep, "keep-format", false, "stay in the backup's format, or 10 if that is older, so that the release before can still be installed; the same on every replica")
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

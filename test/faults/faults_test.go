@@ -134,7 +134,7 @@ func longConfig(t *testing.T) Config {
 	scenarios = slices.Repeat(scenarios, *repeat)
 	var previous string
 	if *kind == "upgrade" {
-		previous, scenarios = previousBinary(t, localtest.Releases[len(localtest.Releases)-1]), []Scenario{Upgrade(scenarios)}
+		previous, scenarios = previousBinary(t, localtest.Previous()), []Scenario{Upgrade(scenarios)}
 	}
 	return Config{
 		Binary: binary(t), PreviousBinary: previous, Scenarios: scenarios, Rate: *rate, Hold: *hold,

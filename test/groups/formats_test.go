@@ -36,19 +36,19 @@ func TestAStandbyThatHasMissedAnActivationIsPromotedBesideAnotherGroup(t *testin
 	t.Parallel()
 	c := localtest.New(t, oneCluster(1))
 	parent := c.Replicas[0]
-	restoreFrom(t, parent, storedBackup(t, "format9"), "--keep-format")
+	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format")
 	connect(t, parent).await("SET {b} 70", "OK")
 	standby, child := addFollower(t, c, parent), addFollower(t, c, parent)
 	awaitStandbysRecord(t, standby)
 	standby.Kill()
 	tool(t, true, "is done", append(splitOf(c.Replicas, halfWithHolds...), "--to", child.Peer)...)
-	tool(t, true, "", "activate", "10", "--http", parent.HTTP+"/"+child.HTTP)
+	tool(t, true, "", "activate", "11", "--http", parent.HTTP+"/"+child.HTTP)
 	connect(t, child).await("TH.PLAN SET pro ALLOWANCE 5", "OK")
 	must(t, errors.Join(parent.Wipe(), os.Rename(standby.Dir, parent.Dir)))
 
 	file := filepath.Join(t.TempDir(), "last")
-	tool(t, true, "in format 9", "backup", file, "--salvage", parent.Dir)
-	tool(t, true, "in format 10, with slots 0-8191",
+	tool(t, true, "in format 10", "backup", file, "--salvage", parent.Dir)
+	tool(t, true, "in format 11, with slots 0-8191",
 		"promote", file, "--id", "0", "--peers", parent.Peer, "--data", parent.Dir, "--beside", backUpAlone(t, child))
 	bringUp(t, parent)
 	promoted := connect(t, parent)
@@ -56,15 +56,15 @@ func TestAStandbyThatHasMissedAnActivationIsPromotedBesideAnotherGroup(t *testin
 	promoted.await("TH.SPEND {b}plan 0 PLAN pro", "[1 5 ")
 }
 
-func previousRelease(t *testing.T) (binary string) {
-	return localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse")
+func version03(t *testing.T) (binary string) {
+	return localtest.Version03.Source(t).Build(t, "./cmd/tallyhouse")
 }
 
-// splitInFormat8 has the previous release leave a split unfinished in that format, with {a} in the child. Both then run this release.
+// splitInFormat8 has version 0.3 leave a split unfinished in that format, with {a} in the child. Both then run this release.
 func splitInFormat8(t *testing.T) (c *local.Cluster, parent, child *local.Process) {
 	longtest.Mark(t)
 	t.Parallel()
-	previous := previousRelease(t)
+	previous := version03(t)
 	config := oneCluster(1)
 	config.Binary = previous
 	c = localtest.New(t, config)
@@ -90,10 +90,10 @@ func TestASplitOfFormat8IsFinishedBeforeTheActivation(t *testing.T) {
 	c, parent, child := splitInFormat8(t)
 	store := parent.HTTP + "/" + child.HTTP
 	for _, list := range []string{parent.HTTP, store} {
-		tool(t, false, "a split is unfinished", "activate", "10", "--http", list)
+		tool(t, false, "a split is unfinished", "activate", "11", "--http", list)
 	}
 	tool(t, true, "is done", splitOf(c.Replicas)...)
-	tool(t, true, "", "activate", "10", "--http", store)
+	tool(t, true, "", "activate", "11", "--http", store)
 	connect(t, child).await("GET {a}", "70")
 }
 
@@ -124,13 +124,14 @@ func TestAChildOfFormat8IsNotTakenForLost(t *testing.T) {
 }
 
 // That release restores it into format 9, where it looks like a parent whose child is provisional.
-func TestAChildOfFormat8IsNotTakenForLostByAParentThatThePreviousReleaseRestored(t *testing.T) {
+func TestAChildOfFormat8IsNotTakenForLostByAParentThatVersion03Restored(t *testing.T) {
 	c, parent, child := splitInFormat8(t)
 	parentsFile, childsFile := backUpAlone(t, parent), backUpAlone(t, child)
 	child.Kill()
 	must(t, parent.Wipe())
-	must(t, exec.Command(previousRelease(t), restoreOf(parent, parentsFile, "--alone", "--whole-store")...).Run())
-	bringUp(t, parent)
+	must(t, exec.Command(version03(t), restoreOf(parent, parentsFile, "--alone", "--whole-store")...).Run())
+	must(t, parent.Start())
+	awaitReason(t, parent, health.OldFormat)
 	moved := localtest.New(t, oneCluster(1)).Replicas[0]
 	restoreFrom(t, moved, childsFile, "--whole-store")
 	connect(t, moved).await("GET {a}", "70")
@@ -142,12 +143,12 @@ func TestAChildOfFormat8IsNotTakenForLostByAParentThatThePreviousReleaseRestored
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", moved.HTTP)...)
 }
 
-func TestALostChildOfFormat9IsReplacedAfterARestore(t *testing.T) {
+func TestALostChildOfFormat10IsReplacedAfterARestore(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.New(t, oneCluster(1))
 	parent := c.Replicas[0]
-	restoreFrom(t, parent, storedBackup(t, "format9"), "--keep-format")
+	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format")
 	child := addFollower(t, c, parent)
 	cede(t, c.Replicas, []*local.Process{child}, halfWithHolds...)
 	connect(t, child).await("SET {a} 70", "OK")

@@ -71,7 +71,7 @@ func TestAStoreIsBackedUpAndRestoredWhole(t *testing.T) {
 		edge.expect("SET "+tag+" 70", "OK")
 	}
 	tool(t, true, "GROUP 2 of store", "status", "--http", c.Edges[0].HTTP, "--wait", "60s")
-	tool(t, true, "format 10 is in force", "activate", "10", "--http", c.List(local.HTTP))
+	tool(t, true, "format 11 is in force", "activate", "11", "--http", c.List(local.HTTP))
 	tool(t, false, "no group was changed", "activate", "99", "--http", c.Edges[0].HTTP)
 	for _, list := range []string{c.Edges[0].HTTP, c.List(local.HTTP)} { // the second replaces the first
 		tool(t, true, "slots 10922-16383", "backup", folder, "--http", list)

@@ -10,9 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
-	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/books"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // meter sends each customer's commands in one pipeline, where any that passed another would get another reply.
@@ -115,37 +113,4 @@ func TestAListingOfAccountsThatSpansASplitListsNoneTwice(t *testing.T) {
 	}
 	edge.expect("TH.TIER SET pro allowance 30", "OK")
 	meter(t, edge.Pipeline(), customers, "after", 29)
-}
-
-func expectNoAccounts(t *testing.T, c *local.Cluster, processes ...*local.Process) {
-	for _, p := range processes {
-		refusal := command.NeedsFormat10.String()
-		for _, line := range []string{"TH.CHARGE a", "TH.END a id", "TH.ACCOUNT SET a", "TH.ACCOUNT GET a", "TH.ACCOUNT LIST a 0", "TH.TIER SET t", "TH.TIER LIST"} {
-			connect(t, p).expect(line, refusal)
-		}
-	}
-	for _, verb := range [][]string{{"show", "a"}, {"list"}, {"tiers"}} {
-		tool(t, false, "need format 10", append([]string{"accounts", "--addrs", c.Replicas[0].Addr}, verb...)...)
-	}
-}
-
-func TestAccountsInFormat9GetAClearErrorUntilTheActivation(t *testing.T) {
-	longtest.Mark(t)
-	t.Parallel()
-	config := oneCluster(1)
-	config.Binary = previousRelease(t)
-	c := localtest.New(t, config)
-	replica, edge := c.Replicas[0], c.Edges[0]
-	edge.Binary = localtest.Binary(t)
-	must(t, c.Start(localtest.Context(t)))
-	expectNoAccounts(t, c, edge)
-
-	replica.Kill()
-	replica.Binary = edge.Binary
-	must(t, c.Start(localtest.Context(t)))
-	connect(t, edge).await("SET k 1", "OK")
-	expectNoAccounts(t, c, edge, replica)
-
-	tool(t, true, "", "activate", "10", "--http", replica.HTTP)
-	connect(t, edge).expect("TH.TIER SET t", "OK", "TH.ACCOUNT SET a tier t", "OK", "TH.CHARGE a", "[1", "TH.ACCOUNT LIST a 0", "[0 [a]]")
 }

@@ -96,7 +96,7 @@ func copyFolder(t *testing.T, to, from string) {
 }
 
 func previousRelease(t *testing.T) (binary string) {
-	return localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse")
+	return localtest.Previous().Source(t).Build(t, "./cmd/tallyhouse")
 }
 
 func formatAt(t *testing.T, p *local.Process) format.Number { return statusOf(t, p).Format }

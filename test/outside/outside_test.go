@@ -105,7 +105,7 @@ func TestPipelinesKeepTheirOrderThroughHedges(t *testing.T) {
 func TestARoundThatUpgradesThePreviousRelease(t *testing.T) {
 	r, l := shortRound(t, false, "^(kill-all|cut|wipe)$"), ledger.New(t.Output())
 	r.cluster.OtherRelease = r.cluster.Binary
-	r.cluster.Binary = localtest.Releases[len(localtest.Releases)-1].Source(t).Build(t, "./cmd/tallyhouse", "-tags", "testhooks")
+	r.cluster.Binary = localtest.Previous().Source(t).Build(t, "./cmd/tallyhouse", "-tags", "testhooks")
 	if err := r.play(keptOnFailure(t), l); err != nil {
 		t.Fatal(err)
 	}

@@ -47,7 +47,7 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 		}
 	}
 	r.playEpisodes(faults, stage, l)
-	if ld.InFormat9() && c.Mixed() && stage.Play(episodes.Activation) {
+	if ld.InFormat10() && c.Mixed() && stage.Play(episodes.Activation) {
 		r.playEpisodes(faults, stage, l)
 	}
 	if !r.hasFailed(c, l) {

@@ -10,7 +10,7 @@ import (
 
 func TestAnActivationWaitsForTheFollowers(t *testing.T) {
 	longtest.Mark(t)
-	previous, this := buildReleases(t, localtest.Releases[len(localtest.Releases)-1])
+	previous, this := buildReleases(t, localtest.Previous())
 	c := startCluster(t, previous, local.Config{Replicas: 1})
 	added, err := c.AddFollowers(c.Replicas, 1)
 	must(t, err)

@@ -20,7 +20,7 @@ var killedFormats = []format.Number{format.First, format.Eight, format.Nine, for
 func TestFoldersOfEarlierReleasesOpenInPlace(t *testing.T) {
 	this := thisRelease(t)
 	for _, f := range killedFormats {
-		for _, then := range []format.Number{format.Nine, this.newest} {
+		for _, then := range []format.Number{format.Supported.Served, this.newest} {
 			t.Run(fmt.Sprintf("format %d, served in %d", f, then), func(t *testing.T) {
 				t.Parallel()
 				c := onKilledFolders(t, this, f)
@@ -52,15 +52,23 @@ func onKilledFolders(t *testing.T, r release, f format.Number) cluster {
 	return onFolders(t, r, fmt.Sprintf("testdata/format%d.folders.tar.gz", f), 5)
 }
 
-// startAndRecover waits until the replicas serve, or below format 9 until they lack only the activation.
+// startAndRecover waits until the replicas serve, or in an old format until they lack only the activation.
 func (c cluster) startAndRecover(f format.Number) {
 	c.t.Helper()
+	c.startUntil(f, thisRelease(c.t))
+}
+
+// startUntil is startAndRecover for replicas of any release. Each serves its own format and the one before.
+func (c cluster) startUntil(f format.Number, r release) {
+	c.t.Helper()
 	want := health.None
-	if f < format.Nine {
+	if f < r.newest-1 {
 		want = health.OldFormat
 	}
 	for _, p := range c.Replicas {
-		must(c.t, p.Start())
+		if !p.Running() {
+			must(c.t, p.Start())
+		}
 	}
 	for _, p := range c.Replicas {
 		eventually(c.t, func() error {

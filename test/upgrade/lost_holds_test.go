@@ -18,17 +18,15 @@ var raisedKey, longestKey = fmt.Sprintf("raised:%0249d", 0), fmt.Sprintf("longes
 func TestFoldersInWhichAHoldWasLostOpenWithTheirBalances(t *testing.T) {
 	this := thisRelease(t)
 	for _, name := range []string{"only", "beside"} {
-		for _, f := range []format.Number{format.Nine, this.newest} {
+		for _, f := range []format.Number{format.Supported.Served, this.newest} {
 			t.Run(fmt.Sprint(name, " in format ", f), func(t *testing.T) {
 				t.Parallel()
 				c := onFolders(t, this, "testdata/lost-holds."+name+".tar.gz", 3)
+				c.startAndRecover(format.Nine)
+				mustRun(t, c.activation(f)...)
+				c.awaitFormat(f)
 				must(t, c.Start(localtest.Context(t)))
 				c.requireBalances("[49 49]")
-				if f != format.Nine {
-					c.awaitStatus("healthy")
-					mustRun(t, c.activation(f)...)
-				}
-				c.awaitFormat(f)
 				c.requireOneState()
 				c.requireLostHolds()
 			})

@@ -20,7 +20,7 @@ func inOldFormats(t *testing.T, test func(*testing.T, format.Number)) {
 	}
 }
 
-// The wrong answers of formats 7 and 8 all need a command to be taken in them.
+// The wrong answers of formats 7 to 9 all need a command to be taken in them.
 func TestNoCommandIsTakenInAnOldFormat(t *testing.T) {
 	this := thisRelease(t)
 	inOldFormats(t, func(t *testing.T, f format.Number) {
@@ -30,9 +30,9 @@ func TestNoCommandIsTakenInAnOldFormat(t *testing.T) {
 		for _, p := range c.Replicas {
 			requireOldFormat(t, p)
 		}
-		mustFail(t, "no split begins below format 9", c.tool("split", "--check", "--watch=100ms")...)
-		if f == format.First {
-			mustFail(t, "no command is taken in format 8", c.activation(format.Eight)...)
+		mustFail(t, "no split begins below format 10", c.tool("split", "--check", "--watch=100ms")...)
+		for next := f + 1; next < format.Supported.Served; next++ {
+			mustFail(t, fmt.Sprint("no command is taken in format ", next), c.activation(next)...)
 		}
 		c.requireExport(f)
 	})
@@ -79,15 +79,18 @@ func TestAMajorityLeavesAnOldFormatAndTheOthersFollow(t *testing.T) {
 // It follows the advice that it is given: the previous release goes back on the folder, and activates its own format.
 func TestAReplicaInAnOldFormatDoesNotRunBesideThePreviousRelease(t *testing.T) {
 	longtest.Mark(t)
-	previous, this := buildReleases(t, localtest.Releases[len(localtest.Releases)-1])
+	previous, this := buildReleases(t, localtest.Previous())
 	inOldFormats(t, func(t *testing.T, f format.Number) {
 		c := onKilledFolders(t, previous, f)
-		must(t, c.Start(localtest.Context(t)))
+		c.startUntil(f, previous)
 		p := c.Replicas[2]
 		must(t, p.Stop())
-		c.requireExit(p, this, "run 'tallyhouse activate 9', or stop every replica")
-		c.start(p, previous)
+		c.requireExit(p, this, "run 'tallyhouse activate 10', or stop every replica")
+		p.Binary = previous.binary
+		c.startUntil(f, previous)
+		c.awaitStatus("5 of 5 replicas voting")
 		mustRun(t, c.activation(previous.newest)...)
+		c.awaitFormat(previous.newest)
 		must(t, p.Stop())
 		c.start(p, this)
 		c.requireAllOf(f)
@@ -101,21 +104,21 @@ func TestNoRestoreKeepsAFormatInWhichNobodyIsServed(t *testing.T) {
 	must(t, p.Wipe())
 	mustRun(t, this.binary, "restore", unpackBackup(t, format.Eight), "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
 	c.start(p, this)
-	c.awaitFormat(format.Nine)
+	c.awaitFormat(format.Ten)
 	c.requireReplies(format.Eight)
 }
 
 func TestAnEdgeUsesNoReplicaThatServesAnOldFormat(t *testing.T) {
 	longtest.Mark(t)
-	previous, this := buildReleases(t, localtest.Releases[len(localtest.Releases)-1])
+	previous, this := buildReleases(t, localtest.Previous())
 	c := newCluster(t, previous, local.Config{Replicas: 1, Edges: 1})
 	p, edge := c.Replicas[0], c.Edges[0]
 	must(t, p.Wipe())
-	mustRun(t, previous.binary, "restore", unpackBackup(t, format.Eight), "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	mustRun(t, previous.binary, "restore", unpackBackup(t, format.Nine), "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
 	c.start(p, previous)
 	edge.Binary = this.binary
 	must(t, edge.Start())
-	awaitLog(t, edge, "it runs an earlier release in format 8")
+	awaitLog(t, edge, "it runs an earlier release in format 9")
 	if reply, err := send(connect(t, edge), []string{"INCR", "everywhere"}); err == nil {
 		t.Errorf("the edge gave %v", reply)
 	}

@@ -17,7 +17,11 @@ func TestRetiredReleases(t *testing.T) {
 	for _, earlier := range localtest.Retired {
 		t.Run(earlier.Version, func(t *testing.T) {
 			old := release{binary: earlier.Source(t).Build(t, "./cmd/tallyhouse"), newest: earlier.Newest}
-			t.Run("has its edges refused", func(t *testing.T) { refuseOldEdge(t, old, this) })
+			if earlier == localtest.Version03 {
+				t.Run("has its edges served", func(t *testing.T) { serveOldEdge(t, old, this) })
+			} else {
+				t.Run("has its edges refused", func(t *testing.T) { refuseOldEdge(t, old, this) })
+			}
 			for _, f := range fillings {
 				if slices.Contains([]string{"holds", "ids", "lists"}, f.name) {
 					t.Run("leaves a store full of "+f.name, func(t *testing.T) { openFullStore(t, old, this, f) })
@@ -27,13 +31,27 @@ func TestRetiredReleases(t *testing.T) {
 	}
 }
 
-func refuseOldEdge(t *testing.T, old, this release) {
+func startOldEdge(t *testing.T, old, this release) *local.Process {
 	c := newCluster(t, this, local.Config{Replicas: 1, Edges: 1})
 	c.start(c.Replicas[0], this)
 	edge := c.Edges[0]
 	edge.Binary = old.binary
 	must(t, edge.Start())
-	awaitLog(t, edge, "no edge or Go client from before version 0.3")
+	return edge
+}
+
+func refuseOldEdge(t *testing.T, old, this release) {
+	awaitLog(t, startOldEdge(t, old, this), "no edge or Go client from before version 0.3")
+}
+
+// serveOldEdge stands for the Go client too, which speaks the same protocol from inside other people's programs.
+func serveOldEdge(t *testing.T, old, this release) {
+	edge := startOldEdge(t, old, this)
+	must(t, edge.WaitReady(localtest.Context(t)))
+	sum, err := send(connect(t, edge), []string{"INCRBY", "k", "7"})
+	if sum != int64(7) {
+		t.Errorf("the edge gave %v (%v)", sum, err)
+	}
 }
 
 // openFullStore keeps the bounds, under which this release counts some records for more.

@@ -61,7 +61,7 @@ const FirstKeyed Number = 6
 type Range struct{ Oldest, Served, Newest Number }
 
 // Supported is this release's range. It must include the newest format of the release before.
-var Supported = Range{Oldest: First, Served: Nine, Newest: Eleven}
+var Supported = Range{Oldest: First, Served: Ten, Newest: Eleven}
 
 // Has reports whether f is in the range.
 func (r Range) Has(f Number) bool { return r.Oldest <= f && f <= r.Newest }

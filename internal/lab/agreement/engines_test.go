@@ -43,7 +43,7 @@ func TestEnginesAgree(t *testing.T) {
 }
 
 func compareEngines(t *testing.T, count uint64, excepted *regexp.Regexp, newWorld func(seed uint64, newest format.Number, t *tools) *world) {
-	release := localtest.Releases[len(localtest.Releases)-1]
+	release := localtest.Previous()
 	if *reference != "" {
 		release = localtest.Commit(*reference, format.Supported.Newest)
 	}

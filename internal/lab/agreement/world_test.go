@@ -77,7 +77,7 @@ func newWorld(seed uint64, t *tools) *world {
 	w.unitMs = among[int64](w, 1, 1, 20, 300, 1500, 4000, 4000)
 	w.config = quota.Config{Chunks: 2, FeedBytes: among[int64](w, 512, 1024, 4096, 1<<16), SessionHorizon: time.Duration(60*w.unitMs) * time.Millisecond}
 	w.secrets = keyed.Secrets{}.Complete(keyed.Key{}.Derive(fmt.Sprint(seed)))
-	w.inForce.format = among(w, format.Nine, w.newest)
+	w.inForce.format = among(w, format.Nine, format.Ten, w.newest, w.newest)
 	w.extreme, w.splits = w.IntN(4) == 0, w.IntN(4) == 0
 	w.planless, w.closes, w.scripted = among(w, 1, 2), among(w, 3, 40), among(w, 3, 12, 100)
 	w.chooseWeights()

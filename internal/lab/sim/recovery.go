@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 )
 
-// RunRecovery stops a loaded cluster of format 7 or 8 all at once, and starts this release on its folders. Faults strike
+// RunRecovery stops a loaded cluster of format 7, 8 or 9 all at once, and starts this release on its folders. Faults strike
 // while it recovers and an operator activates. It must lose nothing, and take no command in the old format.
 //
 // Until that stop, this source stands in for the release of the time. It lacks the rules by which that
@@ -18,7 +18,7 @@ import (
 func RunRecovery(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 11))
 	w := newWorld(randomShape(rng), rng, trace)
-	w.foundedIn, w.upgrade.rand = pick(rng, format.First, format.Eight), rng
+	w.foundedIn, w.upgrade.rand = pick(rng, format.First, format.Eight, format.Nine), rng
 	return w.run(seed, func() {
 		w.heal(w.machines)
 		w.requireAnswers(w.machines)

@@ -38,14 +38,14 @@ func TestAReplicaInAnOldFormatStopsBesideAnEarlierRelease(t *testing.T) {
 
 func TestAReplicaWithoutAStateCannotSayThatAnActivationIsOver(t *testing.T) {
 	t.Parallel()
-	s := storyIn(format.Nine)
+	s := storyIn(format.Ten)
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "wipe 2", "start 2")
 		s.waitFor(func() bool {
 			if s.machines[2].ready() {
 				return true
 			}
-			if s.machines[2].advance(&replica.Activation{Format: format.Ten}) == nil {
+			if s.machines[2].advance(&replica.Activation{Format: format.Eleven}) == nil {
 				s.failf("it says so in format %d", s.oracle.formatInForce())
 			}
 			return false

@@ -181,10 +181,10 @@ func TestAnIdleTenantLeavesNoClaims(t *testing.T) {
 
 func TestATenantIsServedThroughTheActivation(t *testing.T) {
 	t.Parallel()
-	s := newSmallSharesIn(t, format.Nine)
+	s := newSmallSharesIn(t, format.Ten)
 	s.setShare(4 * mib)
 	s.wait(10 * time.Millisecond)
-	activation := &Activation{Format: format.Ten}
+	activation := &Activation{Format: format.Eleven}
 	for round := range 300 {
 		if reply := s.ask(round%5, manyKeys(fmt.Sprintf("a:%d:", round), 20)); reply != "OK" {
 			t.Fatalf("round %d gets %s", round, reply)
@@ -193,7 +193,7 @@ func TestATenantIsServedThroughTheActivation(t *testing.T) {
 			_ = activation.Advance(s.nodes[0]) // it is asked until it is in force
 		}
 	}
-	if f := s.nodes[4].executor.Summary().Format; f != format.Ten {
+	if f := s.nodes[4].executor.Summary().Format; f != format.Eleven {
 		t.Errorf("format %d is in force", f)
 	}
 }

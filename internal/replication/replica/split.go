@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/members"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
@@ -67,8 +66,8 @@ func (a *Amendment) Advance(n *Node) error {
 		return errors.New("this replica is not in touch with a working majority")
 	case a.ChildLost && n.Ownership().MayHaveOldChild(n.paxos.Format()):
 		return fmt.Errorf("%w; %w", slot.ErrOldChild, ErrNoStep)
-	case n.paxos.Format() < format.Nine && n.Ownership().Stage() != slot.StageCeded && a.Verb != slot.VerbUndo && a.Verb != slot.VerbConclude:
-		return fmt.Errorf("no split begins below format 9: finish the upgrade with 'tallyhouse activate'; %w", ErrNoStep)
+	case n.local.InOldFormat() && n.Ownership().Stage() != slot.StageCeded && a.Verb != slot.VerbUndo && a.Verb != slot.VerbConclude:
+		return fmt.Errorf("no split begins below format %d: finish the upgrade with 'tallyhouse activate'; %w", n.shared.Formats.Served, ErrNoStep)
 	}
 	return a.propose(n)
 }

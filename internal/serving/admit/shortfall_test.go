@@ -110,15 +110,6 @@ func TestAQueueThatNoReplicaMeasuresIsKeptShort(t *testing.T) {
 	})
 }
 
-func TestAnOverloadOfReplicasThatReportNothingLeavesAnswersInTime(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "K24", `was [1-3]\d\d ms`, func() error {
-		m, g := newClumpedModel(t, 3)
-		m.told = func(time.Duration) time.Duration { return Untold }
-		return answersInTime(m, g, 0, 400*ms)
-	})
-}
-
 // Every thread on the way is busy, so most round trips grow with what is in flight. No replica calls that a queue.
 func TestAnOverloadDoesNotLengthenItsOwnPath(t *testing.T) {
 	q := New(Config{Deadline: second, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})

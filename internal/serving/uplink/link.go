@@ -155,7 +155,7 @@ func (u *Uplink) listen(ctx context.Context, l *link, client *upstream.Client, p
 	defer context.AfterFunc(ctx, client.Close)()
 	if u.servesOldFormat(pong) {
 		client.Close()
-		return fmt.Errorf("it runs an earlier release in format %d, which this one cannot use: finish the replicas' upgrade, or use version 0.3 here until then", pong.Format)
+		return fmt.Errorf("it runs an earlier release in format %d, which this one cannot use: finish the replicas' upgrade, or use the replicas' own release here until then", pong.Format)
 	}
 	client.OnSlots = func(o *slot.Ownership) {
 		u.news.posted.Add(1)
@@ -203,9 +203,12 @@ func (l *link) goDown(now time.Duration) {
 	l.group.Input().LinkDown(now, l.replica)
 }
 
-// servesOldFormat reports a server that would take commands below format 9, and so give plans no versions. A Go client
+// servesOldFormat reports a server that would take commands in a format that this release no longer routes. A Go client
 // cannot go by the first format, which an edge with groups names too. But a cluster in that one has no plans.
 func (u *Uplink) servesOldFormat(pong upstream.Pong) bool {
 	isEdge := u.config.Program.Edge != ""
-	return pong.Ready && (pong.Format == format.Eight || pong.Format == format.First && isEdge)
+	if pong.Format == format.First {
+		return pong.Ready && isEdge
+	}
+	return pong.Ready && format.First < pong.Format && pong.Format < format.Supported.Served
 }

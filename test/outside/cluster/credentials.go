@@ -104,13 +104,9 @@ descriptors:
 
 func (c *Cluster) writeRules() {
 	check(os.Mkdir(c.Path("rules"), 0o700))
-	if c.WriteRules(""); c.HasRulesForAccounts() {
-		replaceFile(c.Path("rules/accounts.yaml"), traffic.EnvoyRules)
-	}
+	c.WriteRules("")
+	replaceFile(c.Path("rules/accounts.yaml"), traffic.EnvoyRules)
 }
-
-// HasRulesForAccounts is false among two releases, since the older would refuse them.
-func (c *Cluster) HasRulesForAccounts() bool { return c.OtherRelease == "" }
 
 // WriteRules replaces the edges' rules with the usual ones, followed by some more descriptors.
 func (c *Cluster) WriteRules(more string) { replaceFile(c.Path("rules/shop.yaml"), rules+more) }

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 )
 
-// Activation finishes an upgrade from format 9, while one replica's commands are held up.
+// Activation finishes an upgrade from format 10, while one replica's commands are held up.
 var Activation = Episode{"activation", func(s *Stage) {
 	s.Upgrade()
 	var addresses []string
@@ -25,7 +25,7 @@ var Activation = Episode{"activation", func(s *Stage) {
 	var out string
 	activated := cluster.Eventually(s.Patience, func() bool {
 		var err error
-		out, err = s.Tool("activate", "10", "--http", strings.Join(addresses, ","))
+		out, err = s.Tool("activate", "11", "--http", strings.Join(addresses, ","))
 		return err == nil
 	})
 	s.Kill(s.minority()...)

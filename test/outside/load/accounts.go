@@ -34,11 +34,11 @@ func (ld *Load) meterAccounts(ctx context.Context, id int) {
 	for i, c := range ld.fronts.clients {
 		ports = append(ports, traffic.GoClient(context.Background(), fmt.Sprint("client ", i), c, ld.cluster.Patience))
 	}
-	if slices.Contains(cluster.Edges, id) && ld.cluster.HasRulesForAccounts() {
+	if slices.Contains(cluster.Edges, id) {
 		ports = append(ports, ld.accountsThroughEnvoy(id))
 	}
 	for ; ctx.Err() == nil; time.Sleep(customers.Pause(10 * ld.Rest)) {
-		if !ld.lull.Load() && !ld.InFormat9() {
+		if !ld.lull.Load() {
 			ld.accounts.Step(Pick(ports...))
 		}
 	}
@@ -66,7 +66,5 @@ func (ld *Load) accountsThroughEnvoy(edge int) traffic.Port {
 func (ld *Load) readAccounts() {
 	port, hangUp := customers.OverRESP(ld.cluster, false, cluster.Replicas...)
 	defer hangUp()
-	if !ld.InFormat9() {
-		ld.accounts.ReadBack(port, 4*ld.cluster.Patience)
-	}
+	ld.accounts.ReadBack(port, 4*ld.cluster.Patience)
 }

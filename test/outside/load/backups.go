@@ -19,11 +19,10 @@ import (
 
 // A backup must be the cluster at one moment between two times.
 type backup struct {
-	file           string
-	from, to       time.Duration
-	least, most    *reading
-	promises       []int
-	mayBeInFormat9 bool
+	file        string
+	from, to    time.Duration
+	least, most *reading
+	promises    []int
 }
 
 func (b *backup) allows(tally int, value int64) bool {
@@ -54,7 +53,7 @@ func (ld *Load) takeBackups(ctx context.Context) {
 
 // BackUp takes a backup at a replica, judges its export, and says whether that replica gave one.
 func (ld *Load) BackUp(id int) bool {
-	b := &backup{file: ld.cluster.Path(ld.Key("backup")), from: ledger.Now(), least: read(&ld.tallies.least), promises: []int{65, 66, 67}, mayBeInFormat9: ld.InFormat9()}
+	b := &backup{file: ld.cluster.Path(ld.Key("backup")), from: ledger.Now(), least: read(&ld.tallies.least), promises: []int{65, 66, 67}}
 	replica := ld.cluster.HTTP(id)
 	heard := replica.Gag.Listen()
 	if _, err := ld.cluster.Tool("backup", b.file, "--http", replica.Address); err != nil || !heard() {
@@ -76,7 +75,7 @@ func (ld *Load) BackUp(id int) bool {
 
 // Salvage saves the state of a stopped replica. It must have the tallies of some moment so far.
 func (ld *Load) Salvage(id int) {
-	b := &backup{file: ld.cluster.Path(ld.Key("salvaged")), to: ledger.Now(), least: &reading{}, most: read(&ld.tallies.most), promises: []int{67, 68}, mayBeInFormat9: ld.cluster.OtherRelease != ""}
+	b := &backup{file: ld.cluster.Path(ld.Key("salvaged")), to: ledger.Now(), least: &reading{}, most: read(&ld.tallies.most), promises: []int{67, 68}}
 	out, err := ld.cluster.Tool("backup", b.file, "--salvage", ld.cluster.Data(id))
 	if ld.ledger.Of(68).Expect(err == nil, "the folder of replica %d, which was sound, cannot be salvaged: %s", id, out) {
 		ld.backups.salvaged = b
@@ -129,10 +128,8 @@ func (ld *Load) restore(b *backup, members []int) {
 			"%s is restored as %s, and not %d to %d", tallyKey(i), reply, b.least[i], b.most[i])
 	})
 	ld.readLogs(members, func(conn *talk.Conn, i int) bool { return ld.readLogSince(conn, i, 0) })
-	if !b.mayBeInFormat9 {
-		port, hangUp := customers.OverRESP(ld.cluster, false, members...)
-		defer hangUp()
-		ld.accounts.ReadCopy(port, 4*ld.cluster.Patience, ledger.Calendar(b.from), ledger.Calendar(b.to))
-	}
+	port, hangUp := customers.OverRESP(ld.cluster, false, members...)
+	defer hangUp()
+	ld.accounts.ReadCopy(port, 4*ld.cluster.Patience, ledger.Calendar(b.from), ledger.Calendar(b.to))
 	ld.ledger.Count("backups restored", 1)
 }

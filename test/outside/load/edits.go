@@ -40,9 +40,6 @@ func (r *editedRule) edit(c *cluster.Cluster) {
 // try has some members come before an edit, while their edge takes it up, and then until they are refused.
 // They go to the other edge only once that has the edit too, since edges with different rules count apart.
 func (r *editedRule) try(at attempt) {
-	if at.cluster.OtherRelease != "" { // edges of 0.3 carry nothing
-		return
-	}
 	if r.edits == 0 {
 		r.edit(at.cluster)
 	}

@@ -56,7 +56,7 @@ type Load struct {
 	serial   atomic.Int64
 	lull     atomic.Bool
 	hush     atomic.Bool
-	format9  atomic.Bool // it may still be in force
+	format10 atomic.Bool // it may still be in force
 
 	stop    context.CancelFunc
 	clients sync.WaitGroup
@@ -68,7 +68,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 	if err := ld.createTallies(); err != nil {
 		return nil, err
 	}
-	ld.format9.Store(slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "9" }))
+	ld.format10.Store(slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "10" }))
 	var err error
 	if ld.fronts, err = openFronts(c); err != nil {
 		return nil, err
@@ -105,11 +105,11 @@ func (ld *Load) Stop() {
 	ld.fronts.close()
 }
 
-// InFormat9 is true of a cluster that may keep the meanings of version 0.3. What is new since then cannot be expected of it.
-func (ld *Load) InFormat9() bool { return ld.format9.Load() }
+// InFormat10 is true of a cluster that may keep the meanings of version 0.4. What is new since then cannot be expected of it.
+func (ld *Load) InFormat10() bool { return ld.format10.Load() }
 
-// Activated says that every replica has left format 9.
-func (ld *Load) Activated() { ld.format9.Store(false) }
+// Activated says that every replica has left format 10.
+func (ld *Load) Activated() { ld.format10.Store(false) }
 
 // Lull has all clients but the probes rest, or go on again.
 func (ld *Load) Lull(on bool) { ld.lull.Store(on) }

@@ -72,8 +72,7 @@ func creditsInOrder(at attempt) {
 			want := []row{{0, 3150000000000, 0, cost, allowance, 0, promotion + prepaid}}
 			at.ledger.Of(154).Expect(slices.Equal(rows, want), "the books of %s are %v, and not %v", at.key, rows, want)
 		}
-		mayBeInFormat9 := at.InFormat9()
-		if replies, clean := at.on(at.b, "TH.BOOKS $ 0 EXACT"); clean && !mayBeInFormat9 {
+		if replies, clean := at.on(at.b, "TH.BOOKS $ 0 EXACT"); clean {
 			want := fmt.Sprint("[ 0 [ [ ", at.key, " 0 3150000000000 0 ", cost, allowance, 0, promotion+prepaid, " ] ] ]")
 			at.ledger.Of(154).Expect(replies[0] == want, "the books of %s alone are %s, and not %s", at.key, replies[0], want)
 		}

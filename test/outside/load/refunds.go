@@ -35,9 +35,6 @@ func refundToABusyBucket(at attempt) {
 // refundedSpend draws on an allowance of 50 and then on a credit of 30. It gives some back, and then asks to give back more than
 // is left. Each command has an id and races a copy. The credit must get its part first, and nothing may be made.
 func refundedSpend(at attempt) {
-	if at.InFormat9() {
-		return
-	}
 	at.withPlan("ALLOWANCE 50 EVERY 3150000000000", func(at attempt) {
 		defer at.on(at.a, "TH.FORGET $0|TH.FORGET $1|TH.FORGET $2")
 		if _, clean := at.on(at.b, "TH.ADD $x 30"); !clean {

@@ -51,9 +51,6 @@ const (
 )
 
 func (s *streams) try(at attempt) {
-	if !at.cluster.HasRulesForAccounts() || at.InFormat9() {
-		return
-	}
 	edges, noneWaits := at.lookAtEdges()
 	if noneWaits {
 		s.unread = slices.DeleteFunc(s.unread, func(b *bill) bool { return b.read(at, edges) })

@@ -22,8 +22,14 @@ type Release struct {
 // Releases are those from which a cluster must be upgradable with no stop, oldest first.
 var Releases = []Release{{"0.4.0", format.Ten, "4ab09ed1"}}
 
+// Previous is the release before this one.
+func Previous() Release { return Releases[len(Releases)-1] }
+
+// Version03 is the last release that served format 8, and the first whose edges and Go clients are still taken.
+var Version03 = Release{"0.3.0", format.Nine, "dab38e5e"}
+
 // Retired are the releases before those. Their data must open, once all their replicas have been stopped.
-var Retired = []Release{{"v0.1.0", format.First, "81f52bb8"}, {"0.2.0", format.Eight, "7a5f177f"}, {"0.3.0", format.Nine, "dab38e5e"}}
+var Retired = []Release{{"v0.1.0", format.First, "81f52bb8"}, {"0.2.0", format.Eight, "7a5f177f"}, Version03}
 
 // Commit is any other source, by a name that git knows. It has the formats up to newest.
 func Commit(name string, newest format.Number) Release { return Release{name, newest, name} }

@@ -37,7 +37,7 @@ type Restore struct {
 	// RepeatPeriods is an operator's word that keys may get the allowance of a period again, which their books have forgotten.
 	RepeatPeriods bool
 	// KeepFormat leaves the new cluster in the backup's format, so that the release before can still run it.
-	// A backup from before format 9 gets that one. Otherwise it gets the newest, as a new cluster does.
+	// A backup from before format 10 gets that one. Otherwise it gets the newest, as a new cluster does.
 	KeepFormat bool
 	// Group chooses one from the backup of a store. Alone takes one group's file without the others.
 	Group *int

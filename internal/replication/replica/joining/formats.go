@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
@@ -46,12 +45,12 @@ func (c *IdentityCheck) HearFormat(from int, f *frames.Frame) (readable bool) {
 }
 
 // ErrEarlierRelease ends a replica in an old format. Its peer would take commands, by rules that this release no longer keeps.
-var ErrEarlierRelease = errors.New("this release cannot run beside an earlier one below format 9. Either put version 0.3 on this folder, " +
-	"upgrade the others to 0.3 and run 'tallyhouse activate 9', or stop every replica, start them all with this release, and activate")
+var ErrEarlierRelease = errors.New("this release cannot run beside an earlier one below format 10. Either put version 0.4 on this folder, " +
+	"upgrade the others to 0.4 and run 'tallyhouse activate 10', or stop every replica, start them all with this release, and activate")
 
 // stopBesideEarlierRelease follows a peer's beacon.
 func (c *IdentityCheck) stopBesideEarlierRelease(peer int, b *beacon.Beacon) (stopped bool) {
-	if !c.local.InOldFormat() || c.shared.Format() >= c.shared.Formats.Served || b.NewestFormat >= format.Ten {
+	if !c.local.InOldFormat() || c.shared.Format() >= c.shared.Formats.Served || b.NewestFormat >= c.shared.Formats.Newest {
 		return false
 	}
 	c.shared.Trace.Print("met an earlier release in an old format")
