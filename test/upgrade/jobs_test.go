@@ -3,7 +3,6 @@ package upgrade
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 )
@@ -14,11 +13,11 @@ type job func(*worker) (step func(n int64), audit func())
 
 var jobs = map[string]job{
 	"counters": counters, "limits": limits, "holds": holds, "ids": ids, "expiry": expiry, "scripts": scripts, "shares": shares,
-	"repeats": repeats, "names": names, "calls": calls, "debts": debts,
+	"repeats": repeats, "names": names, "calls": calls, "debts": debts, "accounts": accounts,
 }
 
 // onlyOverRESP are the jobs whose commands the Go program has no calls for.
-var onlyOverRESP = map[string]bool{"scripts": true, "calls": true, "debts": true}
+var onlyOverRESP = map[string]bool{"scripts": true, "calls": true, "debts": true, "accounts": true}
 
 const (
 	plenty = 100_000
@@ -100,20 +99,39 @@ func holds(w *worker) (func(int64), func()) {
 	}
 }
 
-// debts overdraws a key that expires. Format 9 leaves it its expiry, and format 10 takes that away.
-// So the meaning must change during the activation, and a replica that disagreed would have another digest.
+// debts overdraws a key that expires, which then outlasts its expiry.
 func debts(w *worker) (func(int64), func()) {
 	w.run("TH.PLAN SET %s OVERDRAFT 1", w.name)
-	changed := false
 	step := func(n int64) {
-		mustLast := changed || w.activated.Load()
 		w.run("PSETEX %s:%d %d 0", w.name, n, hourMs)
 		w.expect(is(1), "TH.SPEND %[1]s:%[2]d 1 PLAN %[1]s", w.name, n)
-		if changed = slices.Equal(w.run("PTTL %s:%d", w.name, n), is(-1)); changed && !w.activating.Load() || !changed && mustLast {
-			w.t.Errorf("%s: debt %d outlasts its expiry: %v; format 10 was in force: %v", w.name, n, changed, mustLast)
-		}
+		w.expect(is(-1), "PTTL %s:%d", w.name, n)
 	}
 	return step, func() { w.expect(is(-1), "PTTL %s:%d", w.name, w.steps.Load()) }
+}
+
+// accounts always has a call open, so that holds cross every restart and the activation. Each end is sent twice.
+func accounts(w *worker) (func(int64), func()) {
+	const paid, estimate, actual = 100 * plenty, 10, 3
+	w.run("TH.ACCOUNT SET %s lease %d", w.name, hourMs)
+	w.run("TH.GRANT %s payment %d", w.name, paid)
+	begin := func(n int64) { w.expect(is(1), "TH.BEGIN %s/key call-%d cost %d", w.name, n, estimate) }
+	// A charge of more than there is gets a refusal, which ends with what is available.
+	expectLeft := func(ended int64) {
+		reply := w.run("TH.CHARGE %s cost %d", w.name, 2*paid)
+		if len(reply) == 0 || reply[0] != 0 || reply[len(reply)-1] != paid-ended*actual-estimate {
+			w.t.Errorf("%s: after %d calls a charge of too much gave %v", w.name, ended, reply)
+		}
+	}
+	begin(0)
+	step := func(n int64) {
+		begin(n)
+		for range 2 {
+			w.expect(is(1), "TH.END %s/key call-%d cost %d", w.name, n-1, actual)
+		}
+		expectLeft(n)
+	}
+	return step, func() { expectLeft(w.steps.Load()) }
 }
 
 // repeats repeats a reserve beside a debit, which must charge nothing.

@@ -38,6 +38,17 @@ func TestBackupsOfEarlierBuildsRestoreWhole(t *testing.T) {
 	}
 }
 
+// A file's export goes by the file's own time, so it also shows the records of accounts that have ended since.
+func TestTheBackupOfThePreviousReleaseExportsAsItDid(t *testing.T) {
+	f := localtest.Previous().Newest
+	want, err := os.ReadFile(fmt.Sprintf("testdata/format%d.csv", f))
+	must(t, err)
+	got := mustRun(t, thisRelease(t).binary, "export", unpackBackup(t, f))
+	if !slices.Equal(slices.Sorted(strings.Lines(got)), slices.Sorted(strings.Lines(string(want)))) {
+		t.Errorf("the export is\n%s\nand should be\n%s", got, want)
+	}
+}
+
 // Each log has a hold under a plan, a SET of 100, a hold of 5, and the close at which version 0.2 panics.
 func TestAClusterThatAnEarlierReleaseLeftStoppedStarts(t *testing.T) {
 	this := thisRelease(t)
@@ -113,9 +124,12 @@ func (c cluster) requireExport(f format.Number) (backup string) {
 	return backup
 }
 
-// settledRows leaves out the keys of the load, whose unanswered adds a recovery may keep or drop.
+// unsettledRow matches the keys of the load, whose unanswered adds a recovery may keep or drop,
+// and the calls and unset levels of accounts, which have ended since they were stored.
+var unsettledRow = regexp.MustCompile(`^load:\w+:\d,|^\w+:acme/lab/key,`)
+
 func settledRows(export string) []string {
-	return slices.DeleteFunc(slices.Sorted(strings.Lines(export)), regexp.MustCompile(`^load:\w+:\d,`).MatchString)
+	return slices.DeleteFunc(slices.Sorted(strings.Lines(export)), unsettledRow.MatchString)
 }
 
 // requireReplies runs the checks of testdata/commands.txt. They change the data, so they can run only once.
