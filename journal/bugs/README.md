@@ -714,5 +714,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)
 - 9403: [Envoy's example charged the estimate for a redirect](9403-envoys-example-charged-for-a-redirect.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
+- 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 
 <!-- End of the generated part. -->

@@ -38,7 +38,9 @@ type Queue struct {
 	credit  credit
 	hurried hurried
 
-	replied          []*Source
+	replied []*Source
+	// delivered are the buffers of the last Deliver, which its caller may still be reading.
+	delivered        []submit.Pack
 	spares           spares
 	offered, refused uint64
 }

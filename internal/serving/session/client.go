@@ -71,7 +71,7 @@ func New(config Config) *Client {
 	return c
 }
 
-// Effects is what the caller must do. It is valid until the client's next call.
+// Effects is what the caller must do. It is valid until the client's next call, and its Answers, Moved and Runs until the next Flush.
 type Effects struct {
 	// Questions names the replicas to ping before the Sends go to them.
 	Questions []int
