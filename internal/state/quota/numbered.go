@@ -46,12 +46,15 @@ func (a *Applier) runOnce(s *replies.Session, j *job) {
 		a.txn.Out = append(a.txn.Out, first...)
 		return
 	}
+	isMisplaced := a.store.Place.Judges && a.store.Place.Refusal != nil
+	isInTurn := a.sessions.Sequence.HasRunAll(number, j.Predecessors)
 	switch {
-	case a.store.Place.Judges && a.store.Place.Refusal != nil:
-		if a.txn.Out = append(a.txn.Out, a.store.Place.Refusal...); a.txn.Out.IsWrongGroup() {
-			return
-		}
-	case !a.sessions.Sequence.HasRunAll(number, j.Predecessors):
+	case isMisplaced && a.store.Place.Refusal.IsWrongGroup():
+		a.txn.Out = append(a.txn.Out, a.store.Place.Refusal...)
+		return
+	case isMisplaced && (isInTurn || a.store.Rules.RefusesCrossingOutOfTurn): // its followers take this outcome to mean that all before it have run
+		a.txn.Out = append(a.txn.Out, a.store.Place.Refusal...)
+	case !isInTurn:
 		a.txn.Out = append(a.txn.Out, command.ChainBroken...)
 		return
 	case j.Mode == command.ModeRead:

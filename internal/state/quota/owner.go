@@ -59,6 +59,9 @@ func (a *Applier) RememberedOr(cmd command.Command, refusal command.Reply) comma
 	if !numbered {
 		return refusal
 	}
+	if refusal.Code() == 0 && namesPredecessors(cmd) { // its client would take that to mean that those have run
+		refusal = command.ChainBroken
+	}
 	identity := a.store.HashKeys.IdentityUnder(&n, body)
 	if body.HasCall() {
 		identity = a.store.HashKeys.IdentityOfCall(body)
@@ -73,6 +76,13 @@ func (a *Applier) RememberedOr(cmd command.Command, refusal command.Reply) comma
 		return command.AppendError(nil, command.CodeSessionExpired, replies.TextAcknowledged)
 	}
 	return refusal
+}
+
+func namesPredecessors(cmd command.Command) bool {
+	for range cmd.Predecessors {
+		return true
+	}
+	return false
 }
 
 // firstReplyOr answers the repeat of a TH.ONCE or a close whose keys are in several slots, and which ran before that was refused.

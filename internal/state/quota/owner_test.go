@@ -144,3 +144,28 @@ func TestNoConditionIsMetByAReleasedKey(t *testing.T) {
 		}
 	}
 }
+
+func TestACrossingCommandLetsNoFollowerPassItsPredecessor(t *testing.T) {
+	p := newParent(t)
+	p.pass(slot.VerbCount, slot.VerbTry)
+	behindTheLast := func(number uint64, cmd command.Command) command.Reply {
+		return apply(p.Machine, command.AppendChained(nil, cmd, command.Numbering{Session: p.session, Number: number}, command.Predecessors{}.Append(1)), at(0))
+	}
+	crossing := groupOf(command.KindMulti, onKey(command.KindIncrBy, "a"), onKey(command.KindIncrBy, "b"))
+	p.expect(behindTheLast(2, crossing), command.ChainBroken.String())
+	p.expect(behindTheLast(3, onKey(command.KindIncrBy, "a")), command.ChainBroken.String())
+	p.expect(apply(p.Machine, numbered(onKey(command.KindIncrBy, "a"), p.session, 1, 0), at(0)), "1")
+	p.expect(behindTheLast(2, crossing), "CROSSSLOT")
+	p.expect(behindTheLast(3, onKey(command.KindIncrBy, "a")), "2")
+}
+
+func TestARememberedReplyIsNotGivenAheadOfAPredecessor(t *testing.T) {
+	p := newParent(t)
+	crossing := onceOf("id", 60_000, groupOf(command.KindAll, onKey(command.KindDebit, "a"), onKey(command.KindDebit, "b")))
+	first := apply(p.Machine, slices.Clone(crossing), at(0)).String()
+	p.cede()
+	apply(p.Machine, numbered(onKey(command.KindIncrBy, "b"), p.session, 1, 0), at(0))
+	chained := command.AppendChained(nil, crossing, command.Numbering{Session: p.session, Number: 3}, command.Predecessors{}.Append(1))
+	p.expect(p.Applier.RememberedOr(chained, command.CrossSlot), command.ChainBroken.String())
+	p.expect(p.Applier.RememberedOr(numbered(crossing, p.session, 3, 0), command.CrossSlot), first)
+}

@@ -59,6 +59,11 @@ type rules struct {
 	InsistingCutsLives bool
 	// alertsShareRoom means that refusals and lapses can push alerts out of the feed.
 	alertsShareRoom bool
+
+	// Before format 11:
+
+	// RefusesCrossingOutOfTurn means that a chained command whose keys cross slots gets its outcome though its predecessors have not run.
+	RefusesCrossingOutOfTurn bool
 }
 
 func RulesOf(f format.Number) rules {
@@ -87,6 +92,8 @@ func RulesOf(f format.Number) rules {
 		longTransactionsLeaveNamesOpen: f < format.Ten,
 		InsistingCutsLives:             f < format.Ten,
 		alertsShareRoom:                f < format.Ten,
+
+		RefusesCrossingOutOfTurn: f < format.Eleven,
 	}
 }
 
