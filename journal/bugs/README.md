@@ -715,5 +715,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9403: [Envoy's example charged the estimate for a redirect](9403-envoys-example-charged-for-a-redirect.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
+- 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
+- 9302: [A crossing command let a write overtake](9302-a-crossing-command-let-a-write-overtake.md)
 
 <!-- End of the generated part. -->

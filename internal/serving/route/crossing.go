@@ -28,7 +28,7 @@ func (r *Router) awaitCrossing(now time.Duration, s *Source, commands submit.Pac
 	if c.view == nil {
 		c.view = r.view
 	}
-	if !c.waits() && (c.view == r.view || !r.changeOwners(c.view, commands)) {
+	if len(commands) == 0 || !c.waits() && (c.view == r.view || !r.changeOwners(c.view, commands)) {
 		return false
 	}
 	r.enlist(s)

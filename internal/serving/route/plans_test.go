@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
@@ -119,7 +120,11 @@ func TestHashesFromBeforeARestoreEndNoDoubt(t *testing.T) {
 	for _, g := range w.groups {
 		g.plansHash = 100
 	}
-	restoreWithAnOldPlan(w.connect(0, 1, 2), 1)
+	w.connect(0, 1, 2)
+	w.groups[0].plansHash = 5 // as after the change, which no pong has told of yet
+	w.groups[2].plansHash = 5
+	w.groups[1].plansHash = 5
+	restoreWithAnOldPlan(w, 1)
 	w.await(w.say("TH.SPEND c 50 PLAN pro"), "[0 5 ")
 }
 
@@ -128,11 +133,9 @@ func TestAnOldPlanThatCannotBeReplacedIsNotUsed(t *testing.T) {
 	restoreWithAnOldPlan(w, 1)
 	w.groups[1].ignores = func(cmd command.Command) bool { return cmd.CopiesPlan() && !cmd.IsRead() }
 	stale, sound := w.say("TH.SPEND c 50 PLAN pro"), w.say("TH.SPEND a 1 PLAN pro")
-	w.run(12 * time.Second)
-	w.expect(stale, replyPlansDiffer.String())
-	if w.replies[sound] == "" {
-		t.Error("the command behind it has no reply")
-	}
+	w.expect(sound, "[1 4 ")
+	w.run(timeouts.DefaultDeadline)
+	w.expect(stale, "TRYAGAIN")
 }
 
 func TestAChangeThatAWholeClusterRanReachesItsChild(t *testing.T) {

@@ -6,15 +6,14 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // A group may have missed a change of a plan, because that was interrupted, or because the group has been restored.
 // Pongs have a hash of each group's plans, and an edge levels every plan if those stay apart (edge/plans.go).
 //
-// That takes a while. So from the moment at which a Router meets a cluster, or finds one again, until it has seen the hashes agree, it
-// levels each plan before it lets the first command use it. It cannot tell which plans a script will use, so it forbids that any.
+// That takes a while. An interrupted change has not been acknowledged, so nobody need wait for it. But a group that stems from a restore
+// or a promotion may lack one that has been. So unless a group says that it is original, a Router doubts it until it has seen the hashes agree.
+// Meanwhile it levels each plan before that group's commands use it (held.go). It cannot tell which plans a script will use, so it forbids that any.
 
 // mostLevelled bounds the names that are remembered, since a client may make them up.
 const mostLevelled = 1 << 14
@@ -26,17 +25,19 @@ type plansSeen struct {
 	told, fresh bool
 	// format is the highest in those pongs, since a replica that restarts may tell of a lower one.
 	format format.Number
-	// suspect tells reviewPlans to begin one.
+	// suspect tells reviewPlans to begin one anew, if any group is not sound.
 	suspect bool
-	// matched means that the hash has once been that of all the other groups, or that a Repair has left it the newest of every plan.
-	matched bool
+	// sound means that it has every change that was acknowledged: it is original, its hash has
+	// once been that of all the other groups, or a Repair has left it the newest of every plan.
+	sound bool
 }
 
-// heldBack is a source's commands that wait for plans to be levelled, and those behind them.
-type heldBack struct {
-	queue []submission
-	// lacking has the outcome for each plan of those that are being let go.
-	lacking map[string][]*Group
+// doubt lasts while some group is not sound.
+type doubt struct {
+	// levelled has the names of the plans that need no more levelling, and underWay those of the plans that are getting it.
+	levelled, underWay map[string]bool
+	// The groups are next asked for their hashes at askAt, after a rest.
+	askAt, rest time.Duration
 }
 
 // PlanDifferences is nil if the groups that serve have the same plans, or keep no versions by which to mend that.
@@ -86,136 +87,72 @@ func (p *Repair) End() {
 		return
 	}
 	for _, g := range r.inUse {
-		g.plans.matched = g.plans.matched || !p.doubted[g]
+		g.plans.sound = g.plans.sound || !p.doubted[g]
 	}
 }
 
 // reviewPlans begins a doubt or ends it.
 func (r *Router) reviewPlans() {
-	if slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.suspect }) {
-		r.levelled, r.beingLevelled = map[string]bool{}, map[string][]func(time.Duration, []*Group){}
+	before := r.doubt
+	switch {
+	case !slices.ContainsFunc(r.inUse, (*Group).isDoubted):
+		r.doubt = nil
+	case r.doubt == nil || slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.suspect }):
+		r.doubt = &doubt{levelled: map[string]bool{}, underWay: map[string]bool{}}
 		for _, g := range r.inUse {
-			g.plans.suspect, g.plans.fresh = false, false
+			g.plans.suspect = false
+			g.plans.fresh = false
+		}
+	case !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.plans.fresh || g.plans.hash != r.inUse[0].plans.hash }):
+		r.doubt = nil
+		for _, g := range r.inUse {
+			g.plans.sound = true
 		}
 	}
-	if r.levelled != nil && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.plans.fresh || g.plans.hash != r.inUse[0].plans.hash }) {
-		r.levelled = nil
-		for _, g := range r.inUse {
-			g.plans.matched = true
-		}
+	if r.doubt != before {
+		r.heldDueAt = 0
 	}
 }
+
+func (g *Group) isDoubted() bool { return !g.plans.sound }
 
 // mayHaveOldPlans reports a cluster that may have been promoted or restored without an acknowledged change.
 func (r *Router) mayHaveOldPlans(g *Group) bool {
-	return !g.plans.matched && g.successions > 0 && r.ordersPlans() && (!g.plans.told || r.PlanDifferences() != nil)
+	return g.isDoubted() && r.ordersPlans() && (!g.plans.told || r.PlanDifferences() != nil)
 }
 
-// comparePlans asks all groups for their hashes at once while they seem to differ, since pongs from different moments may have a change between them.
+// comparePlans asks all groups for their hashes at once when a doubt begins. It
+// does so again while they seem to differ, since pongs from different moments may have a change between them.
 func (r *Router) comparePlans(now time.Duration) (next time.Duration) {
-	if r.levelled == nil || r.PlanDifferences() == nil {
-		r.comparison.rest = 0
+	d := r.doubt
+	if d == nil || len(r.inUse) == 1 || d.rest > 0 && r.PlanDifferences() == nil {
 		return never
 	}
-	if c := &r.comparison; now >= c.dueAt {
-		c.rest = min(2*c.rest+time.Millisecond, timeouts.PlansApart/10)
-		c.dueAt = now + c.rest
+	if now >= d.askAt {
+		d.rest = min(2*d.rest+time.Millisecond, timeouts.PlansApart/10)
+		d.askAt = now + d.rest
 		for _, g := range r.inUse {
 			g.Input().PingAll(now)
 		}
 	}
-	return r.comparison.dueAt
+	return d.askAt
 }
 
-// doubtedPlans returns the names of those that some commands must wait for.
-func (r *Router) doubtedPlans(commands submit.Pack) (names []string) {
-	if r.reviewPlans(); r.levelled == nil || !r.ordersPlans() {
-		return nil
-	}
-	for _, cmd, rest, ok := commands.Next(); ok; _, cmd, rest, ok = rest.Next() {
-		for op := range command.Command(cmd).Ops() {
-			for name := range op.Plans {
-				if !r.levelled[string(name)] {
-					names = append(names, string(name))
-				}
-			}
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// holdBack reports whether it has taken the commands.
-func (r *Router) holdBack(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) bool {
-	if len(s.held.queue) == 0 && r.doubtedPlans(commands) == nil {
-		return false
-	}
-	s.held.queue = append(s.held.queue, submission{s, slices.Clone(commands), terms, now})
-	if len(s.held.queue) == 1 {
-		r.levelFor(now, s)
-	}
-	return true
-}
-
-// levelFor levels the plans of all that a source has queued so far, and then lets that go.
-func (r *Router) levelFor(now time.Duration, s *Source) {
-	var commands submit.Pack
-	for _, held := range s.held.queue {
-		commands = append(commands, held.commands...)
-	}
-	count, names, lacking := len(s.held.queue), r.doubtedPlans(commands), map[string][]*Group{}
-	for _, name := range names {
-		r.levelForUse(now, name, func(now time.Duration, groups []*Group) {
-			if lacking[name] = groups; len(lacking) == len(names) {
-				r.release(now, s, count, lacking)
-			}
-		})
-	}
-	if len(names) == 0 {
-		r.release(now, s, count, nil)
-	}
-}
-
-// levelForUse levels a plan once for all the sources that wait for it in this doubt. Every gateway may be waiting for the tiers.
-func (r *Router) levelForUse(now time.Duration, name string, then func(time.Duration, []*Group)) {
-	levelled, waiting := r.levelled, r.beingLevelled
-	if waiting[name] = append(waiting[name], then); len(waiting[name]) > 1 {
+// levelForUse levels a plan once for all the commands that wait for it in this doubt. Every gateway may be waiting for the tiers.
+func (r *Router) levelForUse(now time.Duration, name string) {
+	d := r.doubt
+	if d.underWay[name] {
 		return
 	}
-	r.level(now, levelling{name: []byte(name), forUse: true}, func(now time.Duration, lacking []*Group) {
-		if len(levelled) >= mostLevelled {
-			clear(levelled)
+	d.underWay[name] = true
+	r.level(now, levelling{name: []byte(name), forUse: true}, func(_ time.Duration, lacking []*Group) {
+		if len(d.levelled) >= mostLevelled {
+			clear(d.levelled)
 		}
-		levelled[name] = !slices.ContainsFunc(lacking, (*Group).serves)
-		due := waiting[name]
-		delete(waiting, name)
-		for _, then := range due {
-			then(now, lacking)
+		d.levelled[name] = !slices.ContainsFunc(lacking, (*Group).serves)
+		delete(d.underWay, name)
+		if d == r.doubt {
+			r.noteLevelled(name, lacking)
 		}
 	})
-}
-
-func (r *Router) release(now time.Duration, s *Source, count int, lacking map[string][]*Group) {
-	s.held.lacking = lacking
-	for _, held := range s.held.queue[:count] {
-		if !s.closed {
-			r.divide(now, s, held.commands, held.terms.After(now-held.at))
-		}
-	}
-	s.held = heldBack{queue: slices.Delete(s.held.queue, 0, count)}
-	if len(s.held.queue) > 0 {
-		r.levelFor(now, s)
-	}
-}
-
-// usesOldPlan reports that a command names a plan which could not be brought up to date in its group.
-func (h *heldBack) usesOldPlan(cmd command.Command, g *Group) bool {
-	for op := range cmd.Ops() {
-		for name := range op.Plans {
-			if slices.Contains(h.lacking[string(name)], g) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -5,7 +5,7 @@
 //
 // The Router learns the map from the groups (words.go, map.go), sends each command to its slot's owner (here), or
 // to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
-// It follows a split (split.go) without a change of order (crossing.go), and keeps the groups' plans alike (plans.go, tiers.go, repair.go). With one cluster it only passes commands on.
+// It follows a split (split.go) without a change of order (crossing.go), and keeps the groups' plans alike (plans.go, tiers.go, repair.go, held.go). With one cluster it only passes commands on.
 package route
 
 import (
@@ -44,12 +44,11 @@ type Router struct {
 
 	// sequels are those of the errands that have been answered.
 	sequels []sequel
-	// levelled is nil unless the groups' plans are in doubt. It then has the names of those that no longer are.
-	levelled map[string]bool
-	// beingLevelled has, by name, what follows each levelling that this doubt has begun.
-	beingLevelled map[string][]func(time.Duration, []*Group)
-	// comparison paces comparePlans.
-	comparison struct{ dueAt, rest time.Duration }
+	// doubt is nil while every group has all the plans that it should.
+	doubt *doubt
+	// holders are the sources with commands that are held back. Those need no look before heldDueAt.
+	holders   []*Source
+	heldDueAt time.Duration
 
 	timekeeper timekeeper
 }
@@ -134,8 +133,8 @@ func (r *Router) Submit(now time.Duration, s *Source, commands submit.Pack, term
 	case r.view.passesOn():
 		s.crossing.view = r.view
 		r.pass(now, r.groups[0], s, commands, terms)
-	case !r.holdBack(now, s, commands, terms):
-		r.divide(now, s, commands, terms)
+	default:
+		r.divide(now, s, r.holdBack(now, s, commands, terms), terms)
 	}
 }
 
@@ -227,11 +226,8 @@ func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) 
 		g.refused++
 		return command.GroupDown
 	}
-	if s.held.lacking != nil && s.held.usesOldPlan(cmd, g) {
-		return replyPlansDiffer
-	}
 	r.add(g, tag, cmd)
-	if r.levelled != nil && cmd.HasCall() && r.mayHaveOldPlans(g) {
+	if r.doubt != nil && cmd.HasCall() && r.mayHaveOldPlans(g) {
 		command.Command(g.pack[len(g.pack)-len(cmd):]).Calls().ShunPlans(true)
 	}
 	return nil
@@ -276,7 +272,11 @@ func (r *Router) Flush(now time.Duration, perform func(group int, out *session.E
 		}
 	}
 	r.runSequels(now)
+	next = min(next, r.tendHeld(now))
 	r.cross(now)
+	if len(r.sequels) > 0 {
+		next = now
+	}
 	for _, g := range r.groups {
 		if next, hold = min(next, g.next), min(hold, g.hold); g.changed {
 			next = now
@@ -320,12 +320,13 @@ func blameGroup(replies submit.Pack) submit.Pack {
 
 // Idle reports whether every command submitted has been answered. A group that is gone owes only a probe.
 func (r *Router) Idle() bool {
-	return len(r.early)+len(r.sequels)+len(r.crossers) == 0 && !slices.ContainsFunc(r.groups, func(g *Group) bool { return g.condition != gone && !g.client.Idle() })
+	return len(r.early)+len(r.sequels)+len(r.crossers)+len(r.holders) == 0 && !slices.ContainsFunc(r.groups, func(g *Group) bool { return g.condition != gone && !g.client.Idle() })
 }
 
 // Abandon answers every command at the next Flush, for a caller that is about to stop.
 func (r *Router) Abandon(now time.Duration) {
 	r.setView(now, &View{Stage: Mapped})
+	r.heldDueAt = 0
 	for _, g := range r.groups {
 		g.Input().Abandon(now)
 	}

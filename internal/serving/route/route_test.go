@@ -76,7 +76,8 @@ func newWorld(t *testing.T, store string) *world {
 }
 
 func (g *fakeGroup) pong() session.Pong {
-	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: cmp.Or(g.name, g.firstName, uint64(1+g.index)), Format: cmp.Or(g.format, format.First), Plans: g.plansHash, Election: g.elections}
+	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: cmp.Or(g.name, g.firstName, uint64(1+g.index)), Format: cmp.Or(g.format, format.First), Plans: g.plansHash, Election: g.elections,
+		Original: g.name == 0 && g.format >= format.Eleven}
 }
 
 func (w *world) connect(groups ...int) *world {

@@ -67,6 +67,7 @@ func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 	g.weighWords() // any pong may have made a majority for a cluster
 	if pong.Ready && g.claim.Heard && pong.Cluster == g.claim.Cluster {
 		g.plans.hash, g.plans.told, g.plans.fresh = pong.Plans, true, true
+		g.plans.sound = g.plans.sound || pong.Original
 		g.plans.format, g.election = max(g.plans.format, pong.Format), pong.Election
 	}
 }

@@ -206,6 +206,9 @@ func (c *Client) Abandon(now time.Duration) {
 	c.queue.RefuseAll(replyNoReplica)
 }
 
+// Timeout is how long a command may wait whose caller names no deadline.
+func (c *Client) Timeout() time.Duration { return c.config.Timeout }
+
 // Outage is how long a deep pipeline waits while nothing at all is served.
 func (c *Client) Outage() time.Duration { return c.queue.Outage() }
 

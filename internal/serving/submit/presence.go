@@ -15,6 +15,8 @@ type Presence struct {
 	Ownership *slot.Ownership
 	// Plans is a hash of a group's plans.
 	Plans uint64
+	// Original means that a group is known to stem from no restore or promotion, and so has all that was acknowledged.
+	Original bool
 	// Election is a group's --election-timeout, or zero.
 	Election time.Duration
 	// Members is an edge's session.Members, as a pong has them. Its clients must connect again when Successions changes.

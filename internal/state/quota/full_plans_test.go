@@ -25,3 +25,18 @@ func TestAFullGroupTakesTheCopyOfANewPlan(t *testing.T) {
 		t.Errorf("the copy gets %v", reply)
 	}
 }
+
+func TestAGroupWithNoRoomToGrowTakesTheCopyOfATier(t *testing.T) {
+	t.Parallel()
+	l := newLanes(leastConfig)
+	for i := 0; room.LeastRefused(&l.m.store.Limits, l.m.store.RecordsFootprint()) > store.NeedSmallGrowth; i++ {
+		apply(l.m, parse(fmt.Sprintf("set ballast%0500d 1", i)), epoch)
+	}
+	first := NewMachine(worldConfig)
+	tellAccounts(t, first, "0 th.tier set trial allowance 7 => OK")
+	key := command.TierKey([]byte("trial"))
+	tier := apply(first, command.GetPlanCopy(key).Append(nil), epoch).PlanCopy()
+	if reply := l.do(command.PutPlanCopy(key, tier).Append(nil)); reply.String() != "OK" {
+		t.Errorf("the copy gets %v", reply)
+	}
+}

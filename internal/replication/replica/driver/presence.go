@@ -3,6 +3,7 @@ package driver
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
@@ -36,6 +37,10 @@ func (s *Server) publishPresence(n *replica.Node, ready bool) {
 	}
 	if next.Ownership.IsGroup() {
 		next.Plans, next.Election = n.Plans(), s.election
+		next.Original = last.Original
+		if next.Cluster != last.Cluster || next.Ownership != last.Ownership {
+			next.Original = offline.IsOriginal(n.Name(), next.Ownership)
+		}
 	}
 	if next != *last {
 		s.presence.Store(new(next))

@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
-	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/datadir"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
@@ -33,7 +32,7 @@ func InitGroup(dir string, id, replicas int, ownership *slot.Ownership) error {
 	if ownership == nil {
 		return Init(dir, id, replicas)
 	}
-	cover := paxos.Cover{Base: 1, Identity: paxos.Identity{Ownership: ownership.Encode()}, Format: format.Supported.Newest}
+	cover := foundingCover(ownership, format.Supported.Newest)
 	cut := checkpoint.Cut{ID: cover.Base, Cover: cover.Encode(), Checkpoint: true}
 	return Restore(dir, id, replicas, cover.Format, cut.Cover, func(store *checkpoint.Store) error {
 		return store.Restore(cut, func(int) []byte { return nil })

@@ -166,6 +166,8 @@ func readPong(payload []byte) (Pong, error) {
 		case frame.SkewsMark:
 			pong.Skews.Groups, err = readSkews(r)
 		case frame.NineMark:
+		case frame.OriginalMark:
+			pong.Original = true
 		case frame.ElectionMark:
 			pong.Election = time.Duration(min(r.Uint(), uint64(timeouts.LongestOutcome)))
 		default:

@@ -99,7 +99,10 @@ func (fd *Finder) findPage(op *command.Op, key *table.Key) Found {
 // findPlan is for a Finding. A full store still lets its plans be changed, and a full group takes those that group 0 has admitted.
 func (fd *Finder) findPlan(set *command.Op) Found {
 	need := store.NeedNew
-	if found := len(fd.store.IDs.EncodedPlan(set.Key)) > 0; found || set.CopiesPlan() {
+	switch found := len(fd.store.IDs.EncodedPlan(set.Key)) > 0; {
+	case set.CopiesPlan() && set.IsOnTier(): // every account depends on the tiers, and their number has a limit
+		need = store.NeedRenewal
+	case found || set.CopiesPlan():
 		need = store.NeedSmallGrowth
 	}
 	return Found{need: fd.store.Census.OrCrowded(need, &fd.store.IDs.PlanKey.Key, set.Key, record.RememberedBytes+record.MarkedHeadBytes+len(set.Facts))}
