@@ -717,5 +717,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
 - 9302: [A crossing command let a write overtake](9302-a-crossing-command-let-a-write-overtake.md)
+- 9303: [A field that came twice in a body charged another amount](9303-a-field-came-twice-in-a-body.md)
+- 9304: [The gate refused a long name of an account](9304-the-gate-refused-a-long-name.md)
 
 <!-- End of the generated part. -->

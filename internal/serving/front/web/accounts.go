@@ -71,7 +71,7 @@ func readWindow(c *account.Command, r *http.Request) (err error) {
 func (a accountsAPI) post(op account.Op) action {
 	return func(r *http.Request, user *auth.User) (any, error) {
 		c := account.Command{Op: op}
-		if err := a.api.decodeBy(parseDistinct, r, user, func(args arguments) error { return readAccountPost(&c, args) }); err != nil {
+		if err := a.api.decode(r, user, func(args arguments) error { return readAccountPost(&c, args) }); err != nil {
 			return nil, err
 		}
 		reply, err := a.run(r, user, &c)
@@ -143,7 +143,7 @@ func (a accountsAPI) set(op account.Op, parameter string) action {
 			return nil, badRequest("%q must be valid Unicode, in UTF-8", parameter)
 		}
 		c.Change = new(account.Change)
-		err := a.api.decodeBy(parseDistinct, r, user, func(args arguments) error { return readOptions(c.Change, args) })
+		err := a.api.decode(r, user, func(args arguments) error { return readOptions(c.Change, args) })
 		if err == nil {
 			_, err = a.run(r, user, c)
 		}

@@ -88,8 +88,11 @@ func renderChecks(reply command.Reply, verdictName string, checks []operation) (
 }
 
 func readChecks(args arguments) (cmd command.Command, checks []operation, err error) {
-	list, ok := objectsIn(args["checks"])
-	if len(args) != 1 || !ok {
+	list, err := checksIn(args["checks"])
+	if err == errTwice {
+		return nil, nil, err
+	}
+	if len(args) != 1 || err != nil {
 		return nil, nil, badRequest(`the body must hold only "checks", a list of objects`)
 	}
 	var all []command.Op

@@ -187,7 +187,7 @@ func readGate(r *http.Request) (q question, err error) {
 		return q, badRequest(`"refuse_with" must be 429 or 403`)
 	}
 	if name == "charge" {
-		q.charge, err = readGateCharge(take("path", "")+gateLevel(value, hash == "true"), query)
+		q.charge, err = readGateCharge(gatePathOf(take("path", ""), value, hash == "true"), query)
 		return q, err
 	}
 	key, args := take("key", ""), arguments{"key": json.RawMessage(`""`), "n": json.RawMessage("1")}
@@ -230,13 +230,25 @@ func readGateCharge(path string, query url.Values) (*account.Command, error) {
 	return c, f.end()
 }
 
-// gateLevel is what a header's value adds to a path: its own levels, or as one level the 64 digits of its hash.
-func gateLevel(value string, hash bool) string {
+// gatePathOf completes a path with a header's value: its own levels, or as one level the 64 digits of its hash.
+// A level of the value that is too long, or could pass for the hash of one, gets hashMark and as many digits as fit.
+func gatePathOf(start, value string, hash bool) string {
 	if hash && value != "" {
-		return fmt.Sprintf("%x", sha256.Sum256([]byte(value)))
+		return fmt.Sprintf("%s%x", start, sha256.Sum256([]byte(value)))
 	}
-	return value
+	const leastDigits = 32
+	room := account.MaxLevelBytes - (len(start) - strings.LastIndexByte(start, '/') - 1)
+	levels := strings.SplitN(value, "/", account.MaxLevels+1)
+	for i, level := range levels {
+		if (len(level) > room || strings.HasPrefix(level, hashMark)) && room >= len(hashMark)+leastDigits {
+			levels[i] = fmt.Sprintf("%s%x", hashMark, sha256.Sum256([]byte(level)))[:room]
+		}
+		room = account.MaxLevelBytes
+	}
+	return start + strings.Join(levels, "/")
 }
+
+const hashMark = "#h"
 
 // namesASecret finds the headers whose values must not show in listings, events and backups.
 // A budget's key or a customer keeps its value all the same, since somebody has to top it up by that name.
@@ -245,9 +257,8 @@ var namesASecret = regexp.MustCompile(`(?i)auth|cookie|key|token|secret|session|
 // gateKey completes a key with a header's value, or with its hash. A value that is too
 // long gets that too, and so does one that could pass for the hash of another.
 func gateKey(start, value string, hash bool) []byte {
-	const mark = "#h"
-	if value != "" && (hash || len(start)+len(value) > command.MaxKeyBytes || strings.HasPrefix(value, mark)) {
-		return fmt.Appendf(nil, "%s%s%x", start, mark, sha256.Sum256([]byte(value)))
+	if value != "" && (hash || len(start)+len(value) > command.MaxKeyBytes || strings.HasPrefix(value, hashMark)) {
+		return fmt.Appendf(nil, "%s%s%x", start, hashMark, sha256.Sum256([]byte(value)))
 	}
 	return []byte(start + value)
 }

@@ -96,3 +96,24 @@ func TestTheGatesNumbersFitInAStructuredField(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestTheGateHashesALongLevelOfAnAccount(t *testing.T) {
+	long := strings.Repeat("ann", 20) + "@example.com"
+	hashed := fmt.Sprintf("#h%x", sha256.Sum256([]byte(long)))[:64]
+	for _, c := range []struct{ start, value, want string }{
+		{"acme/", "ann", "acme/ann"},
+		{"acme/", long, "acme/" + hashed},
+		{"", "acme/" + long + "/key", "acme/" + hashed + "/key"},
+		{"acme/user:", long, "acme/user:" + hashed[:59]},
+	} {
+		if got := gatePathOf(c.start, c.value, false); got != c.want {
+			t.Errorf("%q and %q give %q", c.start, c.value, got)
+		}
+	}
+	if gatePathOf("acme/", hashed, false) == "acme/"+hashed {
+		t.Error("a name passes for the hash of another")
+	}
+	f := start(t, nil)
+	f.expect(`POST /v1/account?path=acme {"allowance":1000}`, 200, "")
+	f.expect("GET /v1/gate?op=charge&path=acme/&header=X-User&cost=1", 200, "true", "X-User: "+long)
+}

@@ -59,9 +59,9 @@ func readJointHead(kind command.Kind, args arguments) (j command.Joint, err erro
 }
 
 func readJointChecks(j command.Joint, encoded json.RawMessage) (cmd command.Command, checks []operation, err error) {
-	list, ok := objectsIn(encoded)
-	if !ok {
-		return nil, nil, badRequest(`"checks" must be a list of objects`)
+	list, err := checksIn(encoded)
+	if err != nil {
+		return nil, nil, err
 	}
 	var all []command.Op
 	for i, args := range list {

@@ -3,7 +3,6 @@ package web
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"slices"
 	"strconv"
 )
@@ -11,7 +10,12 @@ import (
 // encoding/json goes through a map by reflection, which took a tenth of a request's time. So objects are
 // taken apart and put together here. It still says what is valid, and reads and writes all that is not plain.
 
-var errNoObject = errors.New("not a JSON object")
+var (
+	errNoObject = badRequest("the body must be one JSON object")
+	errNoList   = badRequest(`"checks" must be a list of objects`)
+	// To take either value would charge another amount, or another key, than a proxy or the caller's own code has seen.
+	errTwice = badRequest("a field is given twice")
+)
 
 // UnmarshalJSON takes valid JSON, to which the values then point.
 func (args *arguments) UnmarshalJSON(valid []byte) error {
@@ -27,34 +31,36 @@ func (args *arguments) UnmarshalJSON(valid []byte) error {
 		quoted, rest = cutValue(rest)
 		value, rest = cutValue(rest)
 		name, _ := unquote(quoted)
+		if (*args)[string(name)] != nil {
+			return errTwice
+		}
 		(*args)[string(name)] = value
 	}
 	return nil
 }
 
-// countFields takes a valid object.
-func countFields(valid []byte) (fields int) {
-	for rest := skipSeparators(skipSeparators(valid)[1:]); rest[0] != '}'; fields++ {
-		_, rest = cutValue(rest)
-		_, rest = cutValue(rest)
+// checksIn takes a value of valid JSON, or nothing. That must be a list of objects, or null.
+func checksIn(valid []byte) (list []arguments, err error) {
+	if string(valid) == "null" {
+		return nil, nil
 	}
-	return fields
-}
-
-// objectsIn takes a value of valid JSON, or nothing. It reports false unless that is a list of objects, or null.
-func objectsIn(valid []byte) (list []arguments, ok bool) {
 	if len(valid) == 0 || valid[0] != '[' {
-		return nil, string(valid) == "null"
+		return nil, errNoList
 	}
 	for rest := skipSeparators(valid[1:]); rest[0] != ']'; {
 		var value []byte
 		var args arguments
-		if value, rest = cutValue(rest); args.UnmarshalJSON(value) != nil {
-			return nil, false
+		value, rest = cutValue(rest)
+		switch err := args.UnmarshalJSON(value); err {
+		case nil:
+			list = append(list, args)
+		case errNoObject:
+			return nil, errNoList
+		default:
+			return nil, err
 		}
-		list = append(list, args)
 	}
-	return list, true
+	return list, nil
 }
 
 func isSeparator(c byte) bool { return c <= ' ' || c == ',' || c == ':' }

@@ -19,13 +19,18 @@ func FuzzJSONIsReadAndWrittenAsTheLibraryDoes(f *testing.F) {
 		var got arguments
 		var want map[string]json.RawMessage
 		err, wantErr := parse(body, func(args arguments) error { got = args; return nil }), json.Unmarshal(body, &want)
-		if (err == nil) != (wantErr == nil) || err == nil && utf8.Valid(body) && !reflect.DeepEqual(got, arguments(want)) {
+		if err == errTwice {
+			if !repeatsAField(body) {
+				t.Errorf("no field of %s comes twice", body)
+			}
+		} else if err == nil && utf8.Valid(body) && repeatsAField(body) || (err == nil) != (wantErr == nil) || err == nil && utf8.Valid(body) && !reflect.DeepEqual(got, arguments(want)) {
 			t.Errorf("read %s, %v, and not %s, %v", got, err, want, wantErr)
 		}
 		for _, value := range got {
 			var wantList []arguments
-			if list, ok := objectsIn(value); ok != (json.Unmarshal(value, &wantList) == nil) || ok && len(list)+len(wantList) > 0 && !reflect.DeepEqual(list, wantList) {
-				t.Errorf("listed %s, %v, and not %s", list, ok, wantList)
+			list, err := checksIn(value)
+			if ok := err == nil; err != errTwice && ok != (json.Unmarshal(value, &wantList) == nil) || ok && len(list)+len(wantList) > 0 && !reflect.DeepEqual(list, wantList) {
+				t.Errorf("listed %s, %v, and not %s", list, err, wantList)
 			}
 		}
 		var s string
@@ -39,4 +44,41 @@ func FuzzJSONIsReadAndWrittenAsTheLibraryDoes(f *testing.F) {
 			t.Errorf("wrote %s, and not %s", appendJSON(nil, value), want)
 		}
 	})
+}
+
+// repeatsAField takes valid JSON.
+func repeatsAField(body []byte) bool {
+	d := json.NewDecoder(bytes.NewReader(body))
+	if first, _ := d.Token(); first != json.Delim('{') {
+		return false
+	}
+	seen := map[any]bool{}
+	for d.More() {
+		name, _ := d.Token()
+		if seen[name] {
+			return true
+		}
+		seen[name] = true
+		d.Decode(new(json.RawMessage))
+	}
+	return false
+}
+
+func TestNoRequestTakesAFieldTwice(t *testing.T) {
+	f := start(t, nil)
+	f.expect(`POST /v1/set {"key":"k","value":100}`, 200, "")
+	for _, request := range []string{
+		`POST /v1/debit {"key":"k","n":30,"n":0}`,
+		`POST /v1/debit {"key":"other","k\u0065y":"k","n":30}`,
+		`POST /v1/spend {"key":"k","n":30,"n":1}`,
+		`POST /v1/plan {"name":"pro","allowance":1,"allowance":2}`,
+		`POST /v1/all {"checks":[],"checks":[{"op":"debit","key":"k","n":30}]}`,
+		`POST /v1/all {"checks":[{"op":"debit","key":"k","n":30,"n":1}]}`,
+		`POST /v1/hold {"name":"h","ttl_ms":1000,"checks":[{"op":"debit","key":"k","n":30,"n":1}]}`,
+		`POST /v1/close {"name":"h","checks":[{"op":"debit","key":"k","n":30,"n":1}]}`,
+		`POST /v1/charge {"path":"acme","cost":30,"cost":0}`,
+	} {
+		f.expect(request, 400, "twice")
+	}
+	f.expect("GET /v1/get?key=k", 200, `"value":100`)
 }

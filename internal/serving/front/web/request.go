@@ -30,12 +30,6 @@ const shortBodyBytes = 4 << 10
 // decode reads a request's body, and gives it to use, which must not block. Long ones are
 // decoded one at a time, or a few dozen would leave the loop no core. Users take turns.
 func (a api) decode(r *http.Request, user *auth.User, use func(arguments) error) error {
-	return a.decodeBy(parse, r, user, use)
-}
-
-type parser func(body []byte, use func(arguments) error) error
-
-func (a api) decodeBy(parse parser, r *http.Request, user *auth.User, use func(arguments) error) error {
 	body, err := io.ReadAll(r.Body)
 	if errors.Is(err, httpd.ErrNoRoom) {
 		return &ask.Error{Code: command.CodeTryAgain, Text: httpd.ErrNoRoom.Error()}
@@ -45,10 +39,10 @@ func (a api) decodeBy(parse parser, r *http.Request, user *auth.User, use func(a
 	if len(body) <= shortBodyBytes {
 		return parse(body, use)
 	}
-	return a.parseAside(parse, r, user, body, use)
+	return a.parseAside(r, user, body, use)
 }
 
-func (a api) parseAside(parse parser, r *http.Request, user *auth.User, body []byte, use func(arguments) error) (err error) {
+func (a api) parseAside(r *http.Request, user *auth.User, body []byte, use func(arguments) error) (err error) {
 	httpd.Aside(r, func() {
 		if !a.decoding.Take(user.Name(), r.Context().Done()) {
 			err = &ask.Error{Code: command.CodeTryAgain, Text: "too many long requests are waiting"}
@@ -62,21 +56,14 @@ func (a api) parseAside(parse parser, r *http.Request, user *auth.User, body []b
 }
 
 func parse(body []byte, use func(arguments) error) error {
+	if !json.Valid(body) {
+		return errNoObject
+	}
 	var args arguments
-	if !json.Valid(body) || args.UnmarshalJSON(body) != nil {
-		return badRequest("the body must be one JSON object")
+	if err := args.UnmarshalJSON(body); err != nil {
+		return err
 	}
 	return use(args)
-}
-
-// parseDistinct refuses a field that comes twice, of which parse takes the last.
-func parseDistinct(body []byte, use func(arguments) error) error {
-	return parse(body, func(args arguments) error {
-		if args != nil && countFields(body) > len(args) {
-			return badRequest("a field is given twice")
-		}
-		return use(args)
-	})
 }
 
 // checkFields accepts exactly the operation's fields.
