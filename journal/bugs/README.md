@@ -719,5 +719,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9302: [A crossing command let a write overtake](9302-a-crossing-command-let-a-write-overtake.md)
 - 9303: [A field that came twice in a body charged another amount](9303-a-field-came-twice-in-a-body.md)
 - 9304: [The gate refused a long name of an account](9304-the-gate-refused-a-long-name.md)
+- 9305: [Some ways into the store skipped the deadline](9305-some-ways-in-skipped-the-deadline.md)
+- 9306: [A denial was audited under the next user](9306-a-denial-was-audited-under-the-next-user.md)
 
 <!-- End of the generated part. -->

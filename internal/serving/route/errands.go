@@ -13,8 +13,8 @@ import (
 // sequel is what follows. It runs in Flush, outside the turn of any session client.
 type sequel func(now time.Duration)
 
-// ask sends a command as some user, and has then called with its reply.
-func (r *Router) ask(now time.Duration, g *Group, user string, cmd command.Command, then func(time.Duration, command.Reply)) {
+// ask sends a command, and has then called with its reply.
+func (r *Router) ask(now time.Duration, g *Group, terms submit.Terms, cmd command.Command, then func(time.Duration, command.Reply)) {
 	s := &Source{isErrand: true, hurriedUntil: never}
 	s.Deliver = func(replies submit.Pack) {
 		_, reply, _, _ := slices.Clone(replies).Next()
@@ -26,7 +26,7 @@ func (r *Router) ask(now time.Duration, g *Group, user string, cmd command.Comma
 	if r.view.Map == nil || !g.serves() {
 		s.answer(0, r.view.refusal())
 	} else {
-		r.pass(now, g, s, submit.Pack(nil).Append(0, cmd), submit.Terms{User: user})
+		r.pass(now, g, s, submit.Pack(nil).Append(0, cmd), terms)
 	}
 }
 
@@ -34,7 +34,7 @@ func (r *Router) ask(now time.Duration, g *Group, user string, cmd command.Comma
 func (r *Router) askEach(now time.Duration, groups []*Group, op command.Op, then func(time.Duration, []command.Reply)) {
 	replies, due := make([]command.Reply, len(groups)), len(groups)
 	for i, g := range groups {
-		r.ask(now, g, prober, op.Append(nil), func(now time.Duration, reply command.Reply) {
+		r.ask(now, g, submit.Terms{User: prober}, op.Append(nil), func(now time.Duration, reply command.Reply) {
 			replies[i], due = reply, due-1
 			if due == 0 {
 				then(now, replies)

@@ -174,7 +174,7 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 	}
 	r.refusals = r.refusals[:0]
 	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
-		if refusal := r.place(s, terms.User, tag, cmd); refusal != nil {
+		if refusal := r.place(now, s, &terms, tag, cmd); refusal != nil {
 			r.refusals = r.refusals.Append(tag, refusal)
 		}
 	}
@@ -192,7 +192,7 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 }
 
 // place adds a command to the pack of each group that must run it, or returns why it runs nowhere.
-func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) (refusal command.Reply) {
+func (r *Router) place(now time.Duration, s *Source, terms *submit.Terms, tag uint64, cmd command.Command) (refusal command.Reply) {
 	if len(s.spread) > 0 && r.placeInChildren(s, tag, cmd) {
 		return nil
 	}
@@ -203,7 +203,7 @@ func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) 
 	var owner int
 	switch at := m.Of(cmd); at {
 	case slot.Every:
-		return r.placeEverywhere(s, user, tag, cmd)
+		return r.placeEverywhere(now, s, *terms, tag, cmd)
 	case slot.Crossed:
 		// One with a number or an id may have run before the store had slots. Any group would then have inherited its reply.
 		if m.Final && (m.Origin == 0 || cmd.Kind() != command.KindNumbered && cmd.Kind() != command.KindOnce) {
@@ -212,7 +212,7 @@ func (r *Router) place(s *Source, user string, tag uint64, cmd command.Command) 
 		fallthrough
 	case slot.Any:
 		if cmd.IsWithdrawal() && len(r.inUse) > 1 {
-			return r.placeEverywhere(s, user, tag, cmd)
+			return r.placeEverywhere(now, s, *terms, tag, cmd)
 		}
 		owner = slices.IndexFunc(r.groups, (*Group).serves)
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -50,6 +51,14 @@ func Vet(user *auth.User, commands ...command.Command) error {
 // Run vets the commands, runs them in no particular order, and returns their
 // replies, which may be errors. If one command fails vetting, none runs.
 func Run(ctx context.Context, backend submit.Backend, user *auth.User, commands ...command.Command) ([]command.Reply, error) {
+	return RunUnder(ctx, Terms(ctx, user), backend, user, commands...)
+}
+
+// ErrLate is for a request that has waited out its deadline before anything of it could run.
+var ErrLate = Failure(admit.Overloaded)
+
+// RunUnder is Run for a caller that has terms of its own.
+func RunUnder(ctx context.Context, terms submit.Terms, backend submit.Backend, user *auth.User, commands ...command.Command) ([]command.Reply, error) {
 	if err := Vet(user, commands...); err != nil || len(commands) == 0 {
 		return nil, err
 	}
@@ -71,7 +80,12 @@ func Run(ctx context.Context, backend submit.Backend, user *auth.User, commands 
 		}
 	})
 	defer source.Close()
-	source.Submit(pack, Terms(ctx, user))
+	if terms.Timeout > 0 && (terms.Age >= terms.Timeout || waiter.HasGone()) { // the backend's refusal would come too late to be told
+		terms.Refused = len(commands)
+		source.Submit(nil, terms)
+		return nil, ErrLate
+	}
+	source.Submit(pack, terms)
 	for deadline, _ := ctx.Deadline(); due.Load() > 0; waiter.Wait(deadline) {
 		if ctx.Err() != nil {
 			return nil, &Error{command.CodeUnknown, "the caller stopped waiting; the command may still take effect"}
@@ -80,17 +94,16 @@ func Run(ctx context.Context, backend submit.Backend, user *auth.User, commands 
 	return replies, nil
 }
 
-// Terms returns those of a request: the context's deadline, or else the user's.
+// Terms returns those of a request: the context's deadline, or else the user's. Either counts from the request's arrival.
 func Terms(ctx context.Context, user *auth.User) submit.Terms {
-	terms := submit.Terms{User: user.Name(), Timeout: user.Deadline()}
-	if deadline, ok := ctx.Deadline(); ok {
-		terms.Timeout = max(time.Until(deadline), time.Nanosecond)
-	}
-	terms.Patient = terms.Timeout == 0 && user.Patient()
+	terms := submit.Terms{User: user.Name(), Timeout: user.Deadline(), At: time.Now()}
 	if arrived, ok := ctx.Value(arrivalKey{}).(time.Time); ok {
-		terms.At = time.Now()
 		terms.Age = terms.At.Sub(arrived)
 	}
+	if deadline, ok := ctx.Deadline(); ok {
+		terms.Timeout = max(terms.Age+deadline.Sub(terms.At), time.Nanosecond)
+	}
+	terms.Patient = terms.Timeout == 0 && user.Patient()
 	if earliest, ok := ctx.Value(earliestKey{}).(time.Time); ok {
 		terms.Doubt = max(0, time.Since(earliest)-terms.Age)
 	}

@@ -11,6 +11,8 @@ type Waiter interface {
 	Wake()
 	// Wait returns after a Wake since it last did, once the context has ended, or for no reason. It is told the context's deadline, or zero.
 	Wait(deadline time.Time)
+	// HasGone reports that the caller is known to have left. It never waits.
+	HasGone() bool
 }
 
 type waiterKey struct{}
@@ -41,3 +43,5 @@ func (b blocking) Wait(time.Time) {
 	case <-b.ctx.Done():
 	}
 }
+
+func (b blocking) HasGone() bool { return b.ctx.Err() != nil }

@@ -32,7 +32,7 @@ type admission struct {
 	patient bool
 	// arrivedAt is when the kernel received the input that is being run.
 	arrivedAt time.Duration
-	// slowedAt is when long replies last held the connection back. Unless it names
+	// slowedAt is when long replies, or its own work off the loop, last held the connection back. Unless it names
 	// a deadline, no command is refused for having waited until then.
 	slowedAt time.Duration
 
@@ -78,9 +78,14 @@ var started = time.Now()
 
 func sinceStart() time.Duration { return time.Since(started) }
 
+// terms are those of commands that came at some time, under the connection's present deadline.
 func (a *admission) terms(user *auth.User, arrivedAt time.Duration) submit.Terms {
+	return a.termsUnder(a.deadline, user, arrivedAt)
+}
+
+func (a *admission) termsUnder(deadline time.Duration, user *auth.User, arrivedAt time.Duration) submit.Terms {
 	now := sinceStart()
-	terms := submit.Terms{Timeout: a.deadline, Age: now - arrivedAt, At: started.Add(now)}
+	terms := submit.Terms{Timeout: deadline, Age: now - arrivedAt, At: started.Add(now)}
 	if user != nil {
 		if terms.User = user.Name(); terms.Timeout == 0 {
 			terms.Timeout = user.Deadline()
@@ -126,9 +131,20 @@ func (a *admission) checkAge(user *auth.User, pipes *admit.Pipes) {
 	a.stale = terms.Timeout > 0 && terms.Age > limit
 }
 
+// isLate reports that the command which is being run has waited out a deadline that was named.
+func (a *admission) isLate(user *auth.User) bool {
+	terms := a.terms(user, a.arrivedAt)
+	return terms.Timeout > 0 && terms.Age > admit.MayWait(terms.Timeout)
+}
+
+// excuse leaves some work out of the age of the commands behind it.
+func (a *admission) excuse(work time.Duration) {
+	a.slowedAt = min(max(a.slowedAt, a.arrivedAt)+work, sinceStart())
+}
+
 // isExpired says so of every command in an overload, since to send one again would feed that.
-func (a *admission) isExpired(user *auth.User, arrivedAt time.Duration) bool {
-	terms := a.terms(user, arrivedAt)
+func (a *admission) isExpired(user *auth.User, came dates) bool {
+	terms := a.termsUnder(came.deadline, user, came.arrivedAt)
 	if terms.Timeout == 0 {
 		return a.overloaded() || terms.Age >= timeouts.DefaultDeadline
 	}
@@ -175,7 +191,7 @@ func answerDeadline(r *request, args [][]byte) error {
 	if err != nil || ms > 60_000 {
 		return errDeadline
 	}
-	r.submit() // under the old one
+	r.submit() // under the old patience
 	r.admission.deadline, r.admission.patient = time.Duration(ms)*time.Millisecond, ms == 0
 	r.admission.checkAge(r.user, &r.server.pipes)
 	return r.ok()

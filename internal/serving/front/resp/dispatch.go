@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -31,6 +32,8 @@ type request struct {
 	// roams means that the command or its transaction has a script that roams.
 	roams  bool
 	dating dating
+	// hasBegun means that a command which is answered aside has been found to be in time.
+	hasBegun bool
 	// missing has the scripts that no replica has given since the input was read. All of that input
 	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
 	missing []script.Hash
@@ -39,6 +42,7 @@ type request struct {
 // run gives one command its place in the pipeline, with or without an answer.
 func (r *request) run(args [][]byte) {
 	r.pipe.resends.see(args, r.pipe.depth() > 0)
+	r.hasBegun = false
 	err := r.dispatch(args)
 	r.roams = r.roams && r.transaction.open
 	if err != nil {
@@ -116,15 +120,20 @@ func (r *request) answerAside(cmd *commandSpec, args [][]byte) error {
 	return err
 }
 
-var errNoTurn = errors.New("TRYAGAIN too many commands of this kind are waiting")
+var (
+	errNoTurn = errors.New("TRYAGAIN too many commands of this kind are waiting")
+	errClosed = errors.New("ERR the connection is closed")
+)
 
 // aside does work off the loop, in one of the turns. The fence, if there is one, comes first, since it needs no turn.
 func (r *request) aside(fence submit.Fence, turns *share.Turns, work func() error) (err error) {
 	// Replies that came meanwhile would pile up unpaid for. And a pipeline that
 	// writes and then lists must see what it would unpipelined.
 	if !r.waitUntil(func() bool { return r.pipe.depth() == 0 }) {
-		return errors.New("ERR the connection is closed")
+		return errClosed
 	}
+	began := sinceStart()
+	defer func() { r.admission.excuse(sinceStart() - began) }()
 	r.unlocked(func() {
 		r.socket.Aside(func() {
 			ctx, cancel := context.WithTimeout(r.server.closed, timeouts.RESPBrowse)
@@ -149,6 +158,29 @@ func (r *request) aside(fence submit.Fence, turns *share.Turns, work func() erro
 		})
 	})
 	return err
+}
+
+// ask is the only way to the backend for a request that has stepped aside. It takes the connection's deadline up to its first
+// commands. Later ones, as of a flush, each get the user's, since to stop half way would help nobody.
+func (r *request) ask(commands ...command.Command) (replies []command.Reply, err error) {
+	user, terms := r.user, r.admission.terms(r.user, r.admission.arrivedAt)
+	if r.hasBegun {
+		terms = submit.Terms{User: terms.User, Timeout: user.Deadline(), Patient: terms.Patient}
+	}
+	r.hasBegun = true
+	r.unlocked(func() {
+		replies, err = ask.RunUnder(r.server.closed, terms, r.server.config.Backend, user, commands...)
+	})
+	return replies, err
+}
+
+// begin is for work of many steps, before the first of them. It refuses what is late, and otherwise lets it go on to its end.
+func (r *request) begin() error {
+	if !r.hasBegun && r.admission.isLate(r.user) {
+		return ask.ErrLate
+	}
+	r.hasBegun = true
+	return nil
 }
 
 // forward sends a command on its way to the backend.
@@ -224,7 +256,7 @@ func (r *request) propose(cmd command.Command) {
 	if r.markArrival(cmd); r.roams {
 		r.pipe.expectRoamer(r.user, r.calls.Prefix)
 	}
-	if held := r.pipe.add(cmd, r.reply.resp3, dates{r.admission.arrivedAt, r.earliest(cmd)}); held {
+	if held := r.pipe.add(cmd, r.reply.resp3, dates{r.admission.arrivedAt, r.earliest(cmd), r.admission.deadline}); held {
 		r.server.count.held.Add(1)
 	}
 }

@@ -33,6 +33,9 @@ func flushKeys(r *request, name string, args [][]byte, doomed func(database int)
 	r.auditAction(name, fmt.Sprint("from database ", r.database))
 	for cursor, begun := command.FreshScan, false; cursor != 0; { // a fresh scan has a fence of its own
 		err := r.atBrowser(false, func() error { // a turn for each page, or all other listings would wait for the end
+			if err := r.begin(); err != nil {
+				return err
+			}
 			var keys [][]byte
 			if err := r.browse(func(ctx context.Context) (err error) {
 				cursor, keys, err = r.server.config.Browser.Scan(ctx, cursor, flushCount)
@@ -55,14 +58,12 @@ func flushKeys(r *request, name string, args [][]byte, doomed func(database int)
 	return r.ok()
 }
 
-func deleteAll(r *request, keys [][]byte) (err error) {
+func deleteAll(r *request, keys [][]byte) error {
 	deletions := make([]command.Command, len(keys))
 	for i, key := range keys {
 		deletions[i] = command.Op{Kind: command.KindDel, Key: key}.Append(nil)
 	}
-	var replies []command.Reply
-	user := r.user
-	r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, deletions...) })
+	replies, err := r.ask(deletions...)
 	for _, reply := range replies {
 		if reply.Code() != 0 {
 			return ask.Failure(reply)

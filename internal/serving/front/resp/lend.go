@@ -2,7 +2,6 @@ package resp
 
 import (
 	"sync"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -40,7 +39,7 @@ func newPipeline(config *Config) *lentPipeline {
 	p.gate.OrdersWrites, p.gate.Store = config.Backend.OrdersWrites(), config.Store
 	_, p.gate.KeepsOrder = config.Backend.(submit.Orderer)
 	p.sawError = func(cmd command.Command, reply command.Reply) { p.owner.noteError(cmd, reply) }
-	p.isExpired = func(arrivedAt time.Duration) bool { return p.owner.admission.isExpired(p.owner.user, arrivedAt) }
+	p.isExpired = func(came dates) bool { return p.owner.admission.isExpired(p.owner.user, came) }
 	return p
 }
 

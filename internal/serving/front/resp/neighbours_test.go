@@ -118,7 +118,7 @@ func TestATryThatIsHeldUpIsRefusedAlone(t *testing.T) {
 			if i < len(c.old) {
 				arrivedAt = -6 * time.Second
 			}
-			p.add(commands[letter], false, dates{arrivedAt, arrivedAt})
+			p.add(commands[letter], false, dates{arrivedAt: arrivedAt, earliest: arrivedAt})
 		}
 		for pack, _ := p.takeReady(); len(pack) > 0; pack, _ = p.takeReady() {
 			var replies submit.Pack

@@ -32,7 +32,7 @@ type pipeline struct {
 	// sawError is given each of the backend's replies that is an error, and the command that it answers.
 	sawError func(command.Command, command.Reply)
 	// isExpired, if set, reports whether a command that came at some time has no more claim to be sent.
-	isExpired func(arrivedAt time.Duration) bool
+	isExpired func(came dates) bool
 	// edit, if set, changes the reply under editTag.
 	edit    func(command.Reply) command.Reply
 	editTag uint64
@@ -131,7 +131,7 @@ func (p *pipeline) sift(t *order.Ticket, reply command.Reply) (refused []uint64)
 			return cmd.MayReserve() && s.earliest <= lateUntil || cmd.MayHaveID() && s.arrivedAt-cmd.Doubt() <= lateUntil
 		})
 	case isPassingRefusal(reply) && p.isExpired != nil:
-		return p.gate.Sift(t, func(tag uint64, _ command.Command) bool { return p.isExpired(p.slot(tag).arrivedAt) })
+		return p.gate.Sift(t, func(tag uint64, _ command.Command) bool { return p.isExpired(p.slot(tag).dates) })
 	}
 	return nil
 }

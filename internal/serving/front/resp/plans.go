@@ -39,13 +39,12 @@ func (r *request) answerInOrder(encode func() (command.Command, error)) error {
 		if err != nil {
 			return err
 		}
-		user := r.user
-		if err := user.Allow(cmd); err != nil {
+		if err := r.user.Allow(cmd); err != nil {
 			return err
 		}
 		r.auditCommand(cmd)
-		var replies []command.Reply
-		if r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, cmd) }); err == nil {
+		replies, err := r.ask(cmd)
+		if err == nil {
 			r.reply.buf = appendReply(r.reply.buf, replies[0], r.reply.resp3)
 		}
 		return err
@@ -185,13 +184,11 @@ func showBooksOfKey(r *request, q books.Query, cursor uint64) error {
 
 // runAlone is for a request that has stepped aside. The reply is no error.
 func runAlone(r *request, cmd command.Command) (command.Reply, error) {
-	user := r.user
-	err := user.Allow(cmd)
-	if err != nil {
+	if err := r.user.Allow(cmd); err != nil {
 		return nil, err
 	}
-	var replies []command.Reply
-	if r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, cmd) }); err != nil {
+	replies, err := r.ask(cmd)
+	if err != nil {
 		return nil, err
 	}
 	return replies[0], ask.Failure(replies[0])

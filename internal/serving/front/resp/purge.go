@@ -154,6 +154,9 @@ func advanceCursor(l *command.Listing, next uint64) (clientsCursor uint64) {
 
 // purgePages has advance move the listing on after each page.
 func purgePages(r *request, l command.Listing, advance func(l *command.Listing, next uint64) (clientsCursor uint64)) error {
+	if err := r.begin(); err != nil {
+		return err
+	}
 	l.Count = purgeCount
 	var removed int64
 	var cursor uint64
@@ -203,9 +206,7 @@ func removeEach(r *request, items [][]byte, removal func(command.Reply) command.
 	for i, item := range items {
 		removals[i] = removal(item)
 	}
-	var replies []command.Reply
-	user := r.user
-	r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, removals...) })
+	replies, err := r.ask(removals...)
 	for i, reply := range replies {
 		// ERR is a balance that would overflow, or the name of an open hold. That stays, and must not stop the rest.
 		// A settle needs room only if it finds no hold.

@@ -183,6 +183,9 @@ func answerScript(r *request, args [][]byte) error {
 		if err := r.user.AllowEverywhere("script|flush"); err != nil {
 			return err
 		}
+		if err := r.begin(); err != nil {
+			return err
+		}
 		r.auditAction("script flush", "")
 		announceScript(r, submit.ScriptNews{Flush: true})
 		return r.ok()

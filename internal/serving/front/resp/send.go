@@ -16,8 +16,16 @@ const sameArrival = 2 * time.Millisecond
 // noReserve stands for the earliest arrival of a command that opens no hold, if that was not worth finding out.
 const noReserve time.Duration = math.MaxInt64
 
-// dates say when commands came: by the kernel's date, and at the soonest.
-type dates struct{ arrivedAt, earliest time.Duration }
+// dates say when commands came: by the kernel's date, and at the soonest. deadline is what TH.DEADLINE had set by then.
+type dates struct{ arrivedAt, earliest, deadline time.Duration }
+
+// join makes these the dates of a later command too, which goes as one with them.
+func (d *dates) join(later dates) {
+	d.earliest = min(d.earliest, later.earliest)
+	if due := later.arrivedAt + later.deadline - d.arrivedAt; later.deadline != d.deadline && later.deadline != 0 && (d.deadline == 0 || due < d.deadline) {
+		d.deadline = due
+	}
+}
 
 // sending is the state of a pipeline's commands on their way to the backend.
 type sending struct {
@@ -104,7 +112,7 @@ func (p *pipeline) packReleased() bool {
 		t, tags := p.released, p.released.Tags()
 		came := p.slot(tags[0]).dates
 		for _, tag := range tags {
-			came.earliest = min(came.earliest, p.slot(tag).earliest)
+			came.join(p.slot(tag).dates)
 		}
 		if !p.packStraight(tags[len(tags)-1]) || !p.pack(t.Rank(), t.Command(), came) {
 			return false
@@ -120,7 +128,7 @@ func (p *pipeline) pack(tag uint64, cmd command.Command, came dates) bool {
 	case len(p.ready) == 0:
 		*all = came
 	case came == *all:
-	case (came.arrivedAt - all.arrivedAt).Abs() > sameArrival, (came.earliest - all.earliest).Abs() > sameArrival:
+	case came.deadline != all.deadline, (came.arrivedAt - all.arrivedAt).Abs() > sameArrival, (came.earliest - all.earliest).Abs() > sameArrival:
 		return false
 	default:
 		all.earliest = min(all.earliest, came.earliest)

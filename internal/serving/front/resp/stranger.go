@@ -12,6 +12,10 @@ import (
 
 // welcome moves the connection and its buffers to a user who has logged in. It needs mu.
 func welcome(r *request, user *auth.User) error {
+	// Earlier commands are sent, and their denials audited, under the connection's user.
+	if user != r.user && !r.waitUntil(func() bool { return r.pipe.depth() == 0 }) {
+		return errClosed
+	}
 	if err := r.place.Trust(user, user.MaxConnections()); err != nil {
 		r.advance(finishing)
 		return fmt.Errorf("ERR %w", err)

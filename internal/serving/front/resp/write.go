@@ -119,7 +119,7 @@ func (c *conn) submit() {
 			c.admission.source = c.server.config.Backend.Open(c.inbox.deliver)
 			c.socket.Uses(c.admission.source)
 		}
-		terms := c.admission.terms(c.user, arrivedAt)
+		terms := c.admission.termsUnder(c.pipe.readyDates.deadline, c.user, arrivedAt)
 		if len(commands) > 0 && c.pipe.readyWaited && arrivedAt < c.pipe.lateUntil && !terms.Patient {
 			c.admission.refused += c.refuse(commands, admit.Overloaded)
 			continue

@@ -51,7 +51,7 @@ func (a accountsAPI) run(r *http.Request, user *auth.User, c *account.Command) (
 	if err := c.Validate(); err != nil {
 		return nil, badRequest("%v", err)
 	}
-	return a.api.runDated(r, user, c.Append(nil))
+	return a.api.run(r, user, c.Append(nil))
 }
 
 func readWindow(c *account.Command, r *http.Request) (err error) {

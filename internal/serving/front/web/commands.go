@@ -1,10 +1,12 @@
 package web
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"math/big"
 	"net/http"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -142,21 +144,22 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 	if err != nil {
 		return nil, err
 	}
-	return a.runDated(r, user, append(head, cmd...))
+	return a.run(r, user, append(head, cmd...))
 }
 
-// runDated has a command's id and holds judged as of the request's arrival.
-func (a api) runDated(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
+// dated returns the context in which a command's deadline, its id and its holds are judged as of the request's arrival.
+func dated(r *http.Request, cmd command.Command) context.Context {
+	ctx, at := r.Context(), httpd.Received(r)
 	if cmd.Kind() == command.KindOnce || cmd.Kind() == command.KindAccount && cmd.TakesArrival() {
-		at, doubt := httpd.Arrival(r)
+		var doubt time.Duration
+		at, doubt = httpd.Arrival(r)
 		cmd.AddDoubt(doubt)
-		r = r.WithContext(ask.WithArrival(r.Context(), at))
 	}
 	if cmd.Validate() == nil && cmd.MayReserve() {
-		at, doubt := httpd.Arrival(r)
-		r = r.WithContext(ask.WithEarliest(r.Context(), at.Add(-doubt)))
+		latest, doubt := httpd.Arrival(r)
+		ctx = ask.WithEarliest(ctx, latest.Add(-doubt))
 	}
-	return a.run(r, user, cmd)
+	return ask.WithArrival(ctx, at)
 }
 
 func (a api) get(r *http.Request, user *auth.User) (any, error) {

@@ -29,7 +29,7 @@ func (a api) joint(kind command.Kind, verdictName string) action {
 		if err != nil {
 			return nil, err
 		}
-		reply, err := a.runDated(r, user, cmd)
+		reply, err := a.run(r, user, cmd)
 		if err != nil {
 			return nil, err
 		}

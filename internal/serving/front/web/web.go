@@ -24,6 +24,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/web/httpd"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -134,7 +135,7 @@ func (a api) endpoint(do action, parameters ...string) http.Handler {
 	})
 }
 
-// withDeadline runs an action under the deadline that the request names, if any.
+// withDeadline runs an action under the deadline that the request names, if any. That counts from its arrival.
 // The gate does not: a proxy passes its own clients' headers on, and they could
 // make it fail at will.
 func withDeadline(r *http.Request, user *auth.User, do action) (any, error) {
@@ -146,7 +147,7 @@ func withDeadline(r *http.Request, user *auth.User, do action) (any, error) {
 	if err != nil || ms < 1 || ms > 60_000 {
 		return nil, badRequest("%s must be 1 to 60000", deadlineHeader)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(ms)*time.Millisecond)
+	ctx, cancel := context.WithDeadline(r.Context(), httpd.Received(r).Add(time.Duration(ms)*time.Millisecond))
 	defer cancel()
 	return do(r.WithContext(ctx), user)
 }
@@ -172,7 +173,7 @@ func (a api) run(r *http.Request, user *auth.User, cmd command.Command) (command
 	if kind := cmd.Kind(); (kind == command.KindPlan || kind == command.KindAccount) && auth.IsAudited(cmd) && ask.Vet(user, cmd) == nil {
 		auth.AuditCommand(a.Audit, audit.OverHTTP(r.RemoteAddr, user.Name()), cmd)
 	}
-	replies, err := ask.Run(r.Context(), backend, user, cmd)
+	replies, err := ask.Run(dated(r, cmd), backend, user, cmd)
 	if err == nil {
 		if err = ask.Failure(replies[0]); err == nil {
 			return replies[0], nil

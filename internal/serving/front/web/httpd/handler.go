@@ -53,6 +53,20 @@ func Arrival(r *http.Request) (at time.Time, doubt time.Duration) {
 	return arrived.Latest, arrived.Doubt()
 }
 
+// Received returns when the part of a request that has been read reached the machine. It is
+// less exact than Arrival, and takes no system call. A close by the client may have made it later.
+func Received(r *http.Request) time.Time {
+	if at, isApart := r.Context().Value(apartKey{}).(time.Time); isApart {
+		return at
+	}
+	if c := connOf(r); c != nil {
+		return c.received()
+	}
+	return time.Now()
+}
+
+func (c *conn) received() time.Time { return time.Now().Add(-c.socket.Age()) }
+
 // handle reports false if the handler has panicked.
 func (c *conn) handle(w *response, r *http.Request) (ok bool) {
 	defer func() {
@@ -79,11 +93,23 @@ func (c *conn) Wake() { c.socket.Wake() }
 // Wait is for ask.Waiter. It ends the connection's context if the client has gone.
 func (c *conn) Wait(until time.Time) {
 	// A read may give way, and so use up a Wake. The caller must therefore look again between it and the next wait.
-	if c.socket.Wait(until); c.socket.Closed() || c.input.hasEnded() {
+	c.socket.Wait(until)
+	c.noteGone()
+}
+
+// HasGone is for ask.Waiter.
+func (c *conn) HasGone() bool {
+	c.noteGone()
+	return c.life.Err() != nil
+}
+
+func (c *conn) noteGone() {
+	if c.socket.Closed() || c.input.hasEnded() {
 		c.cancel()
 	}
 }
 
+// apartKey has when a request was received that is handled apart.
 type apartKey struct{}
 
 // handleApart runs the handler on a goroutine, and meanwhile watches the socket for it.
@@ -99,10 +125,11 @@ func (c *conn) handleApart(w *response, r *http.Request) (ok bool) {
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	c.input.date()
+	received := c.received()
 	c.socket.SetReadDeadline(time.Time{})
-	c.Wake() // the client may have gone already
+	c.noteGone()
 
-	ctx, cancel := context.WithCancel(context.WithValue(c.life, apartKey{}, true))
+	ctx, cancel := context.WithCancel(context.WithValue(c.life, apartKey{}, received))
 	defer cancel()
 	handled, stirred := make(chan bool, 1), make(chan struct{}, 1)
 	w.stirred = stirred
