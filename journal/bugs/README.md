@@ -721,5 +721,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9304: [The gate refused a long name of an account](9304-the-gate-refused-a-long-name.md)
 - 9305: [Some ways into the store skipped the deadline](9305-some-ways-in-skipped-the-deadline.md)
 - 9306: [A denial was audited under the next user](9306-a-denial-was-audited-under-the-next-user.md)
+- 9307: [One look at an account slowed every charge](9307-a-look-slowed-every-charge.md)
 
 <!-- End of the generated part. -->

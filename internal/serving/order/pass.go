@@ -7,7 +7,7 @@ import (
 const (
 	// longRun is so many adds or reads of one key in a row that it pays to send the rest as one.
 	longRun = 8
-	// wariness is for how many commands none passes on an edge, after one that cannot be chained, or a reply with a string.
+	// wariness is for how many commands none that could be joined passes on an edge, after one that cannot be chained, or a reply with a string.
 	// The edge would hold up all of the connection's commands while such a one waits for its key, where the gate holds up only those on that key.
 	wariness = 1 << 10
 )
@@ -46,10 +46,18 @@ func (g *Gate) suitsEdge(cmd, before command.Command) bool {
 	}
 	if g.waryFor > 0 {
 		g.waryFor--
-		return false
+		return gainsNothingByWaiting(cmd)
 	}
 	return g.run < longRun
 }
+
+// gainsNothingByWaiting reports a command that an edge chains, and that the gate could not join to others, such as a charge.
+// With tickets, those on one key would take a round trip each.
+func gainsNothingByWaiting(cmd command.Command) bool {
+	return !mayBePart(cmd, false) && isSurelyChained(cmd)
+}
+
+func isSurelyChained(cmd command.Command) bool { return cmd.MayBeChained() && !cmd.MayNeedRunner() }
 
 // leaveIfOrdered lets others follow a command that has been released, if the backend keeps them behind
 // it. A ticket that may have to go again stays until it is answered: one of several commands, or one for a runner.
@@ -58,7 +66,7 @@ func (g *Gate) leaveIfOrdered(t *Ticket) {
 		return
 	}
 	cmd := t.member(0)
-	if g.OrdersWrites && isPlainWrite(cmd) || g.KeepsOrder && g.waryFor == 0 && cmd.MayBeChained() && !cmd.MayNeedRunner() {
+	if g.OrdersWrites && isPlainWrite(cmd) || g.KeepsOrder && (g.waryFor == 0 && isSurelyChained(cmd) || gainsNothingByWaiting(cmd)) {
 		g.leave(t)
 	}
 }

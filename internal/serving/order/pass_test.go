@@ -3,6 +3,7 @@ package order
 import (
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -75,5 +76,32 @@ func TestOnlyALongRunOfAddsOrReadsIsStopped(t *testing.T) {
 		if passed != c.passed {
 			t.Errorf("%+v: %d passed", c, passed)
 		}
+	}
+}
+
+func TestCommandsThatCannotBeJoinedTakeNoRoundTripEachBehindALook(t *testing.T) {
+	onAccount := func(op account.Op) command.Command {
+		return (&account.Command{Op: op, Path: []byte("acme")}).Append(nil)
+	}
+	transaction := append(command.AppendGroup(nil, command.KindMulti, 1), op(command.KindDebit, "a")...)
+	look, charge := onAccount(account.OpGet), onAccount(account.OpCharge)
+	g := Gate{Backend: edge}
+	if g.Passes(look, nil) || !g.Passes(charge, nil) || !g.Passes(transaction, nil) {
+		t.Fatal("a look passed, or what came behind it on other keys did not")
+	}
+	g.Admit(0, look)
+	looking := g.Release()
+	for tag := range uint64(5) {
+		if g.Passes(charge, nil) || !g.Admit(1+tag, charge) {
+			t.Fatal("a charge did not wait for the look at its customer")
+		}
+	}
+	g.Done(looking)
+	released := 0
+	for g.Release() != nil {
+		released++
+	}
+	if released != 5 {
+		t.Errorf("%d of 5 charges went once the look was answered", released)
 	}
 }
