@@ -709,10 +709,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 8300: [A few old commands passed for a storm](8300-a-few-old-commands-passed-for-a-storm.md)
 - 8501: [A checkpoint that was asked for crawled again](8501-an-awaited-checkpoint-crawled-again.md)
 - 8850: [`members` showed addresses that `members set` refused](8850-members-showed-addresses-that-it-refused.md)
-- 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
-- 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
-- 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)
-- 9403: [Envoy's example charged the estimate for a redirect](9403-envoys-example-charged-for-a-redirect.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
@@ -722,5 +718,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9305: [Some ways into the store skipped the deadline](9305-some-ways-in-skipped-the-deadline.md)
 - 9306: [A denial was audited under the next user](9306-a-denial-was-audited-under-the-next-user.md)
 - 9307: [One look at an account slowed every charge](9307-a-look-slowed-every-charge.md)
+- 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
+- 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
+- 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)
+- 9403: [Envoy's example charged the estimate for a redirect](9403-envoys-example-charged-for-a-redirect.md)
 
 <!-- End of the generated part. -->
