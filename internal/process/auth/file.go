@@ -40,8 +40,6 @@ type entry struct {
 	stated digest
 	// cutShort says why the user's text may be only the first part of it.
 	cutShort error
-	// unfinished says that its secret file may be half written. It has none of that file's secrets.
-	unfinished error
 }
 
 // digest changes whenever the user's rights, limits or secrets do.

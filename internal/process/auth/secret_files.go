@@ -15,10 +15,9 @@ import (
 	"golang.org/x/text/transform"
 )
 
-var errUnfinished = errors.New("was changed in place, and looks unfinished: end its last line, or rename a new file over it")
-
-// secretFiles reads those that one users file names. The start of a secret must not become a password while
-// its writer stalls, so a new secret counts only if a line break follows it, or it comes in a new file.
+// secretFiles reads those that one users file names. The start of a secret must not become a password while its writer
+// stalls. So a new secret that no line break follows counts only in a new file, which nobody is still writing.
+// Such a doubt is only about that line: the secrets that the file no longer has end at once.
 type secretFiles struct {
 	dir string
 	// before has the versions that are in force, by their paths. after has those that will be, if this reading is applied.
@@ -53,23 +52,36 @@ func (v fileVersion) mayBeCutBy(text []byte) bool {
 			return false
 		}
 	}
-	return len(text) == 0 || len(last) > 0 && last[0] != '#' && !isRemark(string(last))
+	return len(last) > 0 && last[0] != '#' && !isRemark(string(last))
 }
 
 func (s *secretFiles) read(path string) (secrets, warnings []string, err error) {
 	if s.dir != "" && !filepath.IsAbs(path) {
 		path = filepath.Join(s.dir, path)
 	}
-	text, file, err := readText(path)
+	file, err := readSecretFile(path)
 	if err != nil {
-		return nil, nil, fmt.Errorf("secret file: %w", err)
+		return nil, nil, err
 	}
-	if was := s.before[path]; was.file.is(file) && was.mayBeCutBy(text) {
-		s.after[path] = was
-		return nil, nil, fmt.Errorf("%s %w", path, errUnfinished)
+	was, wasInForce := s.before[path]
+	text := file.text
+	mayBeCut := (file.hasWriter || was.file.is(file.id)) && was.mayBeCutBy(text)
+	if mayBeCut {
+		text = text[:bytes.LastIndexByte(text, '\n')+1]
+	}
+	isBlank := len(bytes.TrimSpace(text)) == 0
+	if isBlank && !mayBeCut && !wasInForce {
+		return nil, nil, fmt.Errorf("%s holds no secret", path)
 	}
 	secrets, warnings, err = parseSecrets(path, text)
-	taken := fileVersion{file: file}
+	if mayBeCut {
+		warnings = append(warnings, path+" may be half written, so its last line is no secret yet: end that line, or rename a whole file over it")
+	}
+	if mayBeCut || isBlank {
+		s.after[path] = was // the finished text is compared with the last whole one
+		return secrets, warnings, err
+	}
+	taken := fileVersion{file: file.id}
 	for _, secret := range secrets {
 		taken.secrets = append(taken.secrets, sha256.Sum256([]byte(secret)))
 	}
@@ -77,13 +89,25 @@ func (s *secretFiles) read(path string) (secrets, warnings []string, err error) 
 	return secrets, warnings, err
 }
 
-func readText(path string) ([]byte, fileID, error) {
+// secretFile is what one reading has found.
+type secretFile struct {
+	text      []byte
+	id        fileID
+	hasWriter bool
+}
+
+func readSecretFile(path string) (secretFile, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, fileID{}, err
+		return secretFile{}, fmt.Errorf("secret file: %w", err)
 	}
 	defer file.Close()
-	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	found := secretFile{hasWriter: hasWriter(file)}
+	found.text, err = io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	info, statErr := file.Stat()
-	return text, fileID{info, birthOf(file)}, errors.Join(err, statErr)
+	found.id = fileID{info, birthOf(file)}
+	if err := errors.Join(err, statErr); err != nil {
+		return secretFile{}, fmt.Errorf("secret file: %w", err)
+	}
+	return found, nil
 }

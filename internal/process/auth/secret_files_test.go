@@ -40,8 +40,11 @@ func TestTheStartOfASecretIsNoneUntilItsLineEnds(t *testing.T) {
 			writer.WriteString(linesBefore + startOfOther)
 			meanwhile(writer)
 			for range 2 {
-				if logsIn(users, startOfOther) || !logsIn(users, secret) {
-					t.Errorf("if %s after %q, the start of a secret replaces the old one", name, linesBefore)
+				if logsIn(users, startOfOther) {
+					t.Errorf("if %s after %q, the start of a secret logs in", name, linesBefore)
+				}
+				if logsIn(users, secret) != (linesBefore != "") {
+					t.Errorf("if %s after %q, the old secret does not go by the file", name, linesBefore)
 				}
 			}
 			os.WriteFile(secretFile, []byte(otherSecret+"\n"), 0o600)
@@ -70,40 +73,62 @@ func TestTheStartOfANewFileCountsOnlyUntilItGoesOn(t *testing.T) {
 	users, secretFile := loadAnn(t)
 	os.Rename(secretFile, secretFile+".old")
 	writer := must(os.Create(secretFile))
-	defer writer.Close()
 	writer.WriteString(startOfOther)
+	writer.Close() // as when it dies
 	knownbug.Expect(t, "A14", `^it logs in$`, func() error {
 		if logsIn(users, startOfOther) {
 			return errors.New("it logs in")
 		}
 		return nil
 	})
-	writer.WriteString(otherSecret[minSecretBytes:])
+	os.WriteFile(secretFile, []byte(otherSecret), 0o600)
 	if logsIn(users, startOfOther) || !logsIn(users, otherSecret) {
 		t.Error("the start of the secret has outlasted its end")
 	}
 }
 
-func TestAStalledWriterHoldsUpOnlyItsOwnUsers(t *testing.T) {
-	path := usersFile(t, "{name: ann, role: read, prefixes: [''], secret_file: s}", "{name: cy, role: admin, secret_file: s}")
+func TestASecretThatLeavesItsFileEndsAtOnce(t *testing.T) {
+	for name, replace := range map[string]func(path string){
+		"replaced in place, with no line break": func(path string) { os.WriteFile(path, []byte(otherSecret), 0o600) },
+		"replaced by a few characters":          func(path string) { os.WriteFile(path, []byte("x"), 0o600) },
+		"emptied in place":                      func(path string) { os.WriteFile(path, nil, 0o600) },
+		"replaced by an empty file": func(path string) {
+			os.WriteFile(path+".new", nil, 0o600)
+			os.Rename(path+".new", path)
+		},
+	} {
+		users, secretFile := loadAnn(t)
+		ann := must(users.Authenticate("ann", secret))
+		before := users.inventory()
+		replace(secretFile)
+		for range 2 {
+			if logsIn(users, secret) || ann.Valid() || users.Warning() == "" {
+				t.Errorf("%s: the old secret is in force, or the warning is only %q", name, users.Warning())
+			}
+		}
+		if told := users.inventory().changesSince(before); told != "changed user ann" {
+			t.Errorf("%s: the audit log would say %q", name, told)
+		}
+	}
+}
+
+func TestAUserGetsItsNewRightsWhileItsSecretFileIsHalfWritten(t *testing.T) {
+	path := usersFile(t, "{name: ann, role: admin, secret_file: s}", "{name: cy, role: admin, secret_file: s}")
 	users := must(LoadUsers(path))
-	ann, cy := must(users.Authenticate("ann", secret)), must(users.Authenticate("cy", secret))
+	ann := must(users.Authenticate("ann", secret))
+	cy := must(users.Authenticate("cy", secret))
 	writer := must(os.Create(filepath.Join(filepath.Dir(path), "s")))
 	defer writer.Close()
-	writer.WriteString(startOfOther)
-	os.WriteFile(path, []byte("users: [{name: ann, role: admin, secret_file: s}, {name: bob, role: admin, secret_file: s}]"), 0o600)
+	writer.WriteString(secret + "\n" + startOfOther)
+	os.WriteFile(path, []byte("users: [{name: ann, role: read, prefixes: [''], secret_file: s}]"), 0o600)
 	for range 2 {
-		if err := users.Reload(); err != nil || cy.Valid() || !ann.Valid() || ann.IsAdmin() || !strings.Contains(users.Warning(), "end its last line") {
+		err := users.Reload()
+		if err != nil || cy.Valid() || !ann.Valid() || ann.IsAdmin() || !strings.Contains(users.Warning(), "end that line") {
 			t.Fatalf("a reload gets %v and warns %q; cy is valid: %t, ann: %t, as an admin: %t", err, users.Warning(), cy.Valid(), ann.Valid(), ann.IsAdmin())
-		}
-		for _, guess := range []string{secret, startOfOther} {
-			if _, err := users.Authenticate("bob", guess); err == nil {
-				t.Errorf("the new user logs in with %q", guess)
-			}
 		}
 	}
 	writer.WriteString(otherSecret[minSecretBytes:] + "\n")
-	if users.Reload(); ann.Valid() || !must(users.Authenticate("ann", otherSecret)).IsAdmin() || !must(users.Authenticate("bob", otherSecret)).IsAdmin() {
+	if !logsIn(users, otherSecret) || !ann.Valid() {
 		t.Error("the finished file is not in force")
 	}
 }

@@ -3,7 +3,6 @@ package auth
 import (
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -23,9 +22,7 @@ func (e *entry) addSecretFile(field form.Field, files *secretFiles) error {
 		return nil
 	}
 	secrets, warnings, err := files.read(path)
-	if errors.Is(err, errUnfinished) {
-		e.unfinished = field.Errorf("cannot be used: %w", err)
-	} else if err != nil {
+	if err != nil {
 		return field.Errorf("cannot be used: %w", err)
 	}
 	for _, secret := range secrets {
@@ -38,11 +35,16 @@ func (e *entry) addSecretFile(field form.Field, files *secretFiles) error {
 // ReadSecret returns the secret that a process should present: the first in
 // the file. Servers accept every one, which is how a secret is rotated.
 func ReadSecret(path string) (string, error) {
-	switch secrets, _, err := newSecretFiles("", nil).read(path); {
+	file, err := readSecretFile(path)
+	if err != nil {
+		return "", err
+	}
+	secrets, _, err := parseSecrets(path, file.text)
+	switch {
 	case err != nil:
 		return "", err
 	case len(secrets) == 0:
-		return "", fmt.Errorf("%s holds only comments", path)
+		return "", fmt.Errorf("%s holds no secret", path)
 	default:
 		return secrets[0], nil
 	}
@@ -61,9 +63,6 @@ func isBase64(text string) bool {
 }
 
 func parseSecrets(path string, text []byte) (secrets, warnings []string, err error) {
-	if strings.TrimSpace(string(text)) == "" {
-		return nil, nil, fmt.Errorf("%s holds no secret", path)
-	}
 	for i, line := range strings.Split(string(text), "\n") {
 		switch secret := strings.TrimSpace(line); {
 		case secret == "" || secret[0] == '#':
@@ -76,7 +75,7 @@ func parseSecrets(path string, text []byte) (secrets, warnings []string, err err
 		}
 	}
 	if len(secrets) == 0 {
-		warnings = append(warnings, path+" holds only comments")
+		warnings = append(warnings, path+" holds no secret")
 	}
 	return secrets, warnings, nil
 }

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package auth
+
+import "os"
+
+// hasWriter cannot tell here.
+func hasWriter(*os.File) bool { return false }
