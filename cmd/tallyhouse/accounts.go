@@ -193,7 +193,8 @@ difference from the statement before, and then the totals. In every row,
 Four statements are kept, so the oldest may have only totals. With --after, that is an
 error: subtract the totals of the last statement that you invoiced.
 
-A name that a spreadsheet would run or alter gets an apostrophe before it.`,
+A name that a spreadsheet would run or alter gets an apostrophe before it. One with a
+control character, or a formula after a semicolon, is percent-encoded behind '%.`,
 		Example: "  tallyhouse accounts statements --after 2027-03-01 --until 2027-04-01 > march.csv",
 		Args:    cobra.MaximumNArgs(1),
 		PreRunE: func(_ *cobra.Command, args []string) (err error) {

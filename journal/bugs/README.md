@@ -722,5 +722,10 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)
 - 9403: [Envoy's example charged the estimate for a redirect](9403-envoys-example-charged-for-a-redirect.md)
+- 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
+- 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
+- 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)
+- 9803: [A reader's lists of tiers took a replica past its memory](9803-lists-of-tiers-passed-the-memory-bound.md)
+- 9804: [Statements passed formulas and a terminal's escapes](9804-statements-passed-formulas-and-escapes.md)
 
 <!-- End of the generated part. -->

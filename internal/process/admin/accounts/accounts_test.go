@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -283,14 +284,22 @@ func TestStatementsAreDifferencesThatReconcile(t *testing.T) {
 }
 
 func TestANameStaysTextInASpreadsheet(t *testing.T) {
-	for _, name := range []string{"acme", "12345", "3m", "a=b", "", "4b1f0c2e-7a55"} {
+	for _, name := range []string{"acme", "12345", "3m", "a=b", "", "4b1f0c2e-7a55", "a;b", "may", "marketing2", "%41"} {
 		if asText(name) != name {
 			t.Errorf("%q becomes %q", name, asText(name))
 		}
 	}
-	for _, name := range []string{"=A1", "+1", "-x", "@SUM(1)", "\t=1", "\r=1", "'a", "007", "1e5", "1-2", "1.10", "123456789012345678"} {
+	for _, name := range []string{"=A1", "+1", "-x", "@SUM(1)", " =1", "'a", "007", "1e5", "1-2", "1.10", "123456789012345678", "TRUE", "1-Jan", "March1"} {
 		if asText(name) != "'"+name {
 			t.Errorf("%q becomes %q", name, asText(name))
+		}
+	}
+	for _, name := range []string{"\t=1", "\r=1", "a\t=1+1\t", "a;=1+1;", `a; "@x`, "a\x1b[2J", "a\x9b2J", "a\n=1%41"} {
+		cell := asText(name)
+		encoded, isMarked := strings.CutPrefix(cell, "'%")
+		decoded, _ := url.PathUnescape(encoded)
+		if !isMarked || decoded != name || strings.ContainsAny(cell, ";\t\r\n\x1b\x9b") {
+			t.Errorf("%q becomes %q", name, cell)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -165,11 +166,21 @@ var (
 	// apostrophe, so that one is always ours.
 	mayBeMisread = regexp.MustCompile(`^[\s=+\-@'＝＋－＠]|^[\d.,(][\d.,:%eE+\-() ]*$`)
 	survives     = regexp.MustCompile(`^[1-9]\d{0,10}$`)
+	// isWordValue matches the truth values and the dates that are spelt with letters, such as 1-Jan.
+	isWordValue = regexp.MustCompile(`(?i)^(true|false|\d{1,4}[-. ]?` + months + `([-. ]?\d{1,4})?|` + months + `[-., ]*\d{1,4})$`)
+	// mayBreakOut matches what acts on a terminal, and a formula that would begin a cell of its own in a reader that splits at semicolons.
+	mayBreakOut = regexp.MustCompile(`[\p{Cc}\x{FFFD}]|;[\s"]*[=+\-@＝＋－＠]`)
 )
 
-// asText puts an apostrophe before a name that a spreadsheet would not keep as it is.
+const months = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)`
+
+// asText puts an apostrophe before a name that a spreadsheet would not keep as it is. One that an apostrophe
+// cannot make harmless is percent-encoded behind '%, with which no other cell begins.
 func asText(name string) string {
-	if mayBeMisread.MatchString(name) && !survives.MatchString(name) {
+	switch {
+	case mayBreakOut.MatchString(name):
+		return "'%" + url.PathEscape(name)
+	case mayBeMisread.MatchString(name) && !survives.MatchString(name), isWordValue.MatchString(name):
 		return "'" + name
 	}
 	return name
