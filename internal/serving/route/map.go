@@ -52,6 +52,14 @@ func (v *View) owner(at slot.Slot) (group int) {
 	return group
 }
 
+// GroupOf returns where a command would go, or -1.
+func (v *View) GroupOf(cmd command.Command) int {
+	if v.Map == nil {
+		return v.owner(slot.Count)
+	}
+	return v.owner(v.Map.Of(cmd))
+}
+
 func (v *View) refusal() command.Reply {
 	if v.Fault == nil {
 		return command.GroupDown

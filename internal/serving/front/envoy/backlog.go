@@ -11,21 +11,29 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// maxBacklogBytes is shared by the domains. One may take as much as stays free, so
-// half if it is alone, and its visitors cannot leave another domain without room.
-const maxBacklogBytes = 32 << 20
+const (
+	// maxBacklogBytes is shared by the owners. One may take as much as stays free, so
+	// half if it is alone, and it cannot leave another without room.
+	maxBacklogBytes = 32 << 20
+	// outageBytes are not for sums that may wait for ever or that charge nothing, however many owners those have.
+	outageBytes = maxBacklogBytes / 8
+)
 
 // backlog holds sums in bounded memory. One that has been taken keeps its room, and takes in
 // no more reports, until it is put back or dropped. It is safe for concurrent use.
 type backlog struct {
+	// ownerOf and wake are called with the lock held. wake tells a track's sender that it has work.
+	ownerOf func(*sum) owner
+	wake    func(track)
+
 	mu     sync.Mutex
-	queues map[string][]*sum // by domain
-	byID   map[sumID]*sum    // those in the queues
+	queues map[track]*turns
+	byID   map[sumID]*sum // those in the queues
 	// These include the sums that have been taken.
 	bySerial       map[uint64]*sum
 	bytes, reports int
-	domainBytes    map[string]int
-	// stuck has the targets of the sums that are.
+	ownedBytes     map[owner]int
+	// stuck has the targets of the budgets' sums that have been refused.
 	stuck map[string]bool
 	// ofBudget has the sums of budgets, by their targets.
 	ofBudget map[string][]*sum
@@ -37,8 +45,11 @@ type backlog struct {
 	copy       backlogCopy
 }
 
-func newBacklog() *backlog {
-	b := &backlog{queues: map[string][]*sum{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{}, domainBytes: map[string]int{}, stuck: map[string]bool{}, ofBudget: map[string][]*sum{}}
+func newBacklog(ownerOf func(*sum) owner, wake func(track)) *backlog {
+	b := &backlog{
+		ownerOf: ownerOf, wake: wake, queues: map[track]*turns{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{},
+		ownedBytes: map[owner]int{}, stuck: map[string]bool{}, ofBudget: map[string][]*sum{},
+	}
 	b.ends = endOrder{ofCall: map[string][]*sum{}, ofCustomer: map[string]*list.List{}}
 	b.copy = newBacklogCopy(b.bySerial)
 	return b
@@ -48,6 +59,7 @@ func newBacklog() *backlog {
 func (b *backlog) add(s *sum) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	s.owner = b.ownerOf(s)
 	holder := b.byID[s.ID]
 	switch {
 	case holder != nil && holder.Op.N <= math.MaxInt64-s.Op.N:
@@ -69,10 +81,12 @@ func (b *backlog) add(s *sum) bool {
 // hasRoom leaves most of it to the sums that charge, since in an outage each request that fails may bring an end that does not.
 func (b *backlog) hasRoom(s *sum) bool {
 	free := maxBacklogBytes - b.bytes
-	if s.End != nil && !s.End.charges() {
-		free /= 8
+	if s.isRelease() {
+		free = (free - outageBytes) / 8
+	} else if s.isRefused {
+		free -= outageBytes
 	}
-	return b.domainBytes[s.Domain]+s.bytes() <= free
+	return b.ownedBytes[s.owner]+s.bytes() <= free
 }
 
 // insert reports false for an end that must wait for another.
@@ -87,19 +101,37 @@ func (b *backlog) insert(s *sum) (mayGo bool) {
 }
 
 func (b *backlog) enqueue(s *sum) {
-	if b.queues[s.Domain] = append(b.queues[s.Domain], s); s.End == nil {
+	on := s.owner.track
+	if b.queues[on] == nil {
+		b.queues[on] = &turns{waiting: map[owner][]*sum{}}
+	}
+	b.queues[on].push(s)
+	if s.End == nil {
 		b.byID[s.ID] = s
 	}
+	b.wake(on)
 }
 
-// take returns up to so many of the domain's sums that have waited longest, less what has lapsed.
-func (b *backlog) take(domain string, most int, now time.Time) (taken []*sum) {
+// reassign gives a sum that is in no queue to its present owner, and reports whether that has room for it.
+func (b *backlog) reassign(s *sum) (hasRoom bool) {
+	b.hold(s, -1)
+	s.owner = b.ownerOf(s)
+	hasRoom = b.hasRoom(s)
+	b.hold(s, +1)
+	return hasRoom
+}
+
+// take returns up to so many of the sums whose turn it is on a track, less what has lapsed.
+func (b *backlog) take(from track, most int, now time.Time) (taken []*sum) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	queue := b.queues[domain]
-	for len(queue) > 0 && len(taken) < most {
-		s := queue[0]
-		queue[0], queue = nil, queue[1:]
+	for queue := b.queues[from]; !queue.isEmpty() && len(taken) < most; {
+		s := queue.pop()
+		b.reassign(s)
+		if s.owner.track != from {
+			b.enqueue(s)
+			continue
+		}
 		if b.byID[s.ID] == s {
 			delete(b.byID, s.ID)
 		}
@@ -109,7 +141,6 @@ func (b *backlog) take(domain string, most int, now time.Time) (taken []*sum) {
 			b.forget(s)
 		}
 	}
-	b.queues[domain] = queue
 	return taken
 }
 
@@ -130,9 +161,15 @@ func (b *backlog) markSent(s *sum, now time.Time) bool {
 }
 
 // putBack is for a sum that was taken, and surely did not run, or is an end. It goes behind the others.
-func (b *backlog) putBack(s *sum) {
+// It reports false, and leaves the sum taken, if that has just been refused and its owner's refused sums have no more room.
+func (b *backlog) putBack(s *sum) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	isNewlyRefused := s.isRefused && !s.owner.isRefused
+	hasRoom := b.reassign(s)
+	if isNewlyRefused && !hasRoom {
+		return false
+	}
 	s.Sent = false
 	b.endFirstTry(s)
 	b.noteStuck(s)
@@ -140,12 +177,13 @@ func (b *backlog) putBack(s *sum) {
 	if later == nil || later.Op.N > math.MaxInt64-s.Op.N {
 		b.enqueue(s)
 		b.copy.update(s, 0)
-		return
+		return true
 	}
 	b.remove(s)
 	s.add(later)
 	later.Op, later.Reports, later.RefilledAt = s.Op, s.Reports, s.RefilledAt
 	b.copy.update(later, s.serial)
+	return true
 }
 
 // drop is for a sum that was taken, and will not be sent again.
@@ -185,7 +223,10 @@ func (b *backlog) remove(s *sum) {
 
 func (b *backlog) hold(s *sum, sign int) {
 	b.bytes += sign * s.bytes()
-	b.domainBytes[s.Domain] += sign * s.bytes()
+	b.ownedBytes[s.owner] += sign * s.bytes()
+	if b.ownedBytes[s.owner] == 0 {
+		delete(b.ownedBytes, s.owner)
+	}
 }
 
 func (b *backlog) count(reports int) {
@@ -194,7 +235,7 @@ func (b *backlog) count(reports int) {
 }
 
 func (b *backlog) noteStuck(s *sum) {
-	if s.isStuck {
+	if s.isRefused && s.isBudget() {
 		b.stuck[s.ID.Target] = true
 	}
 }
@@ -220,10 +261,10 @@ func (b *backlog) owedBy(key []byte, sources []command.Source) (hits int64, stuc
 	return hits, b.stuck[string(budget)]
 }
 
-func (b *backlog) hasQueued(domain string) bool {
+func (b *backlog) hasQueued(on track) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.queues[domain]) > 0
+	return !b.queues[on].isEmpty()
 }
 
 // waiting counts the reports.

@@ -165,6 +165,7 @@ func (b *backlog) hasOldEnd(customer []byte, now time.Time) bool {
 func (b *backlog) addToTry(s *sum, now time.Time) (hasRoom, isFirst bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	s.owner = b.ownerOf(s)
 	if !b.hasRoom(s) {
 		return false, false
 	}
@@ -231,9 +232,6 @@ func (r *reports) conclude(c *check) {
 	}
 	if r.settle(s, c.err) {
 		c.err = keptAfter(c.err)
-	}
-	if r.backlog.hasQueued(s.Domain) {
-		r.senders.wake(s.Domain)
 	}
 }
 

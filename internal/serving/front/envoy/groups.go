@@ -40,7 +40,11 @@ func (b ByDomain) Open(deliver func(replies submit.Pack)) submit.Source {
 }
 
 // asSent returns a command with the names that its keys have in the store, as far as that is known.
-func (b ByDomain) asSent(cmd command.Command) command.Command {
+func asSent(backend submit.Backend, cmd command.Command) command.Command {
+	b, isByDomain := backend.(ByDomain)
+	if !isByDomain {
+		return cmd
+	}
 	if store, known := b.Store(); known && hasTags(store) {
 		return inOneSlot(store, cmd)
 	}

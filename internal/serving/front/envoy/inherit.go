@@ -114,7 +114,7 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 			s.End.inherit(s.Sent)
 		}
 		switch {
-		case s.End != nil && !s.End.charges() && tooOld:
+		case s.isRelease() && tooOld:
 		case s.mayHaveRun() && (s.End == nil || tooOld):
 			r.loseLeft(s, lostUnknown, errEdgeEnded)
 		case tooOld:
@@ -138,12 +138,9 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 }
 
 func (r *reports) adopt(s *sum) {
-	domain := s.Domain
 	s.ID.inherited, s.Logged = true, false
 	s.Sent = false
-	if r.backlog.add(s) {
-		r.senders.wake(domain)
-	} else {
+	if !r.backlog.add(s) {
 		r.loseLoudly(s, lostNoRoom, errEdgeEnded)
 	}
 }
@@ -163,7 +160,7 @@ func (r *reports) bequeath() {
 	left, file := r.backlog.close(now)
 	for _, s := range left {
 		switch {
-		case s.End != nil && !s.End.charges():
+		case s.isRelease():
 		case s.mayHaveRun() && (s.End == nil || file == ""):
 			r.countAndLog(&s, lostUnknown, context.Canceled)
 		case file == "":

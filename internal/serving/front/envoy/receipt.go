@@ -49,7 +49,7 @@ func (s *sum) shortenReceipt(err error) bool {
 // shownCommand spells the closing for redis-cli.
 func (s *sum) shownCommand(backend submit.Backend) string {
 	words := []string{"TH.CLOSE", quoted([]byte(s.ID.Name)), "KEEP", fmt.Sprint(s.KeepMs)}
-	for op := range s.commandAsSent(backend).Ops() {
+	for op := range asSent(backend, s.command()).Ops() {
 		switch {
 		case op.Flags.Any(command.FlagThen):
 			words = append(words, "THEN", quoted(op.Key))

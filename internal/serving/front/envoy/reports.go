@@ -68,7 +68,8 @@ type reports struct {
 
 func newReports(s *Server) *reports {
 	config, m := s.config, s.metrics
-	r := &reports{server: s, backlog: newBacklog(), senders: senders{added: map[string]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
+	r := &reports{server: s, senders: senders{added: map[track]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
+	r.backlog = newBacklog(r.ownerOf, r.senders.wake)
 	r.dater.config = &r.config
 	r.lastClusters.Store(new(""))
 	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped, lostUndated} {
@@ -111,7 +112,6 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 			if s.End != nil {
 				c.step.end = s
 			}
-			r.senders.wake(domain.Name)
 		}
 	}
 	return kept
@@ -247,6 +247,7 @@ func (r *reports) unfinished() bool { return r.inCalls.Load() > 0 || !r.backlog.
 func (r *reports) settle(s *sum, err error) (isKept bool) {
 	switch {
 	case err == nil:
+	case s.isRelease() && lasts(err) && r.now().Sub(time.UnixMilli(s.CameMs)) > timeouts.RepeatOfEnd: // its call is not open, and no begin is so late
 	case s.shortenReceipt(err):
 		isKept = true
 	case s.End != nil && grpcCode(err) == codes.Unknown:
@@ -260,12 +261,14 @@ func (r *reports) settle(s *sum, err error) (isKept bool) {
 			isKept = true
 		}
 	}
-	if isKept {
-		r.backlog.putBack(s)
-	} else {
-		r.backlog.drop(s)
+	if isKept && r.backlog.putBack(s) {
+		return true
 	}
-	return isKept
+	if isKept {
+		r.lose(s, lostNoRoom, err)
+	}
+	r.backlog.drop(s)
+	return false
 }
 
 // signal does not block. The channel must have room for one.

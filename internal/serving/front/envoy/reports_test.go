@@ -183,8 +183,10 @@ func TestAnEdgeThatStopsChargesWhatItCanAndLogsTheRest(t *testing.T) {
 
 const anyone = "envoy"
 
+func byDomain(s *sum) owner { return owner{track: track{domain: s.Domain}} }
+
 func TestTheBacklogIsBoundedAndOneDomainLeavesRoomForAnother(t *testing.T) {
-	b := newBacklog()
+	b := newBacklog(byDomain, func(track) {})
 	report := func(domain string, key int, hits int64) bool {
 		return b.add(newSum(domain, anyone, command.Op{Kind: command.KindDebit, Key: fmt.Append(nil, domain, key), N: hits}, nil, time.Time{}))
 	}
@@ -197,9 +199,9 @@ func TestTheBacklogIsBoundedAndOneDomainLeavesRoomForAnother(t *testing.T) {
 	if !report("shop", 0, 1) || !report("bank", 0, math.MaxInt64) || !report("bank", 0, 1) {
 		t.Error("a known key, or another domain, had no room")
 	}
-	first := b.take("shop", 1, time.Time{})[0]
+	first := b.take(track{domain: "shop"}, 1, time.Time{})[0]
 	b.putBack(first)
-	for _, s := range append(b.take("shop", math.MaxInt, time.Time{}), b.take("bank", math.MaxInt, time.Time{})...) {
+	for _, s := range append(b.take(track{domain: "shop"}, math.MaxInt, time.Time{}), b.take(track{domain: "bank"}, math.MaxInt, time.Time{})...) {
 		if b.drop(s); s.Op.N <= 0 || s == first && s.Op.N != 2 {
 			t.Errorf("%s has %d hits", s.Op.Key, s.Op.N)
 		}
@@ -218,11 +220,11 @@ func TestUsageThatWouldHaveLapsedIsNotChargedLate(t *testing.T) {
 		op        command.Op
 		now, want int64
 	}{{window, 65, 100}, {window, 120, 0}, {sliding, 110, 200}, {sliding, 115, 100}, {sliding, 124, 0}, {bucket, 60, 200}, {bucket, 160, 100}, {bucket, 260, 0}} {
-		b := newBacklog()
+		b := newBacklog(byDomain, func(track) {})
 		b.add(newSum("shop", anyone, c.op, nil, at(50)))
 		b.add(newSum("shop", anyone, c.op, nil, at(60)))
 		var got int64
-		for _, s := range b.take("shop", 2, at(c.now)) {
+		for _, s := range b.take(track{domain: "shop"}, 2, at(c.now)) {
 			got += s.Op.N
 		}
 		if got != c.want {

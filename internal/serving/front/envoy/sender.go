@@ -18,29 +18,29 @@ import (
 // sumsAtOnce is few enough to get through a flood, and to leave few in doubt in an outage.
 const sumsAtOnce = 256
 
-// senders has a goroutine for each domain that has had a backlog, so that a group which is down holds up no other's.
+// senders has a goroutine for each track that has had a backlog.
 type senders struct {
 	mu sync.Mutex
 	// added tells each of new sums.
-	added map[string]chan struct{}
+	added map[track]chan struct{}
 	// run is nil before start and after stop.
-	run     func(domain string, added <-chan struct{})
+	run     func(on track, added <-chan struct{})
 	running sync.WaitGroup
 }
 
-func (all *senders) wake(domain string) {
+func (all *senders) wake(on track) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.added[domain] == nil {
-		all.added[domain] = make(chan struct{}, 1)
-		all.launch(domain)
+	if all.added[on] == nil {
+		all.added[on] = make(chan struct{}, 1)
+		all.launch(on)
 	}
-	signal(all.added[domain])
+	signal(all.added[on])
 }
 
-func (all *senders) launch(domain string) {
-	if run, added := all.run, all.added[domain]; run != nil {
-		all.running.Go(func() { run(domain, added) })
+func (all *senders) launch(on track) {
+	if run, added := all.run, all.added[on]; run != nil {
+		all.running.Go(func() { run(on, added) })
 	}
 }
 
@@ -48,11 +48,11 @@ func (all *senders) start(r *reports, backend submit.Backend) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.run = func(domain string, added <-chan struct{}) {
-		(&sender{reports: r, domain: domain}).run(ctx, backend, added)
+	all.run = func(on track, added <-chan struct{}) {
+		(&sender{reports: r, track: on}).run(ctx, backend, added)
 	}
-	for domain := range all.added {
-		all.launch(domain)
+	for on := range all.added {
+		all.launch(on)
 	}
 	return func() {
 		all.mu.Lock()
@@ -63,10 +63,10 @@ func (all *senders) start(r *reports, backend submit.Backend) (stop func()) {
 	}
 }
 
-// sender sends one domain's sums, in rounds.
+// sender sends one track's sums, in rounds.
 type sender struct {
 	reports *reports
-	domain  string
+	track   track
 	line    *ask.Line
 	// progress is its own, since the calls' tells a flood from an outage by what they alone have asked.
 	progress progress
@@ -90,7 +90,7 @@ func (s *sender) run(ctx context.Context, backend submit.Backend, added <-chan s
 				pause = timeouts.FirstResendOfUsage
 			}
 		}
-		if round == nil && due == nil && s.reports.backlog.hasQueued(s.domain) {
+		if round == nil && due == nil && s.reports.backlog.hasQueued(s.track) {
 			due = time.After(pause)
 		}
 		select {
@@ -107,9 +107,9 @@ func (s *sender) run(ctx context.Context, backend submit.Backend, added <-chan s
 	}
 }
 
-// sendSome sends the oldest sums.
+// sendSome sends the sums whose turn it is.
 func (s *sender) sendSome() *resend {
-	sums := s.reports.backlog.take(s.domain, sumsAtOnce, s.reports.now())
+	sums := s.reports.backlog.take(s.track, sumsAtOnce, s.reports.now())
 	round := &resend{unanswered: len(sums)}
 	s.charged = false
 	caller := ask.Caller{Arrived: time.Now(), Persistent: true}

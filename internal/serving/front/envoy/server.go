@@ -13,7 +13,7 @@
 // failure mode decides (submit.Progress).
 //
 // Usage that Envoy reports after a response is real whatever we answer. So a report that
-// cannot be charged at once is kept, and charged later (reports.go, backlog.go, sender.go),
+// cannot be charged at once is kept, and charged later (reports.go, backlog.go, tracks.go, sender.go),
 // if need be by the edge's next process (inherit.go), and under the rule as it is by then (retrace.go).
 //
 // In a domain of accounts the checks are steps of calls instead (steps.go), and their ends are the reports (ends.go).
@@ -39,6 +39,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
@@ -73,6 +74,8 @@ type Config struct {
 	Now func() time.Time
 	// Clusters names the backend's one cluster, or those of its groups, as far as they have been heard.
 	Clusters func() (names []uint64, areAll bool)
+	// GroupOf numbers the group to which a command would go now. Those whose group is not known have one number.
+	GroupOf func(command.Command) int
 	// Route says where the edge looks for its cluster. It stands for the cluster until that is known.
 	Route   string
 	Metrics prometheus.Registerer
@@ -111,6 +114,9 @@ func New(config Config) *Server {
 	}
 	if config.Clusters == nil {
 		config.Clusters = func() ([]uint64, bool) { return nil, false }
+	}
+	if config.GroupOf == nil {
+		config.GroupOf = func(command.Command) int { return 0 }
 	}
 	metrics := newMetrics(config.Metrics)
 	s := &Server{config: config, metrics: metrics, progress: progress{backend: config.Progress}}

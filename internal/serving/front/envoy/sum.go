@@ -39,11 +39,12 @@ type sum struct {
 	End *ending
 
 	serial uint64
+	owner  owner
 	// These are for an end: its place in endOrder, and whether its own call is still sending it.
 	ofCustomer   *list.Element
 	isOnFirstTry bool
-	// isStuck means that it is a budget's, and that a cluster which answers lacks the room or the right for it.
-	isStuck bool
+	// isRefused means that a cluster which answers lacks the room or the right for it.
+	isRefused bool
 }
 
 type sumID struct {
@@ -121,14 +122,6 @@ func (s *sum) command() command.Command {
 	return appendAlone(nil, s.Op, s.Sources)
 }
 
-// commandAsSent has the keys as the backend knows them.
-func (s *sum) commandAsSent(backend submit.Backend) command.Command {
-	if byDomain, ok := backend.(ByDomain); ok {
-		return byDomain.asSent(s.command())
-	}
-	return s.command()
-}
-
 // look is a read that goes wherever the command does.
 func (s *sum) look() command.Command {
 	if s.End != nil {
@@ -148,12 +141,15 @@ func (s *sum) mayHaveRun() bool {
 
 func (s *sum) isBudget() bool { return s.Op.Kind == command.KindDebit }
 
+// isRelease is true of an end that only frees a hold.
+func (s *sum) isRelease() bool { return s.End != nil && !s.End.charges() }
+
 // isMoney reports whether an operator would want to charge the sum by hand.
 func (s *sum) isMoney() bool { return s.isBudget() || s.End.charges() }
 
 func (s *sum) hasLapsed() bool { return s.End == nil && s.Op.N == 0 }
 
-func (s *sum) noteRefusal(err error) { s.isStuck = s.isBudget() && lasts(err) && !isHurried(err) }
+func (s *sum) noteRefusal(err error) { s.isRefused = lasts(err) && !isHurried(err) }
 
 // shown has the fields of a line in the log that let an operator charge a budget by hand.
 func (s *sum) shown(backend submit.Backend, mayHaveRun bool) []any {
@@ -173,7 +169,7 @@ func (s *sum) shownKey(backend submit.Backend) string {
 		return "(a rate limit)"
 	}
 	var counters []string
-	for op := range s.commandAsSent(backend).Ops() {
+	for op := range asSent(backend, s.command()).Ops() {
 		counter := string(op.Key)
 		if op.UsesBooks() {
 			counter += " PLAN " + string(op.Facts)
