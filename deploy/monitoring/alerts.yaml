@@ -162,7 +162,8 @@ groups:
           runbook: docs/operating/runbook.md#tallyhousescrubislate
 
       - alert: TallyhouseRepairedDamage
-        expr: increase(tallyhouse_repairs_total[1h]) > 0
+        # The second part is for a repair at the start of a replica that was away.
+        expr: increase(tallyhouse_repairs_total[1h]) > 0 or (tallyhouse_repairs_total > 0 and on (instance) time() - process_start_time_seconds < 3600)
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damage in its folder or its memory, and repaired it."
@@ -209,7 +210,13 @@ groups:
           runbook: docs/operating/runbook.md#tallyhouseenvoyshutout
 
       - alert: TallyhouseUsageLost
-        expr: sum by (instance, reason) (increase(tallyhouse_envoy_reports_lost_total[10m])) > 0
+        # An edge counts what its last process lost before the first scrape, and increase() cannot see a series' first value.
+        expr: |
+          sum by (instance, reason) (
+            increase(tallyhouse_envoy_reports_lost_total[10m]) > 0
+            or (tallyhouse_envoy_reports_lost_total > 0 unless tallyhouse_envoy_reports_lost_total offset 10m)
+            or (tallyhouse_envoy_reports_lost_total > 0 and on (instance) changes(process_start_time_seconds[10m]) > 0)
+          )
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has lost reports of usage ({{ $labels.reason }}). Its log has the keys and amounts."

@@ -204,6 +204,36 @@ tests:
           - {labels: '{alertname="TallyhouseRestarting"}', value: 1}
           - {labels: '{alertname="TallyhouseRulesRefused"}', value: 1}
 
+  - name: an edge and a replica return after two hours, and count a loss and a repair at their starts
+    interval: 1m
+    input_series:
+      - {series: 'tallyhouse_envoy_reports_lost_total{instance="e",reason="stopped"}', values: 0x5 stale _x120 20x80}
+      - {series: 'tallyhouse_repairs_total{instance="a"}', values: 0x5 stale _x120 1x80}
+      - {series: 'process_start_time_seconds{instance="a"}', values: 0x5 stale _x120 7600x80}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 130m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseUsageLost"}', value: 1}
+          - {labels: '{alertname="TallyhouseRepairedDamage"}', value: 1}
+      - expr: *firing
+        eval_time: 200m
+        exp_samples: []
+
+  - name: an edge restarts, and at once counts as many losses as its last process had
+    interval: 1m
+    input_series:
+      - {series: 'tallyhouse_envoy_reports_lost_total{instance="e",reason="unknown"}', values: 3x40}
+      - {series: 'process_start_time_seconds{instance="e"}', values: 1x20 2x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseUsageLost"}', value: 1}
+
   - name: a stranger calls now and then, and then Envoy's secret is wrong
     interval: 15s
     input_series:

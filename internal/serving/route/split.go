@@ -54,10 +54,13 @@ func (r *Router) followSplits(now time.Duration) {
 		switch {
 		case g.parent == nil:
 			g.replaced = slices.ContainsFunc(r.groups, func(parent *Group) bool { return parent.disowns(g.claim.Cluster, bornOf(g.claim.Ownership)) })
+			if g.replaced {
+				g.Input().Disown(now, command.GroupDown)
+			}
 		case g.dropped:
 		case g.parent.disowns(g.firstName, g.claim.Born):
 			g.dropped = true
-			g.Input().GiveUp(now, command.GroupDown)
+			g.Input().Disown(now, command.GroupDown)
 		default:
 			g.dropped = r.wasGiven(g.claim.Born)
 		}

@@ -151,6 +151,28 @@ func TestAChildInTheListGivesWayToTheOneThatHasReplacedIt(t *testing.T) {
 	s.expect(s.send(command.KindForget, "id"), "0")
 }
 
+func TestAPersistentCommandDoesNotStayWithAChildThatWasReplaced(t *testing.T) {
+	for _, isGiven := range []bool{false, true} {
+		s := newSplit(t)
+		lost, successor := s.child, newWorld(t, "").groups[2]
+		if isGiven {
+			lost.name = lost.firstName
+			s.child = successor
+			s.restart(s.parent, lost)
+			s.connect(0, 1)
+		} else {
+			s.groups = append(s.groups, successor)
+		}
+		s.router.Reach = func([]string) *Group { return successor.Group }
+		lost.ignores = everything
+		s.terms.Persistent = true
+		report := s.incr(2)
+		s.expect(report, "")
+		s.pass(slot.VerbReplace)
+		s.expect(report, "TRYAGAIN")
+	}
+}
+
 func TestAStoreMustBeNamedOrHaveMostOfTheList(t *testing.T) {
 	w := newWorld(t, "").connect(2)
 	w.run(untilDown)

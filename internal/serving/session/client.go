@@ -193,6 +193,14 @@ func (c *Client) GiveUpUnless(now time.Duration, spared func(*Source) bool, refu
 	c.queue.RefuseUnless(func(queued *admit.Source) bool { return spared(sourceOf(queued)) }, refusal)
 }
 
+// Disown is GiveUp for a cluster whose state has been thrown away. Whatever a persistent command did there no longer counts, so it gets the refusal too.
+func (c *Client) Disown(now time.Duration, refusal command.Reply) {
+	c.GiveUp(now, refusal)
+	for cmd := range c.strays.takeAll {
+		c.strays.finish(now, cmd, refusal)
+	}
+}
+
 // Abandon answers every command at the next Flush, for a caller that is about
 // to stop. All links are taken to be down.
 func (c *Client) Abandon(now time.Duration) {

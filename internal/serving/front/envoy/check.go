@@ -28,6 +28,7 @@ type check struct {
 	hits        int64
 	refund      bool
 	namesHits   bool        // the caller gave an amount, and did not leave it at one request
+	hitsAreBad  bool        // that amount is no number
 	keyIsLost   bool        // there was no room for the descriptor's entries, so Key is not the limit's
 	barred      bool        // it can never run, so the cluster is not asked
 	looking     bool        // asks whether the hits would fit, and charges nothing
@@ -92,6 +93,7 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 		checks[i] = c
 	}
 	dropReplaced(checks)
+	findLostEnds(checks)
 	joinSteps(checks)
 	if countOps(checks) > command.MaxChecks && countOps(plan(checks).together) > command.MaxChecks {
 		return nil, errTooLarge
@@ -139,6 +141,7 @@ func (c *check) readHits(request *rls.RateLimitRequest, descriptor *common.RateL
 			continue
 		}
 		hits, err := strconv.ParseUint(entry.Value, 10, 63)
+		c.hitsAreBad = err != nil
 		if c.hits, c.namesHits = int64(hits), true; err != nil {
 			c.hits = 1 // so that a report counts as lost
 			return fmt.Errorf("the entry %s must be a whole number from 0 to %d, not %.40q", rules.HitsKey, int64(math.MaxInt64), entry.Value)
@@ -173,7 +176,7 @@ func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refu
 // request under a window that only counts every hit by default is taken for none, or each flood would fill the backlog.
 func (c *check) isReport() bool {
 	if c.isStep() {
-		return c.Rule.Step.Ends()
+		return c.Rule.Step.Ends() || c.Rule == rules.NoEnd
 	}
 	return c.limited() && c.Rule.Charge == rules.Always && c.hits > 0 && !c.refund && (c.namesHits || c.Rule.StatesCharge)
 }

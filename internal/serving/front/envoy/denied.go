@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 )
 
 // bar makes a check refuse the request without asking the cluster.
@@ -15,10 +16,14 @@ func (c *check) bar(reason error) { c.err, c.crowdedOut, c.barred = reason, true
 // To fail the call would make Envoy admit the request. A look refuses too, since its report could not be charged.
 func barDenied(user *auth.User, checks []*check) (reason string) {
 	for _, c := range checks {
-		if !c.limited() || c.barred {
-			continue
+		var err error
+		switch {
+		case !c.limited():
+		case !c.barred:
+			err = c.vetChoices(user)
+		case c.isReport():
+			err = c.vetReporter(user)
 		}
-		err := c.vetChoices(user)
 		if why, denied := ask.Denial(err); denied {
 			reason = why
 			c.bar(err)
@@ -41,6 +46,23 @@ func (c *check) vetChoices(user *auth.User) error {
 		return ask.Vet(user, appendAlone(nil, c.op(), c.Sources))
 	}
 	return nil
+}
+
+// vetReporter returns an error if the user has no right to make a report, whatever else is wrong with that.
+func (c *check) vetReporter(user *auth.User) error {
+	if c.keyIsLost {
+		return nil
+	}
+	var err error
+	if c.isStep() {
+		err = ask.Vet(user, (&account.Command{Op: account.OpEnd, Path: c.step.Path, ID: []byte("any")}).Append(nil))
+	} else {
+		err = ask.Vet(user, appendAlone(nil, c.op(), c.Sources))
+	}
+	if _, denied := ask.Denial(err); !denied {
+		return nil
+	}
+	return err
 }
 
 // domainPrefix takes a limit's key.

@@ -41,6 +41,8 @@ type ending struct {
 	// MayBeRepeated means that Envoy may have missed our answer. The backlog's lock guards it.
 	MayBeRepeated bool
 
+	// isStranger means that it came for a store of another name.
+	isStranger bool
 	// caution is that of the try which has been marked as sent.
 	caution caution
 }
@@ -83,6 +85,8 @@ func (e *ending) noteAttempt(call *rpc.Call) {
 
 func (e *ending) noteTry(now time.Time) {
 	switch {
+	case e.isStranger:
+		e.caution = onlyIfOpen
 	case !e.InDoubt && !e.MayBeRepeated:
 		e.TriedMs = now.UnixMilli()
 		e.caution = noCaution
@@ -186,6 +190,13 @@ func (b *backlog) doubt(s *sum) {
 	s.End.InDoubt = true
 }
 
+// estrange is for an end that was taken.
+func (b *backlog) estrange(s *sum) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.End.isStranger = true
+}
+
 // confirm is for an end whose answer Envoy has got.
 func (b *backlog) confirm(s *sum) {
 	b.mu.Lock()
@@ -249,7 +260,11 @@ func (s *sender) sendEnd(caller ask.Caller, one *sum, done func(error)) {
 
 // noteIfNotOpen takes the reply to a try of an end.
 func (r *reports) noteIfNotOpen(s *sum, reply command.Reply) {
-	if s.End.caution == onlyIfOpen && string(reply) == string(command.AppendInt(nil, 0)) {
+	switch {
+	case s.End.caution != onlyIfOpen || string(reply) != string(command.AppendInt(nil, 0)):
+	case s.End.isStranger && !s.End.InDoubt:
+		r.lose(s, lostRefused, errOtherCluster)
+	default:
 		r.lose(s, lostUnknown, errEndInDoubt)
 	}
 }

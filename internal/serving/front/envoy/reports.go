@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,7 +102,9 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 		if s.End != nil {
 			s.End.noteAttempt(call)
 		}
-		if reason, err := r.vetReport(user, c, s); reason != "" {
+		if denial := c.vetReporter(user); denial != nil {
+			r.deny(s, denial)
+		} else if reason, err := r.vetReport(user, c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if isUndated && r.sureHits(call, c) == 0 {
 			r.lose(s, lostUndated, errUndated)
@@ -119,10 +122,17 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, call *rpc.Call, ch
 
 // sum takes a check that is a report.
 func (c *check) sum(domain, user string, came time.Time) *sum {
+	var s *sum
 	if c.isStep() {
-		return newEnd(domain, user, c.step, came)
+		s = newEnd(domain, user, c.step, came)
+	} else {
+		s = newSum(domain, user, c.op(), c.Sources, came)
 	}
-	s := newSum(domain, user, c.op(), c.Sources, came)
+	if c.hitsAreBad {
+		s.unpriced = "(no number)"
+	} else if c.isStep() && c.barred {
+		s.unpriced = strconv.FormatInt(c.hits, 10)
+	}
 	if c.History != nil {
 		s.ID.Origin, s.Trail = originFile, c.Trail
 	}
@@ -191,6 +201,18 @@ func (r *reports) lose(s *sum, reason string, cause error) {
 	r.countAndLog(s, reason, cause)
 }
 
+// deny is lose for a report that its user may not make. Anybody can send one, so its line must not tell the operator to charge it.
+func (r *reports) deny(s *sum, denial error) {
+	if s.isRelease() {
+		return
+	}
+	r.countForNext(s.Reports)
+	r.lost.WithLabelValues(lostRefused).Add(float64(s.Reports))
+	if r.mayLog() {
+		r.log.With(s.described(r.config.Backend)...).Warn("a report was denied to its user, and is not charged", "error", denial)
+	}
+}
+
 // countForNext has the next process count what a stopping one loses, since nobody may read this one's metrics again.
 func (r *reports) countForNext(lost int) {
 	if r.stopping.Load() {
@@ -199,7 +221,7 @@ func (r *reports) countForNext(lost int) {
 }
 
 func (r *reports) countAndLog(s *sum, reason string, cause error) {
-	if s.isMoney() && r.stopping.Load() || r.mayLog() {
+	if s.isMoney() && (r.stopping.Load() || s.ID.inherited) || r.mayLog() {
 		r.loseLoudly(s, reason, cause)
 	} else {
 		r.lost.WithLabelValues(reason).Add(float64(s.Reports))

@@ -134,6 +134,9 @@ func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 		case grpcCode(err) == codes.Unavailable, mayBeAnothers && !isComplete:
 			r.backlog.putBack(one)
 			done()
+		case mayBeAnothers && one.End != nil: // a restored store has a new name, but only it has the call
+			r.backlog.estrange(one)
+			s.charge(caller.FromNow(), one, done)
 		case mayBeAnothers:
 			r.loseLoudly(one, lostRefused, errOtherCluster)
 			r.backlog.drop(one)

@@ -42,11 +42,7 @@ func (c *check) makeStep(hasOwnLimit bool) {
 	s := &step{rules: []*rules.Rule{c.Rule}}
 	s.Op, s.Path, s.ID = stepOps[c.Rule.Step], c.Key, c.Call
 	s.Left, s.IfOpen = !c.Rule.Step.Ends(), c.Rule.Step == rules.StepEndIfOpen
-	for meter, each := range c.Rule.PerHit {
-		if each > 0 {
-			s.Amounts[meter] = min(c.hits, account.MaxAmount/each+1) * each // more than that is as wrong, and could overflow
-		}
-	}
+	s.count(c.Rule, c.hits)
 	isPlain := !hasOwnLimit && !c.refund
 	switch c.step, c.refund = s, false; { // a refund that is barred would not refuse
 	case c.barred:
@@ -61,10 +57,37 @@ func (c *check) makeStep(hasOwnLimit bool) {
 	}
 }
 
+func (s *step) count(rule *rules.Rule, hits int64) {
+	for meter, each := range rule.PerHit {
+		if each > 0 {
+			s.Amounts[meter] = min(hits, account.MaxAmount/each+1) * each // more than that is as wrong, and could overflow
+		}
+	}
+}
+
 func (c *check) vetStep() {
 	if err := c.step.Validate(); err != nil {
 		c.bar(&ask.Error{Code: command.CodeErr, Text: err.Error()})
 	}
+}
+
+// findLostEnds takes a descriptor that has no rule for an end, if another of the request ends the same call.
+func findLostEnds(checks []*check) {
+	for _, c := range checks {
+		if c.step == nil || c.Rule.Step != rules.StepNone {
+			continue
+		}
+		if slices.ContainsFunc(checks, func(other *check) bool {
+			return other.step != nil && other.Rule.Step.Ends() && other.step.isOfCall(c.step)
+		}) {
+			c.Rule = rules.NoEnd
+			c.step.count(c.Rule, c.hits)
+		}
+	}
+}
+
+func (s *step) isOfCall(other *step) bool {
+	return bytes.Equal(s.Path, other.Path) && bytes.Equal(s.ID, other.ID)
 }
 
 // joinSteps leaves one check of those that make one command, since the store would take the others for repeats.
@@ -81,11 +104,11 @@ func joinSteps(checks []*check) {
 func (c *check) absorb(later *check) bool {
 	s, other := c.step, later.step
 	switch {
-	case s == nil || c.barred || !bytes.Equal(s.Path, other.Path) || !bytes.Equal(s.ID, other.ID):
+	case s == nil || c.barred || !s.isOfCall(other):
 		return false
 	case c.Rule.Step != later.Rule.Step:
 		return c.Rule.Step == rules.StepEnd && later.Rule.Step.Ends()
-	case len(s.ID) > 0 && slices.Contains(s.rules, later.Rule):
+	case slices.Contains(s.rules, later.Rule):
 		return true
 	}
 	for meter, n := range other.Amounts {

@@ -2,13 +2,16 @@ package envoy
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -43,6 +46,8 @@ type sum struct {
 	// These are for an end: its place in endOrder, and whether its own call is still sending it.
 	ofCustomer   *list.Element
 	isOnFirstTry bool
+	// unpriced has the hits, for the log, of a report whose amounts are unknown or wrong. Such a sum is never kept.
+	unpriced string
 	// isRefused means that a cluster which answers lacks the room or the right for it.
 	isRefused bool
 }
@@ -153,13 +158,25 @@ func (s *sum) noteRefusal(err error) { s.isRefused = lasts(err) && !isHurried(er
 
 // shown has the fields of a line in the log that let an operator charge a budget by hand.
 func (s *sum) shown(backend submit.Backend, mayHaveRun bool) []any {
-	if s.End != nil {
-		return []any{"domain", s.Domain, "command", s.End.shown(mayHaveRun)}
+	switch {
+	case s.End != nil && s.unpriced == "":
+		return []any{"user", s.ID.User, "domain", s.Domain, "command", s.End.shown(mayHaveRun)}
+	case s.ID.Name != "":
+		return []any{"user", s.ID.User, "domain", s.Domain, "command", s.shownCommand(backend)}
 	}
-	if s.ID.Name != "" {
-		return []any{"domain", s.Domain, "command", s.shownCommand(backend)}
+	return s.described(backend)
+}
+
+// described is shown, with no command.
+func (s *sum) described(backend submit.Backend) []any {
+	fields := []any{"user", s.ID.User, "domain", s.Domain}
+	switch {
+	case s.End == nil:
+		return append(fields, "key", s.shownKey(backend), "hits", cmp.Or(s.unpriced, strconv.FormatInt(s.Op.N, 10)))
+	case s.unpriced == "":
+		return append(fields, "account", string(s.End.Path), "call", string(s.End.ID), "cost", s.End.Amounts[account.Cost])
 	}
-	return []any{"domain", s.Domain, "key", s.shownKey(backend), "hits", s.Op.N}
+	return append(fields, "account", string(s.End.Path), "call", string(s.End.ID), "hits", s.unpriced)
 }
 
 // shownKey names a budget's counters as TH.SPEND does.

@@ -31,6 +31,8 @@ var (
 
 	// noStep refuses. Otherwise a visitor who asks for a model that has no price would get it for nothing.
 	noStep = &Rule{Algorithm: Account}
+	// NoEnd is noStep for a descriptor that was meant to end a call. Its usage is real, and must be counted as lost.
+	NoEnd = &Rule{Algorithm: Account, StatesCharge: true, PerHit: account.Amounts{account.Cost: 1}}
 )
 
 // Ends reports whether the step follows the response.
@@ -69,7 +71,31 @@ func (d *Domain) noteAccounts() error {
 	if other := slices.IndexFunc(ruled, func(n *node) bool { return !isAccount(n) }); other >= 0 {
 		return fmt.Errorf("%s: this rule needs a domain of its own, since the one at %s has algorithm: account", ruled[other].place, ruled[first].place)
 	}
+	d.root.noteEnds()
 	return nil
+}
+
+// noteEnds reports which kinds of step the rules from here on have.
+func (n *node) noteEnds() (ends, others bool) {
+	if n.rule != nil {
+		ends = n.rule.Step.Ends()
+		others = !ends
+	}
+	for _, child := range n.children {
+		childEnds, childOthers := child.noteEnds()
+		ends = ends || childEnds
+		others = others || childOthers
+	}
+	n.leadsToEnds = ends && !others
+	return ends, others
+}
+
+// missingStep takes whether a descriptor has come by a node that leads only to ends.
+func missingStep(isEnd bool) *Rule {
+	if isEnd {
+		return NoEnd
+	}
+	return noStep
 }
 
 // passesOver reports whether an entry in a domain of accounts picks no child here, and leaves that to the next one.
@@ -82,6 +108,7 @@ func (d *Domain) matchStep(entries []Entry) (Match, bool) {
 	var match Match
 	var picking []Entry
 	var path []*node
+	var isEnd bool
 	at, levels, calls := &d.root, 0, 0
 	for _, entry := range entries {
 		switch entry.Key {
@@ -96,6 +123,7 @@ func (d *Domain) matchStep(entries []Entry) (Match, bool) {
 		if at != nil && !at.passesOver(entry.Key) {
 			at = at.child(entry)
 			picking, path = append(picking, entry), append(path, at)
+			isEnd = isEnd || at != nil && at.leadsToEnds
 		}
 	}
 	if at == nil || at.rule == nil || calls > 1 {
@@ -103,7 +131,7 @@ func (d *Domain) matchStep(entries []Entry) (Match, bool) {
 			return Match{}, false
 		}
 		const label = "(no rule)"
-		return Match{Rule: noStep, Label: label, Detail: label}, true
+		return Match{Rule: missingStep(isEnd), Key: match.Key, Call: match.Call, Label: label, Detail: label}, true
 	}
 	match.Rule = at.rule
 	match.Label, match.Detail = labels(picking, path)

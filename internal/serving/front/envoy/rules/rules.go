@@ -155,6 +155,8 @@ type node struct {
 
 	// These say whether a child has LevelKey, and CallKey.
 	picksLevel, picksCall bool
+	// leadsToEnds says that every rule from here on ends a call.
+	leadsToEnds bool
 
 	children map[Entry]*node
 	patterns []*node // the children whose value holds a star, in file order

@@ -10,7 +10,9 @@ type Walk struct {
 	longest int
 	// inAccounts is the domain's HasAccounts. hasLevel says that the descriptor names one.
 	inAccounts, hasLevel bool
-	key                  []byte
+	// isEnd says that it has come by a node which leads only to ends.
+	isEnd bool
+	key   []byte
 	// window is the value so far, without its first offset bytes.
 	window []byte
 	offset int
@@ -20,6 +22,7 @@ type Walk struct {
 
 // Begin starts a descriptor. The domain is nil if it has no rules.
 func (w *Walk) Begin(d *Domain) {
+	w.isEnd = false
 	if w.at, w.inAccounts, w.hasLevel = nil, false, false; d != nil {
 		w.at, w.longest, w.inAccounts = &d.root, d.longest, d.HasAccounts
 	}
@@ -69,6 +72,7 @@ func (w *Walk) Step() {
 	w.hasLevel = w.hasLevel || w.inAccounts && string(w.key) == LevelKey
 	if w.at != nil && string(w.key) != HitsKey && !(w.inAccounts && w.at.passesOver(string(w.key))) {
 		w.at = w.child()
+		w.isEnd = w.isEnd || w.at != nil && w.at.leadsToEnds
 	}
 	w.key, w.window, w.offset, w.fittings = w.key[:0], w.window[:0], 0, w.fittings[:0]
 }
@@ -92,7 +96,7 @@ func (w *Walk) Rule() *Rule {
 	case w.at != nil && w.at.rule != nil:
 		return w.at.rule
 	case w.hasLevel:
-		return noStep
+		return missingStep(w.isEnd)
 	}
 	return nil
 }
