@@ -727,5 +727,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)
 - 9803: [A reader's lists of tiers took a replica past its memory](9803-lists-of-tiers-passed-the-memory-bound.md)
 - 9804: [Statements passed formulas and a terminal's escapes](9804-statements-passed-formulas-and-escapes.md)
+- 9404: [One tenant's ends, or one group's, filled the queue of all](9404-one-tenants-ends-filled-the-queue-of-all.md)
+- 9405: [An end whose price had been removed was dropped, uncounted](9405-an-end-without-a-price-was-dropped.md)
+- 9406: [Waiting ends were given up after a restore, and stranded by a lost child](9406-waiting-ends-after-a-restore-or-a-lost-child.md)
+- 9407: [Envoy's charge with no call added its fallback](9407-a-charge-with-no-call-added-its-fallback.md)
+- 9408: [A lost report was logged with a wrong amount, or raised no alert](9408-a-lost-report-was-logged-wrongly-or-raised-no-alert.md)
+- 9409: [Anybody could forge the line that tells an operator to charge](9409-anybody-could-forge-a-line-of-lost-usage.md)
 
 <!-- End of the generated part. -->
