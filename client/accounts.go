@@ -90,7 +90,7 @@ func (a Accounts) Grant(ctx context.Context, customer, id string, n int64) (appl
 	return ask(ctx, a, payment(account.OpGrant, customer, id, n), decodeBool)
 }
 
-// Promote is Grant for money that is lost unless it is spent before it expires. A customer may have eight such promotions.
+// Promote is Grant for money that is lost unless it is spent before it expires. That must be still to come. A customer may have eight such promotions.
 func (a Accounts) Promote(ctx context.Context, customer, id string, n int64, expires time.Time) (applied bool, err error) {
 	c := payment(account.OpGrant, customer, id, n)
 	c.Promotion, c.Expires = true, expires.UnixMilli()

@@ -48,7 +48,7 @@ func TestAccounts(t *testing.T) {
 	want(t, "true <nil>")(a.Refund(ctx, "acme", "sorry", 1))
 	for path, err := range a.List(ctx, "", client.Spent(100)) {
 		want(t, "acme <nil>")(path, err)
-		want(t, "<nil>")(a.Set(ctx, path, client.Terms{"from": "1"}))
+		want(t, "<nil>")(a.Set(ctx, path, client.Terms{"from": "60000"}))
 	}
 	acme, _, err = a.Get(ctx, "acme")
 	totals := acme.Customer.Statements[0].Totals

@@ -141,7 +141,7 @@ func (a Accounts) Get(ctx context.Context, path string) (level Account, found bo
 }
 
 // Delete removes one level's options and usage, and reports whether it had any. A level with open calls
-// gets [ErrInvalid], and so does a customer that is not suspended or has set levels below it.
+// gets [ErrInvalid], and so does a customer that is not suspended, has set levels below it, or has been used or paid in its present period.
 func (a Accounts) Delete(ctx context.Context, path string) (found bool, err error) {
 	return ask(ctx, a, account.Command{Op: account.OpDelete, Path: []byte(path)}, decodeBool)
 }

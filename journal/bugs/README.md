@@ -718,6 +718,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9305: [Some ways into the store skipped the deadline](9305-some-ways-in-skipped-the-deadline.md)
 - 9306: [A denial was audited under the next user](9306-a-denial-was-audited-under-the-next-user.md)
 - 9307: [One look at an account slowed every charge](9307-a-look-slowed-every-charge.md)
+- 9101: [A full total made every call free](9101-a-full-total-made-every-call-free.md)
+- 9102: [Calls lapsed before their lease](9102-calls-lapsed-before-their-lease.md)
+- 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
+- 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
+- 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
 - 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
 - 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)

@@ -23,6 +23,16 @@ func (c calendar) around(now int64) (start, end int64) {
 	return c.turn(n), c.turn(n + 1)
 }
 
+// isLike reports whether another has the same turns. Those of months show all their differences within a year.
+func (c calendar) isLike(other calendar) bool {
+	for n := range int64(13) {
+		if start, end := other.around(c.turn(n)); start != c.turn(n) || end != c.turn(n+1) {
+			return false
+		}
+	}
+	return true
+}
+
 // turn returns the time that lies n periods after from.
 func (c calendar) turn(n int64) int64 {
 	if c.every != 0 {

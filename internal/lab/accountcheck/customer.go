@@ -21,6 +21,8 @@ type customer struct {
 	payments map[string]payment
 	wallet   wallet
 	spells   []spell
+	// hasNewStatement says that the command in hand has found a period ended, so nobody has read its statement.
+	hasNewStatement bool
 }
 
 func newCustomer(name string, tiers map[string]options) *customer {
@@ -30,7 +32,7 @@ func newCustomer(name string, tiers map[string]options) *customer {
 
 func (c *customer) clone() *customer {
 	return &customer{c.name, c.tiers, c.now, maps.Clone(c.set), c.usage.clone(),
-		maps.Clone(c.calls), maps.Clone(c.receipts), maps.Clone(c.payments), c.wallet.clone(), slices.Clone(c.spells)}
+		maps.Clone(c.calls), maps.Clone(c.receipts), maps.Clone(c.payments), c.wallet.clone(), slices.Clone(c.spells), false}
 }
 
 func (c *customer) exists() bool { return c.set[c.name] != nil }
@@ -45,6 +47,7 @@ func (c *customer) advance(now int64) {
 	maps.DeleteFunc(c.receipts, func(_ key, end int64) bool { return end <= c.now })
 	maps.DeleteFunc(c.payments, func(_ string, p payment) bool { return p.end <= c.now })
 	if c.exists() && c.wallet.end <= c.now {
+		c.hasNewStatement = c.wallet.changed
 		c.wallet.closePeriod(c.wallet.end, c.tier(c.name))
 		c.startPeriod(calendarOf(c.set[c.name]).around(c.now))
 	}
@@ -96,7 +99,7 @@ func (c *customer) change(o order) any {
 	c.refill(o.path)
 	tier, before := c.tier(c.name), calendarOf(c.set[c.name])
 	c.set[o.path] = c.set[o.path].with(o.options)
-	if after := calendarOf(c.set[c.name]); after != before {
+	if after := calendarOf(c.set[c.name]); after != before && !after.isLike(before) {
 		c.wallet.closePeriod(c.now, tier)
 		_, end := after.around(c.now)
 		c.startPeriod(c.now, end)
@@ -105,7 +108,7 @@ func (c *customer) change(o order) any {
 }
 
 func (c *customer) remove(path string) any {
-	if c.held(path)["calls"] > 0 || path == c.name && (c.set[path]["suspended"] == "" || len(c.set) > 1) {
+	if c.held(path)["calls"] > 0 || path == c.name && (c.set[path]["suspended"] == "" || len(c.set) > 1 || c.wallet.changed || c.hasNewStatement) {
 		return Err
 	}
 	reply := flag(c.recorded()[path])

@@ -155,7 +155,7 @@ func (g *Generator) startAgain(customer string) []string {
 	if g.oneIn(3) {
 		g.queue = append(g.queue, schedule())
 	} else {
-		g.queue = append(g.queue, []string{"TH.ACCOUNT", "SET", customer, "suspended", "yes"})
+		g.queue = append(g.queue, append(schedule(), "suspended", "yes"))
 		for _, below := range slices.Concat(lowerLevels, []string{""}) {
 			g.queue = append(g.queue, []string{"TH.ACCOUNT", "DEL", customer + below})
 		}

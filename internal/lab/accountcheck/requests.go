@@ -60,7 +60,10 @@ func (c *customer) request(o order) any {
 		holds[meter] = max(open.holds[meter], o.amounts[meter])
 		asked[meter] = holds[meter] - open.holds[meter]
 	}
-	refusal := c.obstacle(o.path, asked)
+	refusal, held := c.obstacle(o.path, asked), c.held(c.name)
+	if refusal == nil && o.verb == "BEGIN" && slices.ContainsFunc(meters, func(m string) bool { return held[m]+asked[m] > maxSum }) {
+		refusal = &obstacle{"calls", 1, behindHolds}
+	}
 	switch {
 	case refusal != nil:
 		c.note(*refusal)
@@ -88,6 +91,8 @@ func (c *customer) end(o order) any {
 }
 
 func (c *customer) charge(path string, charged amounts) {
+	charged = maps.Clone(charged)
+	charged["cost"] = min(charged["cost"], c.wallet.chargeable())
 	c.count(path, charged)
 	c.wallet.charge(charged, c.term("allowance", 0))
 }
@@ -101,14 +106,29 @@ func (c *customer) leaveReceipt(id key) {
 // lapse returns the end of a call that begins now.
 func (c *customer) lapse() int64 {
 	lease := c.term("lease", minute)
-	end, others := (c.now/lease+2)*lease, map[int64]bool{}
+	usual, ends := (c.now/lease+2)*lease, c.endsOfCalls()
+	isNear := func(end int64) bool { return usual-lease < end && end < usual+lease }
+	lasting := slices.IndexFunc(ends, func(end int64) bool { return end-c.now > lease })
+	switch {
+	case len(ends) < 2 && !slices.ContainsFunc(ends, isNear):
+		return usual
+	case lasting >= 0:
+		return ends[lasting]
+	case len(ends) == 2:
+		return ends[1]
+	}
+	return ends[0] + lease
+}
+
+// endsOfCalls returns each once, the earliest first.
+func (c *customer) endsOfCalls() (ends []int64) {
 	for _, open := range c.calls {
-		others[open.end] = true
+		if !slices.Contains(ends, open.end) {
+			ends = append(ends, open.end)
+		}
 	}
-	if len(others) == 2 && !others[end] {
-		return c.lastLapse(c.name)
-	}
-	return end
+	slices.Sort(ends)
+	return ends
 }
 
 // lastLapse returns the latest end of a call at a level or below it.

@@ -100,7 +100,7 @@ func TestTotalsStartAgainAfterADeletion(t *testing.T) {
 			d := record{model: NewModel()}
 			d.note(0, 0, "TH.ACCOUNT SET acme allowance 500 lease 1000 every 2000")
 			d.note(10, 10, "TH.CHARGE acme cost 9")
-			d.note(20, 20, "TH.ACCOUNT SET acme suspended yes")
+			d.note(20, 20, "TH.ACCOUNT SET acme suspended yes every 1000")
 			d.note(30, deletedAt, "TH.ACCOUNT DEL acme")
 			d.note(40, 40, "TH.ACCOUNT SET acme allowance 500 lease 1000 every 2000")
 			d.note(50, 60, "TH.CHARGE acme cost 1")

@@ -82,8 +82,9 @@ func (c *customer) count(path string, charged amounts) {
 		c.refill(level)
 		c.usage.kept[level] = max(c.usage.kept[level], c.wallet.end, (c.now/day+1)*day, c.now+2*hour, c.lastLapse(level))
 		for meter, n := range charged {
-			c.usage.today[key{level, meter}] += n
-			c.usage.period[key{level, meter}] += n
+			k := key{level, meter}
+			c.usage.today[k] = min(c.usage.today[k]+n, maxSum)
+			c.usage.period[k] = min(c.usage.period[k]+n, maxSum)
 		}
 		for _, l := range c.limits(level) {
 			if l.span != 0 {

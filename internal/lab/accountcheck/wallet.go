@@ -53,6 +53,9 @@ func (w wallet) clone() wallet {
 func (w *wallet) add(total string, n int64) {
 	w.totals[total] += n
 	w.changed = w.changed || n != 0
+	if slices.Contains(meters, total) {
+		w.totals[total] = min(w.totals[total], maxSum)
+	}
 }
 
 func (w *wallet) balance() int64 {
@@ -119,7 +122,7 @@ func (c *customer) pay(o order) any {
 	terms, w := o.paymentTerms(), &c.wallet
 	if earlier, repeated := c.payments[o.id]; repeated && earlier.terms == terms {
 		return int64(0)
-	} else if repeated {
+	} else if repeated || terms.total == "promoted" && o.expires <= c.now {
 		return Err
 	}
 	c.payments[o.id] = payment{terms, c.now + 35*day}
@@ -140,8 +143,11 @@ func (c *customer) funds() int64 {
 	for _, p := range c.wallet.promotions {
 		sum += p.left
 	}
-	return sum
+	return min(sum, c.wallet.chargeable())
 }
+
+// chargeable is the cost that would take a sum to its bound.
+func (w *wallet) chargeable() int64 { return min(maxSum-w.totals.cost(), maxSum+w.balance()) }
 
 func (c *customer) available() int64 {
 	if !c.exists() {

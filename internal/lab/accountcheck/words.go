@@ -18,6 +18,8 @@ const (
 	maxAmount = 1_000_000_000_000_000
 	maxSum    = 1000 * maxAmount
 	maxDate   = 4_000_000_000_000
+
+	startOf1980 = (10*365 + 2) * day
 )
 
 var meters = []string{"cost", "tokens", "units"}

@@ -64,7 +64,7 @@ func init() {
 		row("cl.throttle", -5, cellErrors, (*Translator).throttle, "key max_burst count period [quantity]", "Applies a rate limit as redis-cell does."),
 
 		row("th.charge", -2, standsAlone, (*Translator).onAccounts, "path [ID id] [meter n ...] [LEFT]", "Charges an account, if every limit and its money allow."),
-		row("th.begin", -3, standsAlone, (*Translator).onAccounts, "path id [meter n ...] [LEFT]", "Opens a call that holds an estimate, or raises it."),
+		row("th.begin", -3, standsAlone, (*Translator).onAccounts, "path id [AGAIN] [meter n ...] [LEFT]", "Opens a call that holds an estimate, or raises it."),
 		row("th.end", -3, standsAlone, (*Translator).onAccounts, "path id [IFOPEN] [meter n ...]", "Ends a call at its real amounts, once."),
 		row("th.grant", -4, standsAlone, (*Translator).onAccounts, "customer id n [EXPIRES unix_ms]", "Gives a customer money, once for each id."),
 		row("th.refund", -4, standsAlone, (*Translator).onAccounts, "customer id n", "Gives back what a customer's balance has paid, once for each id."),

@@ -10,6 +10,7 @@ var (
 	errHasCalls     = errors.New("it has open calls")
 	errNotSuspended = errors.New("suspend a customer before you delete it")
 	errHasLevels    = errors.New("delete the levels that are set below a customer first")
+	errNoStatement  = errors.New("its last period has not been exported: set from to now to end it, export, and then delete")
 )
 
 func (m *Machine) set(dst []byte, c *Command, now int64) (command.Reply, error) {
@@ -32,12 +33,13 @@ func (m *Machine) set(dst []byte, c *Command, now int64) (command.Reply, error) 
 	return command.AppendOK(dst), nil
 }
 
-// setCustomer starts a period now, if the customer is new or its schedule changes.
+// setCustomer starts a period now, if the customer is new or its periods turn at other times.
 func (ch *chain) setCustomer(change *Change, known bool) {
 	cu := &ch.customer
 	before := cu.schedule()
 	cu.change(change)
-	if cu.end = never; known && cu.schedule() == before {
+	cu.end = never
+	if known && (cu.schedule() == before || cu.schedule().turnsWith(before) && !cu.inFormat10) {
 		return
 	}
 	if closed := cu.closePeriod(ch.now()); closed != nil { // if a period has just turned, the new one has not changed
@@ -69,9 +71,14 @@ func (m *Machine) delete(dst []byte, now int64) (command.Reply, error) {
 		return appendBool(dst, ch.last().end > 0), nil
 	case !ch.customer.own.has(optionSuspended):
 		return nil, errNotSuspended
+	case ch.hasUnreadPeriod() && !ch.customer.inFormat10:
+		return nil, errNoStatement
 	}
 	return appendBool(dst, true), ch.forgetCustomer()
 }
+
+// hasUnreadPeriod reports totals that are in no statement yet, or in one that only this command has made.
+func (ch *chain) hasUnreadPeriod() bool { return ch.customer.changes != 0 || ch.closed != nil }
 
 func (ch *chain) deleteLowerLevel() {
 	if ch.last().isSet() {

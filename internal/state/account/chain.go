@@ -116,10 +116,17 @@ func (ch *chain) tierOf(l, parent *level, missing *error) *tier {
 	return noTier
 }
 
-func (ch *chain) charge(amounts *Amounts) {
-	ch.customer.pay(amounts)
+func (ch *chain) charge(amounts Amounts) {
+	cu := &ch.customer
+	if !cu.inFormat10 {
+		amounts[Cost] = min(amounts[Cost], cu.moneyRoom())
+	}
+	cu.pay(&amounts)
 	for _, l := range ch.levels {
-		l.charge(amounts)
+		l.charge(&amounts)
+	}
+	if !cu.inFormat10 {
+		ch.stopCounts()
 	}
 }
 

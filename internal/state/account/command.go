@@ -41,6 +41,8 @@ type Command struct {
 	Amounts Amounts
 	// Left asks OpCharge or OpBegin for the tightest limit on requests.
 	Left bool
+	// Again makes OpBegin count no request, even if the call has lapsed. It needs a Window.
+	Again bool
 	// IfOpen makes OpEnd do nothing unless the call is open.
 	IfOpen bool
 	// Promotion makes OpGrant give money that Expires.
@@ -72,6 +74,7 @@ const maxPrefixBytes = MaxLevels * (MaxLevelBytes + 1)
 var (
 	errID          = fmt.Errorf("an id has 1 to %d bytes", MaxIDBytes)
 	errNotCustomer = errors.New("only a customer has money, and that is a path of one level")
+	errAgain       = errors.New("AGAIN needs WITHIN")
 )
 
 func errRange(what string, least, most int64) error {
@@ -85,12 +88,20 @@ func checkRange(what string, n, least, most int64) error {
 	return nil
 }
 
-// Validate says why a command cannot be applied, whatever the state.
+// Validate says why a command must not be sent, whatever the state.
 func (c *Command) Validate() error {
-	if err := c.validate(depthOf(c.Path)); err != nil || !c.Window.isGiven() {
+	err := c.validate(depthOf(c.Path))
+	switch {
+	case err != nil:
 		return err
+	case c.Op == OpSet && c.Change.hasMistakenDate():
+		return errMistakenDate
+	case c.Window.isGiven():
+		return c.Window.validateFor(c.Op)
+	case c.Again:
+		return errAgain
 	}
-	return c.Window.validateFor(c.Op)
+	return nil
 }
 
 func (c *Command) validate(depth int) error {

@@ -8,6 +8,8 @@ package account
 type customerRecord struct {
 	level
 	wallet
+	// inFormat10 is not stored. It says that the command in hand must mean what it did in that format.
+	inFormat10 bool
 }
 
 // clear makes it a customer without a record.
@@ -59,7 +61,11 @@ func (cu *customerRecord) beginPeriod(start, now int64) {
 }
 
 func (cu *customerRecord) funds() int64 {
-	return cu.wallet.funds(cu.number(optionAllowance), cu.number(optionOverdraft))
+	funds := cu.wallet.funds(cu.number(optionAllowance), cu.number(optionOverdraft))
+	if cu.inFormat10 {
+		return funds
+	}
+	return min(funds, cu.moneyRoom())
 }
 
 func (cu *customerRecord) available() int64 { return max(0, cu.funds()-cu.holds.of(Cost)) }
@@ -72,6 +78,14 @@ func (cu *customerRecord) pay(amounts *Amounts) {
 	cu.wallet.count(totalRequests, amounts[Requests])
 	cu.wallet.count(totalTokens, amounts[Tokens])
 	cu.wallet.count(totalUnits, amounts[Units])
+}
+
+// endOfCall is for one that is granted now.
+func (cu *customerRecord) endOfCall() int64 {
+	if cu.inFormat10 {
+		return cu.holds.endInFormat10(cu.at, cu.number(optionLease))
+	}
+	return cu.holds.endFor(cu.at, cu.number(optionLease))
 }
 
 // overflows also stands for the levels below. None holds more than the customer, or uses more in a period than its totals.

@@ -13,6 +13,7 @@ const (
 	hasLeft = 1 << (int(meters) + iota)
 	hasIfOpen
 	hasPromotion
+	hasAgain
 )
 
 func bitIf(set bool, bit byte) byte {
@@ -48,7 +49,7 @@ func (c *Command) appendArguments(dst []byte) []byte {
 	switch c.Op {
 	case OpCharge, OpBegin, OpEnd:
 		flags := len(dst)
-		dst = command.AppendBytes(append(dst, bitIf(c.Left, hasLeft)|bitIf(c.IfOpen, hasIfOpen)), c.ID)
+		dst = command.AppendBytes(append(dst, bitIf(c.Left, hasLeft)|bitIf(c.IfOpen, hasIfOpen)|bitIf(c.Again, hasAgain)), c.ID)
 		for m, n := range c.Amounts {
 			if n != 0 {
 				dst[flags] |= 1 << m
@@ -132,6 +133,7 @@ func (c *Command) decodeArguments(op *command.Op, f format.Number) error {
 		for given := optionSet(flags) & (1<<meters - 1); given != 0; given = given.withoutFirst() {
 			c.Amounts[given.first().meter()] = r.Varint()
 		}
+		c.Again = flags&hasAgain != 0 && !r.Done() // only with a window, since format 10 ignores the flag
 	case OpGrant, OpRefund:
 		c.Promotion, c.ID, c.N, c.Expires = r.Byte()&hasPromotion != 0, r.Bytes(), r.Varint(), r.Varint()
 	case OpSet:

@@ -8,7 +8,7 @@ type call struct {
 	held Amounts
 }
 
-// holds are a level's open calls. These end at multiples of the customer's lease, so two sums are
+// holds are a level's open calls. A customer's calls have only two ends among them, so two sums are
 // enough for them all, and a lapse needs no timer and no visit to any call's record.
 type holds [2]struct {
 	end int64 // zero if it has no calls
@@ -36,14 +36,24 @@ func (h *holds) of(m Meter) int64 {
 
 func (h *holds) lastEnd() int64 { return max(h[0].end, h[1].end) }
 
-// endFor is for a customer's holds. It returns the end of a call that is granted now. If the lease
-// has changed, both sums may be in use for other ends, and the call then joins the later.
+// endFor is for a customer's holds. It returns the end of a call that is granted now.
+//
+// It keeps the two ends at least a lease apart. So when both sums are in use, the later end is over a lease away.
+// Ends are multiples of the lease, unless a change of lease or a restore has left one that is not.
 func (h *holds) endFor(now, lease int64) int64 {
-	end := (now/lease + 2) * lease
-	if h.sumFor(end) < 0 {
-		return h.lastEnd()
+	multiple := (now/lease + 2) * lease
+	first, last := min(h[0].end, h[1].end), h.lastEnd()
+	switch {
+	case first > now+lease:
+		return first
+	case first != 0: // both sums are in use
+		return last
+	case last == 0, max(multiple-last, last-multiple) >= lease:
+		return multiple
+	case last > now+lease:
+		return last
 	}
-	return end
+	return last + lease
 }
 
 // sumFor finds the sum with that end, or else a free one. A level has only ends that its customer has.

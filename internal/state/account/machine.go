@@ -3,6 +3,7 @@ package account
 import (
 	"errors"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -53,6 +54,7 @@ var errHeldUp, errTierMissing = errors.New("held up"), errors.New(command.TextTi
 // Run appends a request's reply. One that gets an error has changed nothing.
 func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome) {
 	m.moment, m.outcome, m.chain.names = at, NoVerdict, &r.names
+	m.chain.customer.inFormat10 = r.format < format.Eleven
 	reply, err := m.run(dst, r)
 	switch {
 	case err == nil:

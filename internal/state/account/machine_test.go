@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -20,8 +21,31 @@ func do(s *accounttest.Store, now int64, line string) command.Reply {
 
 func words(line string) [][]byte { return bytes.Fields([]byte(line)) }
 
-func TestACommandThatWouldPassTheLargestSumChangesNothing(t *testing.T) {
+func TestASpenderWhoFillsATotalMakesNoCallFree(t *testing.T) {
+	for _, meter := range []string{"tokens", "units", "cost"} {
+		s := accounttest.New()
+		do(s, 0, "th.account set acme every 1000 allowance 100")
+		for i := range 1001 {
+			do(s, 0, fmt.Sprintf("th.end acme/spender e%d %s %d", i, meter, account.MaxAmount))
+		}
+		served := 0
+		for i := range 20 {
+			if v, ok := account.VerdictOf(do(s, 1000, fmt.Sprintf("th.begin acme/ann c%d cost 20 tokens 1 units 1", i))); !ok {
+				t.Fatalf("after %s, a begin fails", meter)
+			} else if v.Granted {
+				served++
+				do(s, 1000, fmt.Sprintf("th.end acme/ann c%d cost 20 tokens 1 units 1", i))
+			}
+		}
+		if want := map[string]int{"tokens": 5, "units": 5}[meter]; served != want {
+			t.Errorf("after %s, an allowance of 100 has served %d calls of 20, and not %d", meter, served, want)
+		}
+	}
+}
+
+func TestInFormat10ACommandThatWouldPassTheLargestSumChangesNothing(t *testing.T) {
 	s, most := accounttest.New(), strconv.Itoa(account.MaxAmount)
+	s.Format = format.Ten
 	do(s, 0, "th.account set acme")
 	for _, form := range []string{"th.end acme/lab e%d cost ", "th.begin acme/lab b%d units ", "th.grant acme g%d "} {
 		for i := range 1000 {

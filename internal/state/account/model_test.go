@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 )
@@ -132,22 +133,26 @@ func TestAReloadedStoreDoesTheSameAndAnErrorChangesNoRecord(t *testing.T) {
 // Random commands reach few of these bounds, since each takes a thousand of one kind.
 func TestTheCommandThatPassesABoundChangesNothing(t *testing.T) {
 	const most = " 1000000000000000"
-	for line, stepMs := range map[string]int64{
-		"TH.TIER SET t#":                        0,
-		"TH.GRANT acme #" + most:                0,
-		"TH.GRANT acme # -" + most[1:]:          0,
-		"TH.GRANT acme #" + most + " EXPIRES 1": 0,
-		"TH.BEGIN acme/a # units" + most:        0,
-		"TH.END acme/a # cost" + most:           40 * 86400_000,
-		"TH.CHARGE acme/a ID # tokens" + most:   40 * 86400_000,
+	for line, c := range map[string]struct {
+		stepMs int64
+		fails  bool
+	}{
+		"TH.TIER SET t#":                        {0, true},
+		"TH.GRANT acme #" + most:                {0, true},
+		"TH.GRANT acme # -" + most[1:]:          {0, true},
+		"TH.GRANT acme #" + most + " EXPIRES @": {1, true},
+		"TH.BEGIN acme/a # units" + most:        {0, false},
+		"TH.END acme/a # tokens" + most:         {0, false},
+		"TH.END acme/a # cost" + most:           {40 * 86400_000, false},
+		"TH.CHARGE acme/a ID # tokens" + most:   {40 * 86400_000, false},
 	} {
 		h, model, now := &history{t: t, store: accounttest.New()}, accountcheck.NewModel(), int64(1000)
 		send := func(line string) any {
-			s := h.send(now, strings.Fields(line))
+			s := h.send(now, strings.Fields(strings.ReplaceAll(line, "@", fmt.Sprint(now+1))))
 			if want := model.Do(now, s.words...); !reflect.DeepEqual(want, s.reply) {
 				t.Fatalf("%s\nstore: %v\nmodel: %v", line, s.reply, want)
 			}
-			now += stepMs
+			now += c.stepMs
 			return s.reply
 		}
 		send("TH.ACCOUNT SET acme allowance 500000000000000")
@@ -156,28 +161,38 @@ func TestTheCommandThatPassesABoundChangesNothing(t *testing.T) {
 				t.Fatalf("%s fails after %d", line, i)
 			}
 		}
-		if before := h.reloaded(); send(line) != accountcheck.Err || !sameRecords(before, h.store) {
-			t.Errorf("%s passed its bound, or changed a record", line)
+		before := h.reloaded()
+		if failed := send(line) == accountcheck.Err; failed != c.fails || failed && !sameRecords(before, h.store) {
+			t.Errorf("%s at its bound: it has failed: %v; or it has changed a record", line, failed)
 		}
 		send("TH.ACCOUNT GET acme")
+		send("TH.ACCOUNT GET acme/a")
 	}
 }
 
 // A day's usage is the one sum of a level that its customer's totals do not bound.
 func TestADaysUsageIsBoundedAfterItsCustomerIsSetAgain(t *testing.T) {
-	h := &history{t: t, store: accounttest.New()}
-	send := func(line string) any { return h.send(1000, strings.Fields(line)).reply }
-	send("TH.ACCOUNT SET acme suspended yes")
-	for i := range 1000 {
-		send(fmt.Sprint("TH.END acme/a ", i, " units 1000000000000000"))
-	}
-	send("TH.ACCOUNT DEL acme")
-	send("TH.ACCOUNT SET acme")
-	if got := send("TH.END acme/a more units 1"); got != accountcheck.Err {
-		t.Errorf("the level that has used 10^18 today answers %v", got)
-	}
-	if got := send("TH.END acme/b more units 1"); got != int64(2) {
-		t.Errorf("another level answers %v", got)
+	for f, want := range map[format.Number]any{format.Ten: accountcheck.Err, format.Eleven: int64(2)} {
+		h := &history{t: t, store: accounttest.New()}
+		h.store.Format = f
+		send := func(line string) any { return h.send(1000, strings.Fields(line)).reply }
+		send("TH.TIER SET none units/day 0")
+		send("TH.ACCOUNT SET acme suspended yes")
+		for i := range 1000 {
+			send(fmt.Sprint("TH.END acme/a ", i, " units 1000000000000000"))
+		}
+		send("TH.ACCOUNT SET acme every 1000")
+		send("TH.ACCOUNT DEL acme")
+		send("TH.ACCOUNT SET acme members none")
+		if got := send("TH.END acme/a more units 1"); got != want {
+			t.Errorf("in format %d, the level that has used 10^18 today answers %v", f, got)
+		}
+		if left := send("TH.ACCOUNT GET acme/a").(map[string]any)["left"]; fmt.Sprint(left) != "map[units/day:-1000000000000000000]" {
+			t.Errorf("in format %d it has %v left", f, left)
+		}
+		if got := send("TH.END acme/b more units 1"); got != int64(2) {
+			t.Errorf("in format %d, another level answers %v", f, got)
+		}
 	}
 }
 

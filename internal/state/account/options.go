@@ -1,6 +1,7 @@
 package account
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -238,6 +239,18 @@ func (ch *Change) check(allowed optionSet, holder string) error {
 		return errMalformed
 	}
 	return ch.given.check()
+}
+
+// earliestDate is the start of 1980. A date in seconds, one such as 20270315, and a length all lie before it.
+const earliestDate = 315_532_800_000
+
+var errMistakenDate = errors.New("from is a date in Unix milliseconds, such as 1805068800000, and this one lies before 1980")
+
+// hasMistakenDate lets a time of day pass, which is as good as a date where only that matters.
+func (ch *Change) hasMistakenDate() bool {
+	from := ch.given.numbers[optionFrom]
+	isTimeOfDay := from < day && from%minute == 0
+	return ch.given.has.has(optionFrom) && from < earliestDate && !isTimeOfDay
 }
 
 func (t *terms) check() error {

@@ -13,7 +13,7 @@ import (
 // syntaxes has each command as the reference writes it.
 var syntaxes = [...]struct{ name, verb, arguments string }{
 	OpCharge:    {"TH.CHARGE", "", "path [ID id] [meter n ..] [LEFT]"},
-	OpBegin:     {"TH.BEGIN", "", "path id [meter n ..] [LEFT]"},
+	OpBegin:     {"TH.BEGIN", "", "path id [AGAIN] [meter n ..] [LEFT]"},
 	OpEnd:       {"TH.END", "", "path id [IFOPEN] [meter n ..]"},
 	OpGrant:     {"TH.GRANT", "", "customer id n [EXPIRES ms]"},
 	OpRefund:    {"TH.REFUND", "", "customer id n"},
@@ -141,6 +141,7 @@ func (p *parser) rest(c *Command) {
 	case OpBegin, OpEnd:
 		c.ID = p.next()
 		c.IfOpen = c.Op == OpEnd && p.takes("IFOPEN")
+		c.Again = c.Op == OpBegin && p.takes("AGAIN")
 		p.amounts(c)
 	case OpGrant, OpRefund:
 		c.ID, c.N = p.next(), p.number("the amount")

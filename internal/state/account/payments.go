@@ -10,6 +10,7 @@ import (
 var (
 	errOtherPayment   = errors.New("that id belongs to a different payment")
 	errRefundTooLarge = errors.New("more would be refunded than was ever paid from the balance")
+	errExpired        = errors.New("EXPIRES has passed: it is a date in Unix milliseconds, and neither seconds nor a length")
 	errPromotions     = fmt.Errorf("a customer has at most %d live promotions", maxPromotions)
 )
 
@@ -44,6 +45,9 @@ func (m *Machine) pay(dst []byte, c *Command, now int64) (command.Reply, error) 
 		}
 		ch.saveCustomer()
 		return appendBool(dst, false), nil
+	}
+	if p.promotion && p.expires <= ch.now() && !ch.customer.inFormat10 {
+		return nil, errExpired
 	}
 	if err := p.applyTo(&ch.customer.wallet, ch.now()); err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ func (m *Machine) saveWithCall(id []byte) error {
 // chargeWithReceipt charges some amounts, beyond any limit.
 func (m *Machine) chargeWithReceipt(amounts *Amounts, id []byte) error {
 	ch := &m.chain
-	ch.charge(amounts)
+	ch.charge(*amounts)
 	m.call = call{end: ch.now() + ch.customer.number(optionKeep), receipt: true}
 	return m.saveWithCall(id)
 }
@@ -127,17 +127,24 @@ func (m *Machine) begin(c *Command) (refusal, error) {
 	}
 	if more.bits() != 0 {
 		m.outcome = Granted
-		if r := ch.judge(&more, state == callUnknown); r.refuses() {
+		asked := more
+		if c.Again {
+			asked[Requests] = 0
+		}
+		if r := ch.judge(&asked, state == callUnknown); r.refuses() {
 			return r, nil
+		}
+		if !ch.customer.holdsHaveRoom(&more) && !ch.customer.inFormat10 {
+			return refusal{optionCalls, 1, waitForHolds}, nil
 		}
 	}
 	if state == callOpen {
 		ch.release(k)
-	} else {
-		ch.charge(&Amounts{Requests: 1})
+	} else if !c.Again {
+		ch.charge(Amounts{Requests: 1})
 	}
 	k.held.add(&more)
-	k.end = ch.customer.holds.endFor(ch.now(), ch.customer.number(optionLease))
+	k.end = ch.customer.endOfCall()
 	ch.hold(k)
 	return refusal{}, m.saveWithCall(c.ID)
 }

@@ -55,6 +55,10 @@ func (w *wallet) balance() int64 {
 	return w.totals[totalToppedUp] + w.totals[totalRefunded] - w.totals[totalFromBalance]
 }
 
+func (w *wallet) spent() int64 {
+	return w.totals[totalFromAllowance] + w.totals[totalFromPromotions] + w.totals[totalFromBalance]
+}
+
 func (w *wallet) allowanceLeft(allowance int64) int64 { return max(0, allowance-w.allowanceUsed) }
 
 // funds is what can be spent, if nothing is held. A debt beyond the overdraft leaves the rest whole.
@@ -118,7 +122,6 @@ func (w *wallet) dropFirstPromotion() {
 }
 
 func (w *wallet) overflows() bool {
-	spent := w.totals[totalFromAllowance] + w.totals[totalFromPromotions] + w.totals[totalFromBalance]
 	t, balance := &w.totals, w.balance() // each of the totals that are left out is a part of another
-	return max(t[totalToppedUp], -t[totalToppedUp], t[totalPromoted], t[totalRequests], t[totalTokens], t[totalUnits], spent, balance, -balance) > maxSum
+	return max(t[totalToppedUp], -t[totalToppedUp], t[totalPromoted], t[totalRequests], t[totalTokens], t[totalUnits], w.spent(), balance, -balance) > maxSum
 }

@@ -147,6 +147,6 @@ func (b *bill) read(at attempt, edges map[int]string) bool {
 		}
 	}
 	at.ledger.Of(200, 111).Expect(isRight && -balance/estimateOfAStream <= mayLackEnds, "%s was charged %b for %+v", b.customer, -balance, b.streams)
-	at.on(at.a, fmt.Sprintf("TH.ACCOUNT SET %s suspended yes|TH.ACCOUNT DEL %[1]s", b.customer))
+	at.on(at.a, fmt.Sprintf("TH.ACCOUNT SET %s suspended yes from 60000|TH.ACCOUNT DEL %[1]s", b.customer))
 	return true
 }

@@ -164,7 +164,7 @@ func (r *racer) setCustomer(tiers *tiers) []string {
 	case bucketed:
 		return append(set, words("lease %d every %d allowance 100000 requests/second 30 tokens/minute 900", dayMs, 366*dayMs)...)
 	case lapsing:
-		set = append(set, words("lease 1000 every 2000 from %d", pick(0, 0, 1000))...)
+		set = append(set, words("lease 1000 every 2000 from %d", pick[int64](0, 0, 4e12-1000))...)
 	default: // a new date starts a period
 		set = append(set, words("lease %d every %d from %d", dayMs, 366*dayMs, (time.Now().UnixMilli()/dayMs-1-rand.Int64N(3))*dayMs)...)
 	}
@@ -184,7 +184,9 @@ func (r *racer) administer() []string {
 		return words("TH.ACCOUNT SET %s suspended %s", level, pick("yes", "-", "-"))
 	case 1: // this makes a customer that has been deleted, so it names the same terms
 		return words("TH.ACCOUNT SET %s keep %d lease %d suspended %s", r.name, r.keep().Milliseconds(), dayMs, pick("yes", "-", "-"))
-	case 2, 3, 4:
+	case 2: // a new period, without which a customer that has been used cannot be deleted
+		return words("TH.ACCOUNT SET %s keep %d lease %d suspended yes from %d", r.name, r.keep().Milliseconds(), dayMs, (time.Now().UnixMilli()/dayMs-4-rand.Int64N(3))*dayMs+1000*rand.Int64N(2))
+	case 3, 4:
 		return words("TH.ACCOUNT DEL %s", pick(r.path(), level))
 	}
 	return words("TH.ACCOUNT SET %s %s %s", level, pick("tokens/period", "cost/day", "requests/period", "calls"), pick("-", fmt.Sprint(rand.N(300))))
@@ -197,7 +199,7 @@ func (r *racer) payment() []string {
 		return r.payments[i]
 	}
 	i = min(i, len(r.payments))
-	second, expires := time.Now().Unix(), pick[int64](1000, 4e12)
+	second, expires := time.Now().Unix(), pick[int64](1000, 4e12, 4e12)
 	if r.flavour == lapsing {
 		expires = 1000 * (second + rand.Int64N(4))
 	}

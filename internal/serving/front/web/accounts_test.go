@@ -28,7 +28,7 @@ func (f *fixture) meterAnAccount() {
 	f.expect(`POST /v1/end {"path":"acme/k","id":"a","cost":110}`, 200, `{"charged":true,"found":true}`)
 	f.expect(`POST /v1/end {"path":"acme/k","id":"d","units":1}`, 200, `{"charged":true,"found":false}`)
 	f.expect(`POST /v1/refund {"customer":"acme","id":"r1","n":2}`, 200, `{"applied":true}`)
-	f.expect(`POST /v1/account?path=acme {"from":1,"suspended":true}`, 200, `{}`)
+	f.expect(`POST /v1/account?path=acme {"from":60000,"suspended":true}`, 200, `{}`)
 	f.expect(`GET /v1/account?path=acme`, 200, `"statements":[{"end":1798761610000,"number":1,`)
 	f.expect(`GET /v1/account?path=acme/k`, 200, `{"account":{"calls":0,"left":{},"options":{},"tier":"","used":{`)
 	f.expect(`GET /v1/accounts?prefix=acme/k/`, 200, `{"cursor":"0","paths":["acme/k"]}`)
