@@ -220,7 +220,7 @@ func (d desk) endPeriod(customer string, number int) string {
 	_, err = d.store.Refund(ctx, customer, "back"+id, 1)
 	must(d.t, err)
 	time.Sleep(2 * time.Millisecond)
-	must(d.t, d.store.Set(ctx, customer, client.Terms{"from": id}))
+	must(d.t, d.store.Set(ctx, customer, client.Terms{"from": "1800000000" + fmt.Sprintf("%03s", id)}))
 	a, _, err := d.store.Get(ctx, customer)
 	must(d.t, err)
 	time.Sleep(time.Until(a.Customer.Start) + 2*time.Millisecond)
