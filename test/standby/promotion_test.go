@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 // followerOf returns once the follower has a record of the cluster.
@@ -237,4 +240,31 @@ func TestAFenceFindsVotersThatWereChosenAfterTheStandbyLeft(t *testing.T) {
 	s.run("promote last.backup %s", promoted.as([]*host{promoted}))
 	startVoters([]*host{promoted})
 	later.exitsWith("have been promoted")
+}
+
+func TestAPartialPromotionSaysThatItEndsAtTheDamage(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	old := s.found("a")[0]
+	f, _ := s.followerOf(old, "x", "follower0")
+	for _, key := range []string{"before-the-damage", "at-the-damage", "beyond-the-damage"} {
+		s.must(old.client.Set(t.Context(), key, 1, 0).Err())
+		f.awaitInLog(key)
+		f.awaitAllOf(old)
+	}
+	lostBy := time.Now()
+	time.Sleep(3 * timeouts.RecordStandbyEvery) // for a record that is later than that
+	old.kill()
+	f.kill()
+	for file, data := range f.logFiles {
+		s.must(os.WriteFile(file, bytes.ReplaceAll(data, []byte("at-the-damage"), []byte("AT-THE-DAMAGE")), 0o600))
+	}
+	s.run("backup last.backup --salvage x --partial")
+	said := s.run("promote last.backup --partial %s", f.as([]*host{f}))
+	_, rest, _ := strings.Cut(said, "had settled at ")
+	claim, _, _ := strings.Cut(rest, "\n")
+	completeAt, err := time.Parse(time.RFC3339, claim)
+	if err != nil || completeAt.After(lostBy) {
+		t.Errorf("writes from before %v are lost, and it says:\n%s", lostBy, said)
+	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -140,10 +141,7 @@ func (d *destination) store(backup io.Reader, progress Progress) (Summary, error
 
 func (d *destination) finish(stored Summary) error {
 	if d.file != nil {
-		if err := keepIfOfAnother(d.target, stored.Cluster); err != nil {
-			return err
-		}
-		return d.file.Publish()
+		return d.publish(stored)
 	}
 	// Standard output may be a file, and a device a disk. Nothing else can be synced.
 	info, err := d.stream.Stat()
@@ -151,6 +149,24 @@ func (d *destination) finish(stored Summary) error {
 		return d.stream.Sync()
 	}
 	return err
+}
+
+func (d *destination) publish(stored Summary) error {
+	if err := d.file.Sync(); err != nil { // before the turn, which must be short
+		return err
+	}
+	endTurn, err := takeTurn(context.Background(), d.target+".lock-of-backup")
+	if err != nil {
+		return err
+	}
+	defer endTurn()
+	if err := refuseIfNewer(d.target, stored); err != nil {
+		return err
+	}
+	if err := keepIfOfAnother(d.target, stored.Cluster); err != nil {
+		return err
+	}
+	return d.file.Publish()
 }
 
 func (d *destination) takesAnotherTry() bool {

@@ -8,12 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/durable"
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 // The backup of a store with several groups is a folder, with the backup of each group in it.
@@ -25,8 +21,6 @@ const (
 	groupSuffix  = ".backup"
 	incomingName = "groups.incoming"
 	lockName     = "groups.lock"
-	// longestTurn is far more than the few renames take.
-	longestTurn = time.Minute
 	// Beside an incoming file, one with this ending says which backup it was to replace.
 	replacesSuffix = ".replaces"
 )
@@ -57,7 +51,7 @@ func (f folder) publish(ctx context.Context, parts []Part) error {
 		}
 		parts[number].Path, names = filepath.Join(f.path, name), append(names, name)
 	}
-	endTurn, err := f.takeTurn(ctx)
+	endTurn, err := takeTurn(ctx, filepath.Join(f.path, lockName))
 	if err != nil {
 		return err
 	}
@@ -78,6 +72,11 @@ func (f folder) publish(ctx context.Context, parts []Part) error {
 		}
 	}
 	for _, part := range parts {
+		if err := refuseIfNewer(part.Path, part.Summary); err != nil {
+			return err
+		}
+	}
+	for _, part := range parts {
 		if err := keepIfOfAnother(part.Path, part.Cluster); err != nil {
 			return err
 		}
@@ -86,34 +85,6 @@ func (f folder) publish(ctx context.Context, parts []Part) error {
 		return err
 	}
 	return f.moveIncoming()
-}
-
-// takeTurn keeps other backups from moving their files until it has ended. That removes the
-// lock's file, which the next backup, of another user, might not be allowed to open.
-func (f folder) takeTurn(ctx context.Context) (end func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, longestTurn)
-	defer cancel()
-	path := filepath.Join(f.path, lockName)
-	for ; ctx.Err() == nil; time.Sleep(timeouts.LookEvery) {
-		lock, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
-		if err != nil {
-			return nil, err
-		}
-		if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil && isAt(path, lock) {
-			return func() { os.Remove(path); lock.Close() }, nil
-		}
-		if lock.Close(); err != nil && err != unix.EWOULDBLOCK {
-			return nil, fmt.Errorf("locking %s: %w", path, err)
-		}
-	}
-	return nil, fmt.Errorf("another backup holds %s: %w. Nothing has been changed", path, ctx.Err())
-}
-
-// isAt reports that nobody has removed a file since it was opened.
-func isAt(path string, file *os.File) bool {
-	opened, _ := file.Stat()
-	present, _ := os.Stat(path)
-	return os.SameFile(opened, present)
 }
 
 func (f folder) moveIncoming() error {

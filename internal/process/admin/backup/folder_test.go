@@ -57,11 +57,11 @@ func TestABackupWaitsOnlyForAnotherAndNotForEver(t *testing.T) {
 			t.Fatal("cannot lock the folder", err)
 		}
 		defer operators.Close()
-		end, err := f.takeTurn(t.Context())
+		end, err := takeTurn(t.Context(), filepath.Join(f.path, lockName))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := f.takeTurn(t.Context()); err == nil {
+		if _, err := takeTurn(t.Context(), filepath.Join(f.path, lockName)); err == nil {
 			t.Error("two have a turn at once")
 		}
 		end()

@@ -156,13 +156,14 @@ func ownershipAt(cut checkpoint.Cut) (*slot.Ownership, error) {
 
 // VerifyAll is Load for each of Files.
 func VerifyAll(path string) (parts []Part, err error) {
-	paths, err := Files(path)
-	for _, file := range paths {
-		summary, err := checkFile(file, Load)
+	files, err := openFiles(path)
+	defer files.close()
+	for _, file := range files {
+		summary, err := Load(file, Bar("verifying"))
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", file, err)
+			return nil, fmt.Errorf("%s: %w", nameOf(file), err)
 		}
-		parts = append(parts, Part{Path: file, Summary: summary})
+		parts = append(parts, Part{Path: nameOf(file), Summary: summary})
 	}
 	return parts, err
 }

@@ -41,6 +41,7 @@ func (l Loss) String() string {
 // Promote is FromFile for a stopped follower's folder, whose copy it replaces. partial gives up what lies beyond any damage in that.
 func (r Restore) Promote(path string, partial bool) (Summary, Loss, error) {
 	old, err := offline.ReadPromotion(r.Dir)
+	reached := old.Base
 	switch {
 	case err != nil:
 		return Summary{}, Loss{}, fmt.Errorf("%s: %w", r.Dir, err)
@@ -61,6 +62,9 @@ func (r Restore) Promote(path string, partial bool) (Summary, Loss, error) {
 		CompleteAt: time.Unix(0, int64(old.CurrentAt)).UTC(), ServedAt: time.Unix(0, int64(old.ServedAt)).UTC(),
 	}
 	loss.Outdated = summary.Taken.Sub(loss.ServedAt) > 2*timeouts.RecordStandbyEvery
+	if summary.CheckpointID < reached && summary.Taken.Before(loss.CompleteAt) { // the record is of what lies beyond the damage
+		loss.CompleteAt = summary.Taken.UTC()
+	}
 	if old.ServedAt == 0 { // its record is lost
 		loss.CompleteAt, loss.ServedAt = summary.Taken.UTC(), summary.Taken.UTC()
 	}

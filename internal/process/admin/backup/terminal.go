@@ -21,33 +21,36 @@ func openFile(path string) (*os.File, error) {
 	return os.Open(path)
 }
 
-// VerifyFile is Verify for a file.
-func VerifyFile(path string) (Summary, error) { return checkFile(path, Verify) }
+// nameOf undoes openFile.
+func nameOf(file *os.File) string {
+	if file == os.Stdin {
+		return standardStream
+	}
+	return file.Name()
+}
 
-func checkFile(path string, check func(io.Reader, Progress) (Summary, error)) (Summary, error) {
+// VerifyFile is Verify for a file.
+func VerifyFile(path string) (Summary, error) {
 	file, err := openFile(path)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer file.Close()
-	return check(file, Bar("verifying"))
+	return Verify(file, Bar("verifying"))
 }
 
 // WriteFile exports a backup file, or all those of a store. It verifies them first, so that
 // no bill is ever made from half a backup.
 func (x Export) WriteFile(w io.Writer, path string) error {
-	paths, err := Files(path)
-	var files []*os.File
-	for _, path := range paths {
-		file, err := openFile(path)
-		if err != nil {
+	files, err := openFiles(path)
+	if err != nil {
+		return err
+	}
+	defer files.close()
+	for _, file := range files {
+		if err := verifyAndGoBack(file, nameOf(file)); err != nil {
 			return err
 		}
-		defer file.Close()
-		if err := verifyAndGoBack(file, path); err != nil {
-			return err
-		}
-		files = append(files, file)
 	}
 	for i := 0; i < len(files) && err == nil; i++ {
 		x.continued = i > 0
