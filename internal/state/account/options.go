@@ -63,6 +63,14 @@ const (
 	customerOptions = allOptions
 )
 
+// TierOptions names every option that a tier can have.
+func TierOptions() (names []string) {
+	for o := range tierOptions.all() {
+		names = append(names, o.String())
+	}
+	return names
+}
+
 func (s optionSet) has(o option) bool { return s&(1<<o) != 0 }
 func (s optionSet) count() int        { return bits.OnesCount32(uint32(s)) }
 

@@ -89,6 +89,27 @@ func TestAFileOfTiersIsCheckedWholeAndThenApplied(t *testing.T) {
 	d.expect("tiers:\n  \"7\": {}\n  pro:\n    allowance: 200\n    members: team\n    tokens/day: 9\n  team:\n    members: team\n", "tiers")
 }
 
+func TestOfTwoFilesThatAreAppliedAtOnceTheLaterPrevails(t *testing.T) {
+	d := start(t)
+	d.run("", "apply", fileOf(t, "tiers: {pro: {calls: 5, tokens/day: 100}}"))
+	var both [][]Edit
+	for _, text := range []string{"tiers: {pro: {calls: 5}, new: {calls: 1}}", "tiers: {pro: {tokens/day: 100}, new: {allowance: 2}}"} {
+		tiers, err := ReadTiers(fileOf(t, text))
+		must(t, err)
+		edits, err := Compare(t.Context(), d.store, tiers)
+		must(t, err)
+		both = append(both, edits)
+	}
+	for _, edits := range both {
+		must(t, Apply(t.Context(), d.store, edits))
+	}
+	stored, err := Tiers(t.Context(), d.store)
+	must(t, err)
+	if got := fmt.Sprint(stored); got != "map[new:map[allowance:2] pro:map[tokens/day:100]]" {
+		t.Errorf("the tiers are %s", got)
+	}
+}
+
 func TestAFileOfTiersReadsAsItWasMeantOrNamesTheCause(t *testing.T) {
 	const clean = "[{pro map[allowance:1000]}]"
 	for text, want := range map[string]string{

@@ -150,13 +150,14 @@ func Apply(ctx context.Context, store client.Accounts, edits []Edit) error {
 	var first, then []Tier
 	for _, e := range edits {
 		if e.Before == nil {
-			first = append(first, Tier{Name: e.Name, Terms: maps.Clone(e.Terms)})
-			delete(first[len(first)-1].Terms, members)
+			bare := e.whole()
+			bare.Terms[members] = client.Remove
+			first = append(first, bare)
 		}
 		if e.Before == nil && e.Terms[members] != "" {
-			then = slices.Insert(then, 0, e.Tier)
+			then = slices.Insert(then, 0, e.whole())
 		} else if e.Before != nil {
-			then = append(then, Tier{Name: e.Name, Terms: e.changes()})
+			then = append(then, e.whole())
 		}
 	}
 	for done, step := range append(first, then...) {
@@ -167,6 +168,16 @@ func Apply(ctx context.Context, store client.Accounts, edits []Edit) error {
 		}
 	}
 	return nil
+}
+
+// whole names every option, so that the tier gets just these terms, whoever has changed it since it was compared.
+func (t Tier) whole() Tier {
+	terms := client.Terms{}
+	for _, name := range account.TierOptions() {
+		terms[name] = client.Remove
+	}
+	maps.Copy(terms, t.Terms)
+	return Tier{Name: t.Name, Terms: terms}
 }
 
 // changes has the options that differ, with client.Remove for those that go.
