@@ -74,7 +74,7 @@ func (a *archiveFlags) check(argument string) error {
 	return nil
 }
 
-func (a *archiveFlags) run(ctx context.Context, place string, source archive.Source, alone, asJSON bool) error {
+func (a *archiveFlags) run(ctx context.Context, place string, source archive.Source, clusters func(context.Context) []string, alone, asJSON bool) error {
 	to, err := a.Open(place)
 	switch {
 	case err != nil:
@@ -82,7 +82,7 @@ func (a *archiveFlags) run(ctx context.Context, place string, source archive.Sou
 	case a.list:
 		return listArchive(ctx, to, asJSON)
 	case a.every != 0:
-		return a.runSchedule(ctx, to, source, alone)
+		return a.runSchedule(ctx, &archive.Schedule{Archive: to, Source: source, Clusters: clusters, Alone: alone})
 	}
 	stored, parts, err := to.Save(ctx, source)
 	if err != nil {
@@ -101,8 +101,10 @@ func (a *archiveFlags) run(ctx context.Context, place string, source archive.Sou
 	return err
 }
 
-func (a *archiveFlags) runSchedule(ctx context.Context, to *archive.Archive, source archive.Source, alone bool) error {
-	schedule := archive.Schedule{Archive: to, Source: source, Every: a.every, Keep: a.keep, Alone: alone, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+func (a *archiveFlags) runSchedule(ctx context.Context, schedule *archive.Schedule) error {
+	schedule.Every = a.every
+	schedule.Keep = a.keep
+	schedule.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	if a.metrics != "" {
 		port, err := net.Listen("tcp", a.metrics)
 		if err != nil {

@@ -69,8 +69,15 @@ AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 				}
 				return backup.SaveAll(ctx, client, addrs, path, alone)
 			}
+			clusters := func(ctx context.Context) []string {
+				client, err := caller.Client()
+				if err != nil {
+					return nil // the backup that is then due will say why
+				}
+				return backup.Clusters(ctx, client, addrs)
+			}
 			if archive.IsPlace(place) {
-				return storage.run(ctx, place, save, alone, asJSON)
+				return storage.run(ctx, place, save, clusters, alone, asJSON)
 			}
 			if salvage.Dir == "" && backup.IsStream(place) {
 				// A pipe's reader can keep it waiting for ever, and there is no partial file to remove.

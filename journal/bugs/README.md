@@ -727,16 +727,23 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)
 - 9403: [Envoy's example charged the estimate for a redirect](9403-envoys-example-charged-for-a-redirect.md)
-- 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
-- 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
-- 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)
-- 9803: [A reader's lists of tiers took a replica past its memory](9803-lists-of-tiers-passed-the-memory-bound.md)
-- 9804: [Statements passed formulas and a terminal's escapes](9804-statements-passed-formulas-and-escapes.md)
 - 9404: [One tenant's ends, or one group's, filled the queue of all](9404-one-tenants-ends-filled-the-queue-of-all.md)
 - 9405: [An end whose price had been removed was dropped, uncounted](9405-an-end-without-a-price-was-dropped.md)
 - 9406: [Waiting ends were given up after a restore, and stranded by a lost child](9406-waiting-ends-after-a-restore-or-a-lost-child.md)
 - 9407: [Envoy's charge with no call added its fallback](9407-a-charge-with-no-call-added-its-fallback.md)
 - 9408: [A lost report was logged with a wrong amount, or raised no alert](9408-a-lost-report-was-logged-wrongly-or-raised-no-alert.md)
 - 9409: [Anybody could forge the line that tells an operator to charge](9409-anybody-could-forge-a-line-of-lost-usage.md)
+- 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
+- 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
+- 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)
+- 9803: [A reader's lists of tiers took a replica past its memory](9803-lists-of-tiers-passed-the-memory-bound.md)
+- 9804: [Statements passed formulas and a terminal's escapes](9804-statements-passed-formulas-and-escapes.md)
+- 9805: [An older backup replaced a newer one](9805-an-older-backup-replaced-a-newer-one.md)
+- 9806: [A schedule took another cluster's backups for its own](9806-a-schedule-counted-another-clusters-backups.md)
+- 9807: [`activate` changed one group of a store, and reported success](9807-activate-changed-one-group-of-a-store.md)
+- 9808: [An export beside a backup left customers out](9808-an-export-mixed-two-backups.md)
+- 9809: [`promote --partial` said that it had what it had given up](9809-a-partial-promotion-claimed-too-much.md)
+- 9810: [Two `accounts apply` at once left tiers that neither file had](9810-two-applies-left-a-tier-without-limits.md)
+- 9811: [Another cluster's backup was replaced if it could not be read](9811-an-unreadable-backup-was-replaced.md)
 
 <!-- End of the generated part. -->

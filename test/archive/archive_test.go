@@ -40,6 +40,7 @@ func TestArchives(t *testing.T) {
 		"a name in the future makes no backup due":        s.outlastsAFastClock,
 		"an unreadable backup is in nobody's way":         s.passesAnUnreadableOneBy,
 		"a salvage is as old as its state":                s.datesASalvageByItsState,
+		"a schedule counts only its own cluster's":        s.schedulesBesideAnotherCluster,
 		"a schedule follows its secrets":                  s.followsItsSecrets,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })

@@ -7,10 +7,13 @@ import (
 	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/launch"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
@@ -158,6 +161,29 @@ func (s *storage) readsTheEndpointsVariables(t *testing.T) {
 		cmd.Env = append(append(cmd.Env, env...), "HTTPS_PROXY="+closed)
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("with %v: %v: %s", env, err, out)
+		}
+	}
+}
+
+func (s *storage) schedulesBesideAnotherCluster(t *testing.T) {
+	const archive = "s3://backups/shared"
+	other := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small}).Replicas[0]
+	ours := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: small}).Replicas[0]
+	s.run(t, "backup", archive, "--http", other.HTTP)
+	for _, want := range []string{"saved a backup", "no backup is due"} {
+		path := filepath.Join(t.TempDir(), "log")
+		var schedule launch.Slot
+		must(t, schedule.Start(s.command(t, "backup", archive, "--http", ours.HTTP, "--every", "1d"), path, func(error) {}))
+		var said []byte
+		eventually(t, "its first turn", func() bool {
+			log, _ := os.ReadFile(path)
+			said = regexp.MustCompile("no backup is due|saved a backup").Find(log)
+			return said != nil
+		})
+		schedule.Signal(syscall.SIGTERM)
+		must(t, schedule.Wait())
+		if string(said) != want {
+			t.Fatalf("it said %q, and not %q", said, want)
 		}
 	}
 }

@@ -126,8 +126,8 @@ func accounts(w *worker) (func(int64), func()) {
 	begin(0)
 	step := func(n int64) {
 		begin(n)
-		for range 2 {
-			w.expect(is(1), "TH.END %s/key call-%d cost %d", w.name, n-1, actual)
+		for _, charged := range is(1, 0) {
+			w.expect(is(charged), "TH.END %s/key call-%d cost %d", w.name, n-1, actual)
 		}
 		expectLeft(n)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,20 +15,20 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/admin"
 )
 
-// Schedule saves a backup whenever the newest in an archive is Every old. It keeps nothing
+// Schedule saves a backup whenever the newest of its clusters in an archive is Every old. It keeps nothing
 // of its own, so a restart neither skips a backup nor adds one.
 type Schedule struct {
 	Archive *Archive
 	Source  Source
-	Every   time.Duration
+	// Clusters names those that the Source would save now, as backup.Clusters does. Others may use the archive too.
+	Clusters func(context.Context) []string
+	Every    time.Duration
 	// Keep is how many stay, or zero for all. Nothing is removed but after a success.
 	Keep int
-	// Alone says that the Source may give one group of a store. Only its first backup shows which, so that is due at once.
+	// Alone says that the Source may give one group of a store.
 	Alone bool
 	Log   *slog.Logger
 
-	// saved is the last backup that it has made.
-	saved    Stored
 	newest   atomic.Int64 // in seconds of Unix time
 	failures atomic.Uint64
 }
@@ -68,6 +69,7 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 	if err != nil {
 		return 0, err
 	}
+	clusters := s.Clusters(ctx)
 	var newest time.Time
 	var place string
 	for _, stored := range whole {
@@ -75,7 +77,7 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 		if at.After(began) { // a fast clock has named it, or an earlier one
 			at = stored.finishedAt
 		}
-		if s.isLikeOurs(stored) && !at.After(began) {
+		if s.isOurs(stored, clusters) && !at.After(began) {
 			newest, place = at, stored.Place
 		}
 	}
@@ -88,23 +90,22 @@ func (s *Schedule) turn(ctx context.Context) (wait time.Duration, err error) {
 	if err != nil {
 		return 0, err
 	}
-	s.saved = stored
 	s.newest.Store(began.Unix())
 	s.Log.Info("saved a backup", "place", stored.Place, "bytes", stored.Bytes, "took", time.Since(began).Round(time.Millisecond))
-	s.prune(ctx)
+	s.prune(ctx, stored)
 	return s.Every - time.Since(began), nil
 }
 
-func (s *Schedule) isLikeOurs(stored Stored) bool {
-	knowsSlots := !s.Alone || s.saved.Place != ""
-	return knowsSlots && stored.flaw == nil && !stored.Salvaged && stored.Slots == s.saved.Slots
+func (s *Schedule) isOurs(stored Stored, clusters []string) bool {
+	isEnough := stored.flaw == nil && !stored.Salvaged && (s.Alone || stored.Slots == "")
+	return isEnough && len(clusters) > 0 && slices.Equal(stored.Clusters, clusters)
 }
 
-func (s *Schedule) prune(ctx context.Context) {
+func (s *Schedule) prune(ctx context.Context, saved Stored) {
 	if s.Keep == 0 {
 		return
 	}
-	removed, err := s.Archive.Prune(ctx, s.saved, s.Keep)
+	removed, err := s.Archive.Prune(ctx, saved, s.Keep)
 	for _, place := range removed {
 		s.Log.Info("removed a backup", "place", place)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -49,6 +50,17 @@ func look(ctx context.Context, client status.Client, addrs []string) status.View
 	defer cancel()
 	view, _ := client.Look(ctx, addrs)
 	return view
+}
+
+// Clusters names those that a backup from these addresses would be of, in order. It leaves out any that does not answer.
+func Clusters(ctx context.Context, client status.Client, addrs []string) (names []string) {
+	for _, cluster := range look(ctx, client, addrs).Clusters() {
+		if report := cluster.FurthestReport(); report != nil {
+			names = append(names, report.Cluster)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // saver takes one backup from a live cluster.

@@ -210,6 +210,18 @@ func setLags(members []Member) {
 // Voting reports whether the replica takes part in a working majority.
 func (m Member) Voting() bool { return m.State == Voter || m.State == Coordinator }
 
+// FurthestReport returns that of the replica which has applied most, or nil if none has answered.
+func (v View) FurthestReport() (report *Report) {
+	var furthest uint64
+	for _, m := range v.Replicas {
+		if m.Report != nil && (report == nil || m.base > furthest) {
+			report = m.Report
+			furthest = m.base
+		}
+	}
+	return report
+}
+
 // inOldFormat reports that it would serve, if its cluster's format were activated.
 func (m Member) inOldFormat() bool { return m.Report != nil && m.Report.NotReady == health.OldFormat }
 
