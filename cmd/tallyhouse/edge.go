@@ -49,6 +49,7 @@ when one fails, without charging twice.`,
 	// The entry journal/63 has what a call costs; there is no gain to measure.
 	flags.StringVar(&own.GRPC, "grpc", "", "`address` for Envoy's rate limit service")
 	flags.StringVar(&own.Rules, "rules", "", "`folder` of its rules, which are reloaded when they change")
+	flags.StringVar(&own.ReportsDir, "reports-dir", "", "a `folder` on a disk, for its reports of usage that wait (default: ~/.local/state/tallyhouse)")
 	flags.DurationVar(&own.Tuning.MinHedgeDelay, "hedge-delay", timeouts.DefaultHedge, "the least `time` that a replica gets before its commands also go to another")
 	flags.DurationVar(&own.Tuning.Pace, "pace", session.DefaultPace, "the least mean `time` between packets to the replicas; slow answers stretch it, up to 8 times")
 	flags.DurationVar(&own.Tuning.Timeout, "deadline", timeouts.DefaultDeadline, deadlineUsage)

@@ -227,7 +227,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} holds reports of usage that the cluster has not taken. A reboot of its machine would lose them."
+          summary: "{{ $labels.instance }} holds reports of usage that the cluster has not taken."
           runbook: docs/operating/runbook.md#tallyhouseusagewaiting
 
       - alert: TallyhouseUnknownEnvoyField

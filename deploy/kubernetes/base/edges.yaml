@@ -1,9 +1,13 @@
 apiVersion: apps/v1
-kind: Deployment
+# Each edge has a disk, on which Envoy's reports of usage outlast its pod. Without Envoy, a Deployment will do.
+kind: StatefulSet
 metadata:
   name: tallyhouse-edge
 spec:
   replicas: 3
+  serviceName: tallyhouse-grpc
+  # No edge is ready in an outage, and all must start nevertheless.
+  podManagementPolicy: Parallel
   selector:
     matchLabels: {app.kubernetes.io/name: tallyhouse, app.kubernetes.io/component: edge}
   template:
@@ -12,7 +16,7 @@ spec:
     spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
-      securityContext: {runAsNonRoot: true, runAsUser: 65532, seccompProfile: {type: RuntimeDefault}}
+      securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: edge
           image: tallyhouse
@@ -36,10 +40,16 @@ spec:
             - {name: settings, mountPath: /settings}
             - {name: secrets, mountPath: /secrets}
             - {name: rules, mountPath: /rules}
+            - {name: reports, mountPath: /reports}
       volumes:
         - {name: settings, configMap: {name: tallyhouse}}
         - {name: secrets, secret: {secretName: tallyhouse-edge}}
         - {name: rules, configMap: {name: tallyhouse-rules}}
+  volumeClaimTemplates:
+    - metadata: {name: reports}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 1Gi}}
 ---
 # What the gateways connect to.
 apiVersion: v1

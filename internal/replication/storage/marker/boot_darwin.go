@@ -16,4 +16,6 @@ func defaultParent() string { return os.TempDir() }
 
 // bootOf names this boot. macOS has no file system in memory, so the markers of earlier boots
 // are still there, and are told apart by their names.
-func bootOf(string) (string, error) { return syscall.Sysctl("kern.bootsessionuuid") }
+func bootOf(string) (string, error) { return bootID() }
+
+func bootID() (string, error) { return syscall.Sysctl("kern.bootsessionuuid") }

@@ -44,3 +44,8 @@ func bootOf(dir string) (string, error) {
 	}
 	return "", nil
 }
+
+func bootID() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id), err
+}

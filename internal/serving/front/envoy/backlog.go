@@ -38,17 +38,17 @@ type backlog struct {
 	// ofBudget has the sums of budgets, by their targets.
 	ofBudget map[string][]*sum
 	ends     endOrder
-	// onFirstTry counts the ends that are among the reports, but have not had to wait.
-	onFirstTry int
+	// firstTries has the ends that are among the reports, but whose own calls are still sending them.
+	firstTries map[*sum]bool
 
-	lastSerial uint64
-	copy       backlogCopy
+	lastSerial, serialAtSave uint64
+	copy                     backlogCopy
 }
 
 func newBacklog(ownerOf func(*sum) owner, wake func(track)) *backlog {
 	b := &backlog{
 		ownerOf: ownerOf, wake: wake, queues: map[track]*turns{}, byID: map[sumID]*sum{}, bySerial: map[uint64]*sum{},
-		ownedBytes: map[owner]int{}, stuck: map[string]bool{}, ofBudget: map[string][]*sum{},
+		firstTries: map[*sum]bool{}, ownedBytes: map[owner]int{}, stuck: map[string]bool{}, ofBudget: map[string][]*sum{},
 	}
 	b.ends = endOrder{ofCall: map[string][]*sum{}, ofCustomer: map[string]*list.List{}}
 	b.copy = newBacklogCopy(b.bySerial)
@@ -73,6 +73,7 @@ func (b *backlog) add(s *sum) bool {
 		}
 	}
 	b.noteStuck(s)
+	b.noteWaiting(holder)
 	b.count(s.Reports)
 	b.copy.update(holder, 0)
 	return true
@@ -171,7 +172,10 @@ func (b *backlog) putBack(s *sum) bool {
 		return false
 	}
 	s.Sent = false
-	b.endFirstTry(s)
+	delete(b.firstTries, s)
+	if !s.hasWaited {
+		b.noteWaiting(s)
+	}
 	b.noteStuck(s)
 	later := b.byID[s.ID]
 	if later == nil || later.Op.N > math.MaxInt64-s.Op.N {
@@ -186,6 +190,13 @@ func (b *backlog) putBack(s *sum) bool {
 	return true
 }
 
+// amend changes a sum that was taken, which the saver may be reading.
+func (b *backlog) amend(change func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	change()
+}
+
 // drop is for a sum that was taken, and will not be sent again.
 func (b *backlog) drop(s *sum) {
 	b.mu.Lock()
@@ -198,17 +209,11 @@ func (b *backlog) forget(s *sum) {
 	b.remove(s)
 	b.copy.update(nil, s.serial)
 	b.count(-s.Reports)
-	if b.endFirstTry(s); s.End != nil {
+	b.copy.isUnsaved = b.copy.isUnsaved || s.hasWaited
+	if delete(b.firstTries, s); s.End != nil {
 		if next := b.ends.remove(s); next != nil {
 			b.enqueue(next)
 		}
-	}
-}
-
-func (b *backlog) endFirstTry(s *sum) {
-	if s.isOnFirstTry {
-		s.isOnFirstTry = false
-		b.onFirstTry--
 	}
 }
 
@@ -271,7 +276,7 @@ func (b *backlog) hasQueued(on track) bool {
 func (b *backlog) waiting() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.reports - b.onFirstTry
+	return b.reports - len(b.firstTries)
 }
 
 func (b *backlog) isEmpty() bool {
@@ -280,28 +285,28 @@ func (b *backlog) isEmpty() bool {
 	return b.reports == 0
 }
 
-// touchCopy reports false if there is none.
-func (b *backlog) touchCopy(now time.Time) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.copy.files != nil {
-		b.copy.files.Touch(now)
+// snapshot copies the sums, oldest first.
+func (b *backlog) snapshot() []sum {
+	sums := make([]sum, 0, len(b.bySerial))
+	for _, serial := range slices.Sorted(maps.Keys(b.bySerial)) {
+		s := *b.bySerial[serial]
+		if s.End != nil {
+			s.End = new(*s.End)
+		}
+		sums = append(sums, s)
 	}
-	return b.copy.files != nil
+	return sums
 }
 
 // close returns the sums as they are at the end, which the caller must log, and the file in which the next process will find them, if any.
 func (b *backlog) close(now time.Time) (left []sum, file string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, serial := range slices.Sorted(maps.Keys(b.bySerial)) {
-		s := b.bySerial[serial]
+	for _, s := range b.bySerial {
 		if s.Logged = true; b.copy.files != nil {
 			s.giveName()
 		}
-		if left = append(left, *s); s.End != nil { // its call may still change it
-			left[len(left)-1].End = new(*s.End)
-		}
 	}
-	return left, b.copy.close(now)
+	left = b.snapshot()
+	return left, b.copy.close(left, now)
 }

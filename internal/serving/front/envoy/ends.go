@@ -175,26 +175,14 @@ func (b *backlog) addToTry(s *sum, now time.Time) (hasRoom, isFirst bool) {
 	}
 	if isFirst = b.insert(s); isFirst {
 		s.End.noteTry(now)
-		s.Sent, s.isOnFirstTry = true, true
-		b.onFirstTry++
+		s.Sent = true
+		b.firstTries[s] = true
+	} else {
+		b.noteWaiting(s)
 	}
 	b.count(s.Reports)
 	b.copy.update(s, 0)
 	return true, isFirst
-}
-
-// doubt is for an end that was taken, and whose outcome will never be known.
-func (b *backlog) doubt(s *sum) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	s.End.InDoubt = true
-}
-
-// estrange is for an end that was taken.
-func (b *backlog) estrange(s *sum) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	s.End.isStranger = true
 }
 
 // confirm is for an end whose answer Envoy has got.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -25,14 +24,16 @@ var (
 type backlogCopy struct {
 	sums map[uint64]*sum
 	// unfinished counts the reports in the backlog and in calls. It needs no lock.
-	unfinished *atomic.Int64
+	unfinished *leftover.Count
 	files      *leftover.Files[sum] // nil if there is no place for them
 	failedAt   time.Time
 	log        *slog.Logger
+	// isUnsaved means that the sums which have had to wait are no longer those that were saved.
+	isUnsaved bool
 }
 
 func newBacklogCopy(sums map[uint64]*sum) backlogCopy {
-	return backlogCopy{sums: sums, unfinished: new(atomic.Int64)}
+	return backlogCopy{sums: sums, unfinished: new(leftover.Count)}
 }
 
 // update follows the change of one sum, the removal of one, or both.
@@ -45,59 +46,69 @@ func (c *backlogCopy) update(changed *sum, removed uint64) {
 	case c.files == nil:
 	case c.files.IsCurrent() && !c.files.IsOvergrown(len(c.sums)):
 		c.note(c.files.Append(change))
-	case c.files.IsCurrent() || time.Since(c.failedAt) > timeouts.CopyOfUsageRetry:
+	case c.files.IsCurrent() || !c.hasJustFailed():
 		c.note(c.files.Rewrite(maps.All(c.sums)))
 	}
 }
 
+func (c *backlogCopy) hasJustFailed() bool { return time.Since(c.failedAt) < timeouts.CopyOfUsageRetry }
+
 func (c *backlogCopy) note(err error) {
 	if err != nil {
 		c.failedAt = time.Now()
-		c.log.Error("cannot keep a copy of the reports of usage that wait; they are lost if the edge is killed", "error", err)
+		c.log.Error("cannot keep a copy of the reports of usage that wait; they may be lost if the edge is killed", "error", err)
 	}
 }
 
-func (c *backlogCopy) close(now time.Time) (file string) {
+func (c *backlogCopy) close(left []sum, now time.Time) (file string) {
 	if c.files == nil {
 		return ""
 	}
 	if c.files.Rewrite(maps.All(c.sums)) == nil {
 		file = c.files.ItemsPath()
 	}
-	c.files.Touch(now)
+	_ = c.files.Touch(now)
+	c.note(c.files.Save(left))
 	c.files.Close()
 	c.files = nil
 	return file
 }
 
-// Inherit takes over the reports of usage that the edge's earlier processes leave at a path, and leaves
-// this one's there for the next. The path must end with the machine's boot. It comes before Serve.
+// Inherit takes over the reports of usage that the edge's earlier processes leave in some places, and leaves
+// this one's in the first of them. It comes before Serve.
 //
 // Only one process has a report at a time. When that ends, another may take it over for timeouts.LeftUsage.
 // After that it is the operator's alone, who learns of it from one line of a log.
-func (s *Server) Inherit(path string) error {
-	files, err := leftover.Create[sum](path)
+func (s *Server) Inherit(places ...leftover.Place) error {
+	files, err := leftover.Create[sum](places[0])
 	if err != nil {
 		return err
 	}
 	r, c := s.reports, &s.reports.backlog.copy
-	r.leftAt, c.files, c.unfinished, c.log = path, files, files.Count, r.log
+	r.places, c.files, c.unfinished, c.log = places, files, files.Count, r.log
 	c.note(files.Rewrite(maps.All(c.sums)))
-	for work := range leftover.Abandoned[sum](path) {
+	for work := range r.abandoned {
 		r.takeOver(work)
 	}
 	return nil
+}
+
+func (r *reports) abandoned(yield func(*leftover.Work[sum]) bool) {
+	for _, place := range r.places {
+		for work := range leftover.Abandoned[sum](place) {
+			if !yield(work) {
+				return
+			}
+		}
+	}
 }
 
 // inheritMore is for a process that has ended since this one began. Containers may share both the folder
 // and the address, so it leaves what seems to be another store's to that edge's own next process.
 func (r *reports) inheritMore() {
 	store, _ := r.store()
-	if !r.backlog.touchCopy(time.Now()) {
-		return
-	}
 	mayBeOurs := func(s sum) bool { return s.ID.Store.Route == store.Route || store.owns(s.ID.Store) }
-	for work := range leftover.Abandoned[sum](r.leftAt) {
+	for work := range r.abandoned {
 		if len(work.Items) == 0 || isTooOld(work) || slices.ContainsFunc(work.Items, mayBeOurs) {
 			r.takeOver(work)
 		}
@@ -110,6 +121,9 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 	tooOld, unwritten, taken, lapsed := isTooOld(work), work.Count, 0, 0
 	work.Take(func(s *sum) {
 		unwritten -= int64(s.Reports)
+		if !work.IsExact {
+			s.takeAsSent()
+		}
 		if s.End != nil {
 			s.End.inherit(s.Sent)
 		}
@@ -125,6 +139,8 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 			r.adopt(s)
 		}
 	})
+	r.saver.save()
+	work.Discard()
 	if unwritten > 0 {
 		r.lost.WithLabelValues(lostUnknown).Add(float64(unwritten))
 		r.log.Error("reported usage is lost", "reason", lostUnknown, "reports", unwritten, "error", errEdgeEnded)
@@ -157,7 +173,7 @@ func (r *reports) loseLeft(s *sum, reason string, cause error) {
 // bequeath logs what a stopping edge leaves, in case no process follows it.
 func (r *reports) bequeath() {
 	now := time.Now()
-	left, file := r.backlog.close(now)
+	left, file := r.saver.close(now)
 	for _, s := range left {
 		switch {
 		case s.isRelease():

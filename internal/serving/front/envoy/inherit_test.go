@@ -6,13 +6,18 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/leftover"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
+
+func placeIn(dir string) leftover.Place {
+	return leftover.Place{Path: filepath.Join(dir, "reports"), Boot: "first"}
+}
 
 // startIn starts an edge of some store, which keeps its reports in a folder.
 func startIn(t *testing.T, dir string, clusters ...uint64) *fixture {
 	f := start(t, metered, Config{Clusters: func() ([]uint64, bool) { return clusters, true }})
-	if err := f.server.Inherit(filepath.Join(dir, "reports")); err != nil {
+	if err := f.server.Inherit(placeIn(dir)); err != nil {
 		t.Fatal(err)
 	}
 	return f
@@ -20,6 +25,8 @@ func startIn(t *testing.T, dir string, clusters ...uint64) *fixture {
 
 // asIfKilled returns a folder with what the edge would leave.
 func asIfKilled(t *testing.T, f *fixture, dir string) (left string) {
+	f.server.reports.saver.mu.Lock()
+	defer f.server.reports.saver.mu.Unlock()
 	f.server.reports.backlog.mu.Lock()
 	defer f.server.reports.backlog.mu.Unlock()
 	left = t.TempDir()

@@ -36,15 +36,13 @@ func (s *sum) closing() command.Command {
 	return cmd
 }
 
-// shortenReceipt reports whether the cluster has refused the receipt's life, so that a shorter one is worth a try.
-func (s *sum) shortenReceipt(err error) bool {
+// needsShorterReceipt reports whether the cluster has refused the receipt's life, and a shorter one is worth a try.
+func (s *sum) needsShorterReceipt(err error) bool {
 	failed, ok := errors.AsType[*ask.Error](err)
-	if !ok || !command.AppendError(nil, failed.Code, failed.Text).IsTooLongLived() || s.KeepMs <= command.ReceiptLifeMs {
-		return false
-	}
-	s.KeepMs = max(s.KeepMs/2, command.ReceiptLifeMs)
-	return true
+	return ok && command.AppendError(nil, failed.Code, failed.Text).IsTooLongLived() && s.KeepMs > command.ReceiptLifeMs
 }
+
+func (s *sum) shortenReceipt() { s.KeepMs = max(s.KeepMs/2, command.ReceiptLifeMs) }
 
 // shownCommand spells the closing for redis-cli.
 func (s *sum) shownCommand(backend submit.Backend) string {

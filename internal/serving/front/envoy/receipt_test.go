@@ -2,7 +2,6 @@ package envoy
 
 import (
 	"bytes"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -49,8 +48,8 @@ func startTagged(t *testing.T, limit string) *fixture {
 
 // leaveSeven stops an edge that has a report of 7 hits for an account, and returns where it is left, and the log.
 func leaveSeven(t *testing.T, limit, account string) (path, log string) {
-	f, path := startTagged(t, limit), filepath.Join(t.TempDir(), "reports")
-	if err := f.server.Inherit(path); err != nil {
+	f, path := startTagged(t, limit), t.TempDir()
+	if err := f.server.Inherit(placeIn(path)); err != nil {
 		t.Fatal(err)
 	}
 	checks, _ := makeChecks(f.server.config.Rules.Rules().Domain("shop"), requestFor(account, 7))
@@ -74,7 +73,7 @@ func TestAReportThatIsLeftIsChargedOnceByTheOperatorAndTheNextEdge(t *testing.T)
 				for keeper := range strings.FieldsSeq(keepers) {
 					if keeper == "operator" {
 						runByHand(t, next, log)
-					} else if err := next.server.Inherit(path); err != nil {
+					} else if err := next.server.Inherit(placeIn(path)); err != nil {
 						t.Fatal(err)
 					} else {
 						stop := next.server.reports.start()
@@ -104,7 +103,7 @@ func TestAReportThatIsLeftOutlastsARefusalOfItsReceiptsLife(t *testing.T) {
 	path, _ := leaveSeven(t, limitsOfTen["budget"], "ann")
 	next := startTagged(t, limitsOfTen["budget"])
 	next.backend.longestIDLife = 4 * 24 * time.Hour
-	if err := next.server.Inherit(path); err != nil {
+	if err := next.server.Inherit(placeIn(path)); err != nil {
 		t.Fatal(err)
 	}
 	next.listen(t)

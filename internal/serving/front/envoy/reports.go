@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"context"
 	"log/slog"
 	"strconv"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/leftover"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -47,6 +49,7 @@ type reports struct {
 	server  *Server
 	backlog *backlog
 	senders senders
+	saver   saver
 	dater   dater
 	config  Config
 	now     func() time.Time
@@ -58,8 +61,8 @@ type reports struct {
 	// stopping lifts the limit on the log, which may then be the only record of what budgets owe.
 	stopping     atomic.Bool
 	lastClusters atomic.Pointer[string]
-	// leftAt names the files of this edge's processes, if it has a place for them.
-	leftAt string
+	// places are where this edge's processes may have left files.
+	places []leftover.Place
 
 	mu sync.Mutex
 	// So many losses have been logged in that second.
@@ -71,6 +74,7 @@ func newReports(s *Server) *reports {
 	config, m := s.config, s.metrics
 	r := &reports{server: s, senders: senders{added: map[track]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
 	r.backlog = newBacklog(r.ownerOf, r.senders.wake)
+	r.saver.backlog = r.backlog
 	r.dater.config = &r.config
 	r.lastClusters.Store(new(""))
 	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped, lostUndated} {
@@ -78,7 +82,7 @@ func newReports(s *Server) *reports {
 	}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tallyhouse_envoy_reports_waiting",
-		Help: "Reports of usage that the edge keeps in memory until the cluster can take them.",
+		Help: "Reports of usage that the edge keeps until the cluster can take them.",
 	}, func() float64 { return float64(r.backlog.waiting()) })
 	return r
 }
@@ -247,12 +251,17 @@ func (r *reports) mayLog() bool {
 // start sends the backlog until stop is called. That waits a little for what is left, and then logs it.
 func (r *reports) start() (stop func()) {
 	stopSending := r.senders.start(r, r.config.Backend)
+	ctx, stopTending := context.WithCancel(context.Background())
+	var tending sync.WaitGroup
+	tending.Go(func() { r.tendFiles(ctx) })
 	return func() {
 		r.stopping.Store(true)
 		for end := time.Now().Add(timeouts.ShutdownStep); r.unfinished() && time.Now().Before(end); {
 			time.Sleep(timeouts.FirstResendOfUsage)
 		}
 		stopSending()
+		stopTending()
+		tending.Wait()
 		r.bequeath()
 	}
 }
@@ -270,16 +279,17 @@ func (r *reports) settle(s *sum, err error) (isKept bool) {
 	switch {
 	case err == nil:
 	case s.isRelease() && lasts(err) && r.now().Sub(time.UnixMilli(s.CameMs)) > timeouts.RepeatOfEnd: // its call is not open, and no begin is so late
-	case s.shortenReceipt(err):
+	case s.needsShorterReceipt(err):
+		r.backlog.amend(s.shortenReceipt)
 		isKept = true
 	case s.End != nil && grpcCode(err) == codes.Unknown:
-		r.backlog.doubt(s)
+		r.backlog.amend(func() { s.End.InDoubt = true })
 		isKept = true
 	default:
 		if reason := r.whyLost(s, err); reason != "" {
 			r.lose(s, reason, err)
 		} else {
-			s.noteRefusal(err)
+			r.backlog.amend(func() { s.noteRefusal(err) })
 			isKept = true
 		}
 	}

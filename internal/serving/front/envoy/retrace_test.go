@@ -2,7 +2,6 @@ package envoy
 
 import (
 	"maps"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -114,7 +113,7 @@ func (e edited) successor(dir string) edited {
 	e.another(tenEach("unit: week")).admits(2)
 	f := start(e.t, tenEach("unit: week"), Config{})
 	f.backend.Backend = e.backend.Backend
-	if err := f.server.Inherit(filepath.Join(dir, "reports")); err != nil {
+	if err := f.server.Inherit(placeIn(dir)); err != nil {
 		e.t.Fatal(err)
 	}
 	next := startEdited(e.t, f)
@@ -125,7 +124,7 @@ func (e edited) successor(dir string) edited {
 func TestReportsThatAreLeftToAnEdgeWithAnEditAreAddedToThePresentCount(t *testing.T) {
 	t.Parallel()
 	f, dir, long := start(t, tenEach("unit: day"), Config{}), t.TempDir(), "user="+strings.Repeat("n", 5000)
-	if err := f.server.Inherit(filepath.Join(dir, "reports")); err != nil {
+	if err := f.server.Inherit(placeIn(dir)); err != nil {
 		t.Fatal(err)
 	}
 	old := startEdited(t, f)
@@ -160,11 +159,11 @@ func TestReportsThatVersion03LeftAreAddedToThePresentCount(t *testing.T) {
 		op := command.Op{Kind: command.KindWindow, Flags: command.FlagForce, Key: []byte(key), N: 1, Limit: 10, PeriodMs: period.Milliseconds()}
 		sums[uint64(len(sums)+1)] = &sum03{id03{"default", string(target(op.Key, nil)), old.server.config.Now().UnixMilli() / op.PeriodMs}, "shop", op, 1}
 	}
-	files, err := leftover.Create[sum03](filepath.Join(dir, "reports"))
+	files, err := leftover.Create[sum03](placeIn(dir))
 	if err != nil {
 		t.Fatal(err)
 	}
-	files.Count.Store(int64(len(sums)))
+	files.Count.Add(int64(len(sums)))
 	if err := files.Rewrite(maps.All(sums)); err != nil {
 		t.Fatal(err)
 	}

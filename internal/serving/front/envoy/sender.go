@@ -135,7 +135,7 @@ func (s *sender) send(caller ask.Caller, one *sum, done func()) {
 			r.backlog.putBack(one)
 			done()
 		case mayBeAnothers && one.End != nil: // a restored store has a new name, but only it has the call
-			r.backlog.estrange(one)
+			r.backlog.amend(func() { one.End.isStranger = true })
 			s.charge(caller.FromNow(), one, done)
 		case mayBeAnothers:
 			r.loseLoudly(one, lostRefused, errOtherCluster)

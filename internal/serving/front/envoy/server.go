@@ -14,7 +14,7 @@
 //
 // Usage that Envoy reports after a response is real whatever we answer. So a report that
 // cannot be charged at once is kept, and charged later (reports.go, backlog.go, tracks.go, sender.go),
-// if need be by the edge's next process (inherit.go), and under the rule as it is by then (retrace.go).
+// if need be by the edge's next process (inherit.go, saver.go), and under the rule as it is by then (retrace.go).
 //
 // In a domain of accounts the checks are steps of calls instead (steps.go), and their ends are the reports (ends.go).
 //
@@ -144,7 +144,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		case <-polls:
 			s.health.report(s.ready())
 			s.reload()
-			s.reports.inheritMore()
 		case err := <-served:
 			return err
 		case <-ctx.Done():

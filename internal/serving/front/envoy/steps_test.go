@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -54,7 +53,7 @@ func startSelling(t *testing.T, config Config) selling {
 }
 
 func serveSelling(t *testing.T, f *fixture, dir string) selling {
-	if err := f.server.Inherit(filepath.Join(dir, "reports")); err != nil {
+	if err := f.server.Inherit(placeIn(dir)); err != nil {
 		t.Fatal(err)
 	}
 	s := selling{f, t, dial(t, f.listen(t), nil), dir}

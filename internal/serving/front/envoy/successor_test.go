@@ -17,7 +17,7 @@ import (
 // withAReport starts an edge that has never reached its cluster, and gives it a report.
 func withAReport(t *testing.T, route string) (f *fixture, dir string) {
 	f, dir = start(t, metered, Config{Route: route}), t.TempDir()
-	if err := f.server.Inherit(filepath.Join(dir, "reports")); err != nil {
+	if err := f.server.Inherit(placeIn(dir)); err != nil {
 		t.Fatal(err)
 	}
 	f.backend.broken[annsAccount] = command.CodeClusterDown
@@ -72,7 +72,7 @@ func TestARunningEdgeLeavesAnotherStoresReportsToTheirOwn(t *testing.T) {
 	first.server.reports.bequeath()
 	neighbour.server.reports.inheritMore()
 	next := start(t, metered, Config{Route: "elsewhere"})
-	if err := next.server.Inherit(filepath.Join(dir, "reports")); err != nil || next.server.reports.backlog.waiting() != 1 {
+	if err := next.server.Inherit(placeIn(dir)); err != nil || next.server.reports.backlog.waiting() != 1 {
 		t.Errorf("its own next process did not get the report: %v", err)
 	}
 }

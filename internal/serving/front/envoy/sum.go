@@ -43,9 +43,10 @@ type sum struct {
 
 	serial uint64
 	owner  owner
-	// These are for an end: its place in endOrder, and whether its own call is still sending it.
-	ofCustomer   *list.Element
-	isOnFirstTry bool
+	// ofCustomer is an end's place in endOrder.
+	ofCustomer *list.Element
+	// hasWaited means that it is to be saved.
+	hasWaited bool
 	// unpriced has the hits, for the log, of a report whose amounts are unknown or wrong. Such a sum is never kept.
 	unpriced string
 	// isRefused means that a cluster which answers lacks the room or the right for it.

@@ -1,7 +1,7 @@
 // Package leftover keeps a copy of a process's unfinished work in files, for the process that takes its place if it is killed.
 //
-// Nothing is synced, so the files belong in memory: a disk could come back
-// with an earlier version, and the work would then be done twice.
+// The file of items follows every change, and is never synced. So it is exact, but only until the machine reboots.
+// Now and then the process also saves a copy, which outlasts that. It may be out of date, so some of its work may have been done.
 package leftover
 
 import (
@@ -11,9 +11,8 @@ import (
 	"encoding/gob"
 	"iter"
 	"os"
-	"sync/atomic"
+	"path/filepath"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,10 +20,21 @@ import (
 // spareChanges is how many more changes than items the file of items may hold.
 const spareChanges = 4096
 
-// Files has items by their serial numbers, which begin at 1. Only Count is safe for concurrent use.
+// Place is where the processes that follow one another keep their files.
+type Place struct {
+	// Path begins the files' names.
+	Path string
+	// Boot names the machine's. It is empty if the files end with that, as in memory.
+	Boot string
+}
+
+func (p Place) prefixInThisBoot() string { return p.Path + "-" + p.Boot }
+
+// Files has items by their serial numbers, which begin at 1. Count is safe for concurrent
+// use. Save and Touch may run beside Append and Rewrite, but no other two calls may overlap.
 type Files[T any] struct {
 	// Count is the caller's measure of its work, with that which it has no time or no room to write down.
-	Count *atomic.Int64
+	Count *Count
 
 	path string
 	// counted holds Count and the lock. items is nil unless it holds every change.
@@ -43,32 +53,33 @@ type Change[T any] struct {
 	Removed uint64
 }
 
-// Create makes files for this process among those of a name. Rewrite must follow.
-func Create[T any](name string) (_ *Files[T], err error) {
-	f := &Files[T]{path: name + "-" + rand.Text()[:8]}
-	if f.counted, err = os.OpenFile(f.path+".next", os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-		return nil, err
+// Create makes files for this process in a place. Rewrite must follow.
+func Create[T any](in Place) (*Files[T], error) {
+	f := &Files[T]{Count: new(Count), path: in.prefixInThisBoot() + rand.Text()[:8]}
+	return f, f.Renew()
+}
+
+// Renew makes the folder and the file of the count, if somebody has removed them. Rewrite must follow.
+func (f *Files[T]) Renew() error {
+	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+		return err
 	}
-	defer func() {
-		if err != nil {
-			f.counted.Close()
-			os.Remove(f.counted.Name())
-		}
-	}()
-	if err := lock(f.counted); err != nil {
-		return nil, err
-	}
-	// The write takes the page, for which there might be no room once it is mapped.
-	var count [8]byte
-	if _, err := f.counted.Write(count[:]); err != nil {
-		return nil, err
-	}
-	page, err := unix.Mmap(int(f.counted.Fd()), 0, len(count), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	counted, err := os.OpenFile(f.path+".next", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	f.Count = (*atomic.Int64)(unsafe.Pointer(&page[0]))    // never unmapped, so that it may be used after Close
-	return f, os.Rename(f.counted.Name(), f.path+".count") // so nobody finds it before it is locked
+	err = cmp.Or(lock(counted), f.Count.keepIn(counted))
+	if err == nil {
+		err = os.Rename(counted.Name(), f.path+".count") // so nobody finds it before it is locked
+	}
+	if err != nil {
+		counted.Close()
+		os.Remove(counted.Name())
+		return err
+	}
+	f.counted.Close()
+	f.counted = counted
+	return nil
 }
 
 func lock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
@@ -76,8 +87,8 @@ func lock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|
 // ItemsPath names the file of items. Whoever removes it once the process has ended is the only one to have them.
 func (f *Files[T]) ItemsPath() string { return f.path + ".items" }
 
-// Touch notes that the process still ran at some time.
-func (f *Files[T]) Touch(now time.Time) { _ = os.Chtimes(f.path+".count", now, now) } // or they pass for older
+// Touch notes that the process still ran at some time. It fails with fs.ErrNotExist if the files need Renew.
+func (f *Files[T]) Touch(now time.Time) error { return os.Chtimes(f.path+".count", now, now) }
 
 // IsCurrent reports whether the next process would find the items as they are now. Otherwise it would find none.
 func (f *Files[T]) IsCurrent() bool { return f.items != nil }
@@ -129,6 +140,7 @@ func (f *Files[T]) dropItems() {
 func (f *Files[T]) Close() {
 	if f.Count.Load() == 0 {
 		f.dropItems()
+		os.Remove(f.path + ".saved")
 		os.Remove(f.path + ".count")
 	}
 	f.items.Close()

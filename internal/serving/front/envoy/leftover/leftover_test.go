@@ -11,7 +11,7 @@ import (
 
 func create(t *testing.T, name string) *Files[string] {
 	t.Helper()
-	f, err := Create[string](name)
+	f, err := Create[string](Place{Path: name})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -19,7 +19,7 @@ func create(t *testing.T, name string) *Files[string] {
 }
 
 func abandoned(name string) (countsAndItems string) {
-	for w := range Abandoned[string](name) {
+	for w := range Abandoned[string](Place{Path: name}) {
 		countsAndItems += fmt.Sprint(w.Count, w.Items)
 	}
 	return countsAndItems
@@ -28,7 +28,7 @@ func abandoned(name string) (countsAndItems string) {
 func TestAFileThatIsCutAnywhereHoldsWholeChanges(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "work")
 	f := create(t, name)
-	f.Count.Store(3)
+	f.Count.Add(3)
 	f.Rewrite(maps.All(map[uint64]*string{1: new("a")}))
 	f.Append(Change[string]{Serial: 2, Item: new("b")})
 	f.Append(Change[string]{Serial: 2, Item: new("a+b"), Removed: 1})
@@ -57,7 +57,7 @@ func TestNobodyTakesTheWorkOfARunningProcess(t *testing.T) {
 func TestAChangeThatCannotBeWrittenLeavesNoStaleItem(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "work")
 	f := create(t, name)
-	f.Count.Store(1)
+	f.Count.Add(1)
 	f.Rewrite(maps.All(map[uint64]*string{1: new("a")}))
 	f.items.Close()
 	if f.Append(Change[string]{Removed: 1}) == nil || f.IsCurrent() {
@@ -73,10 +73,10 @@ func TestWorkIsTakenOnce(t *testing.T) {
 	for byHand, want := range map[bool]int{false: 1, true: 0} {
 		name, adopted := filepath.Join(t.TempDir(), "work"), 0
 		f := create(t, name)
-		f.Count.Store(1)
+		f.Count.Add(1)
 		f.Rewrite(maps.All(map[uint64]*string{1: new("a")}))
 		f.Close()
-		for w := range Abandoned[string](name) {
+		for w := range Abandoned[string](Place{Path: name}) {
 			if found := abandoned(name); found != "" {
 				t.Errorf("a second process finds %s", found)
 			}
@@ -84,9 +84,42 @@ func TestWorkIsTakenOnce(t *testing.T) {
 				os.Remove(f.ItemsPath())
 			}
 			w.Take(func(*string) { adopted++ })
+			w.Discard()
 		}
 		if files, _ := filepath.Glob(name + "*"); adopted != want || files != nil {
 			t.Errorf("%d items were adopted, not %d, and %v are left", adopted, want, files)
 		}
+	}
+}
+
+func TestOnlyWhatWasSavedOutlastsAReboot(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "[a folder]", "work")
+	f, err := Create[string](Place{path, "first"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Count.Add(2)
+	f.Rewrite(maps.All(map[uint64]*string{1: new("a"), 2: new("b")}))
+	if err := f.Save([]string{"a"}); err != nil {
+		t.Fatal(err)
+	}
+	f.Close()
+	for boot, want := range map[string]string{"first": "2 true [a b]", "other": "2 false [a]"} {
+		var found string
+		for w := range Abandoned[string](Place{path, boot}) {
+			found += fmt.Sprint(w.Count, w.IsExact, w.Items)
+		}
+		if found != want {
+			t.Errorf("the %s boot finds %s", boot, found)
+		}
+	}
+}
+
+func TestACountOutlivesTheLossOfItsPage(t *testing.T) {
+	f := create(t, filepath.Join(t.TempDir(), "work"))
+	defer f.Close()
+	f.counted.Truncate(0)
+	if f.Count.Add(1); f.Count.Load() != 1 {
+		t.Errorf("it is %d", f.Count.Load())
 	}
 }
