@@ -11,3 +11,4 @@
 **Cost.** An edge needs a folder, and in Kubernetes a volume. Ends write to the page cache of a disk, where they wrote to a tmpfs.
 
 **Tests.** Those in `envoy/saver_test.go`, and `server.TestAnEdgeKeepsWaitingReportsInItsFolder`.
+The script that first showed [the silent alert](9408-a-lost-report-was-logged-wrongly-or-raised-no-alert.md) ages files in /dev/shm, and so has no verdict any more. It holds if it ages those in the folder.

@@ -109,6 +109,9 @@ func (r *reports) inheritMore() {
 	store, _ := r.store()
 	mayBeOurs := func(s sum) bool { return s.ID.Store.Route == store.Route || store.owns(s.ID.Store) }
 	for work := range r.abandoned {
+		if r.stopping.Load() {
+			return
+		}
 		if len(work.Items) == 0 || isTooOld(work) || slices.ContainsFunc(work.Items, mayBeOurs) {
 			r.takeOver(work)
 		}
@@ -172,6 +175,7 @@ func (r *reports) loseLeft(s *sum, reason string, cause error) {
 
 // bequeath logs what a stopping edge leaves, in case no process follows it.
 func (r *reports) bequeath() {
+	r.stopping.Store(true)
 	now := time.Now()
 	left, file := r.saver.close(now)
 	for _, s := range left {

@@ -31,9 +31,7 @@ func (r *reports) tendFiles(ctx context.Context) {
 		case <-time.After(pause):
 		}
 		began := time.Now()
-		if !r.stopping.Load() {
-			r.inheritMore()
-		}
+		r.inheritMore()
 		r.saver.save()
 		pause = min(max(timeouts.SaveOfUsage, 10*time.Since(began)), timeouts.LongestSaveOfUsage) // a large backlog gets a tenth of the time
 	}
