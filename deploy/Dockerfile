@@ -11,8 +11,9 @@ FROM scratch
 COPY --from=build /src/bin/tallyhouse /tallyhouse
 # A new volume takes its owner from this folder.
 COPY --from=build --chown=65532:65532 /empty /data
-# An edge keeps Envoy's waiting reports of usage there too.
-ENV XDG_STATE_HOME=/data
+# Envoy's waiting reports of usage go here by default. To outlast the container they need a volume.
+ENV HOME=/
+COPY --from=build --chown=65532:65532 /empty /.local/state/tallyhouse
 # A backup to S3 passes through /tmp, and checks the storage's certificate.
 COPY --from=build --chown=65532:65532 /empty /tmp
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

@@ -18,10 +18,10 @@ func TestEnvoyFindsEdgesThatAreNotReady(t *testing.T) {
 // Without these, a reboot or a new pod would lose the reports of usage that wait.
 func TestEveryEdgeHasADiskForItsReports(t *testing.T) {
 	for path, lines := range map[string][]string{
-		"systemd/tallyhouse-edge.service": {"StateDirectory=tallyhouse-edge\n", "XDG_STATE_HOME=%S/tallyhouse-edge\n"},
+		"systemd/tallyhouse-edge.service": {"StateDirectory=tallyhouse-edge\n", "HOME=%S/tallyhouse-edge\n"},
 		"kubernetes/base/settings.yaml":   {"reports-dir: /reports\n"},
 		"kubernetes/base/edges.yaml":      {"{name: reports, mountPath: /reports}", "volumeClaimTemplates:\n    - metadata: {name: reports}"},
-		"Dockerfile":                      {"XDG_STATE_HOME=/data\n"},
+		"Dockerfile":                      {"ENV HOME=/\n", "/empty /.local/state/tallyhouse\n"},
 	} {
 		for _, line := range lines {
 			if !strings.Contains(read(t, path), line) {

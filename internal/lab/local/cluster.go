@@ -134,8 +134,8 @@ func (c *Cluster) newEdge(i int) *Process {
 	if c.config.Rules != "" {
 		p.GRPC = c.ports.addr(innerPort, slot)
 		p.Flags = append(p.Flags, "--grpc", p.GRPC, "--rules", c.config.Rules)
-		// Earlier releases would refuse --reports-dir.
-		p.env = append(slices.Clone(p.env), "XDG_STATE_HOME="+filepath.Join(c.config.Dir, p.Name))
+		// Waiting reports go there. Earlier releases would refuse --reports-dir.
+		p.env = append(slices.Clone(p.env), "HOME="+filepath.Join(c.config.Dir, p.Name))
 	}
 	p.args = func() []string {
 		return append([]string{"edge", "--replicas", cmp.Or(p.Replicas, c.List(RESP))}, listeners(p, c.List(HTTP))...)

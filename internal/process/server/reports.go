@@ -47,9 +47,6 @@ func placeOnDisk(folder, name string) (place leftover.Place, err error) {
 }
 
 func defaultReportsDir() (string, error) {
-	if state := os.Getenv("XDG_STATE_HOME"); state != "" {
-		return filepath.Join(state, "tallyhouse"), nil
-	}
 	home, err := os.UserHomeDir()
 	return filepath.Join(home, ".local", "state", "tallyhouse"), err
 }
