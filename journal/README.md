@@ -14,7 +14,7 @@ An entry tells what was true when it was written, and a later one may replace it
 | Commands that commute | No reply or digest keeps a trace of their order, or of when a replica swept. | The obvious code, such as removing a counter at zero, or an add that records its time. | [13](13-making-commands-commute.md) |
 | A command's time | The votes check its stamp, and a late batch runs at a later time. | Asking a majority for the time first: one more round trip, and no help for a batch that is held up afterwards. | [1300](1300-the-vote-is-the-question-for-the-time.md) |
 | Finding conflicts | The proposer describes its batch's keys. | Every replica decoding every command, which took a third more of the protocol's time; trusting an edge's description, which could make replicas differ. | [6402](6402-the-proposer-describes-its-batch.md) |
-| Slow replicas | Of five, proposers keep to the pace of the fourth. | The pace of the third, which stopped service for seconds after a failure; a plain pause, which would stop everybody for two that restart. | [6403](6403-an-understudy.md) |
+| Slow replicas | A majority waits for nobody. | Keeping the pace of the fourth of five, which let two slow or returning replicas get half of all requests refused; a plain pause. | [9500](9500-a-majority-waits-for-nobody.md), [6403](6403-an-understudy.md) |
 | A start after a reboot | A bare majority waits for the others, or for an operator. | Serving at once, which let one old disk undo a debit. | [134](134-one-old-disk-undid-a-debit.md) |
 | Changing the voters | One barrier ends an epoch, and the next begins from there. | Joint quorums, which add a second set to every fast quorum. | [1890](1890-changing-the-voters.md) |
 | Many gateways | Stateless edges batch for them, since packets are the first limit. | Direct connections alone: on the machines measured, a bare echo had a p99 of about a second at 60,000 lone requests a second. | [3](03-edges.md) |

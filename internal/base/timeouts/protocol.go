@@ -68,9 +68,6 @@ func (p Protocol) Unsettled() time.Duration { return 5 * p.Dead }
 // Lagging is the most that noise excuses, of a wait for a coordinator by a batch that has its votes. By default it is 20 ms, all that a gateway has.
 func (p Protocol) Lagging() time.Duration { return max(p.Dead/5, p.CoordinatorSilent) }
 
-// UnderstudyLag is how long the first replica beyond a majority may need to catch up. Commands wait so long for it, if another fails.
-func (p Protocol) UnderstudyLag() time.Duration { return 4 * p.Heartbeat }
-
 // MajorityAbsent is how long a starting replica waits for a majority of voters before it relies
 // on its own disk. By then every live peer has been heard, however noisy its link.
 func (p Protocol) MajorityAbsent() time.Duration { return p.DeadWhenNoisy() }

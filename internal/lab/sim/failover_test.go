@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -210,6 +211,7 @@ func (c *busyCluster) longestSilence(span time.Duration) (longest time.Duration)
 	return longest
 }
 
+// A majority waits for nobody, so the two slow replicas are far behind when one of them is needed.
 func TestAnOverloadLeavesAReplicaToSpare(t *testing.T) {
 	longtest.Mark(t)
 	for _, percent := range []time.Duration{40, 80} {
@@ -221,9 +223,12 @@ func TestAnOverloadLeavesAReplicaToSpare(t *testing.T) {
 			answered := c.starve(slow, percent, 12*time.Second)
 			c.killAndClose(c.takeOut(1, 1))
 			silence := c.longestSilence(2 * time.Second)
-			if t.Logf("%d were answered in the overload, and none for %v after the kill", answered, silence); silence > 100*ms {
-				t.Fail()
-			}
+			knownbug.Expect(t, "K5", `for (\d(\.\d+)?s|\d+(\.\d+)?ms) after`, func() error {
+				if silence > 100*ms {
+					return fmt.Errorf("%d were answered in the overload, and none for %v after the kill", answered, silence)
+				}
+				return nil
+			})
 		})
 	}
 }

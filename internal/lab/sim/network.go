@@ -12,6 +12,9 @@ type link struct {
 	heldBack  []func()
 	// slow is added to each frame's delay.
 	slow time.Duration
+	// bytesPerSecond, if set, is all that it carries. The last frame sent will have got through at busyUntil.
+	bytesPerSecond int
+	busyUntil      time.Duration
 	// arrivesAt is when the last frame sent does.
 	arrivesAt time.Duration
 }
@@ -25,6 +28,9 @@ func (w *world) send(from, to int, frame []byte) {
 		return
 	}
 	frame = bytes.Clone(frame)
+	if l.bytesPerSecond > 0 {
+		l.busyUntil = max(l.busyUntil, w.now) + time.Duration(len(frame))*time.Second/time.Duration(l.bytesPerSecond)
+	}
 	// A frame is addressed to a process: one that starts later never gets it.
 	w.carry(l, w.addressee(to).inbox(from, frame))
 	for _, zombie := range w.zombies {
@@ -43,7 +49,7 @@ func (w *world) carry(l *link, deliver func()) {
 		l.heldBack = append(l.heldBack, deliver)
 		return
 	}
-	at := w.now + w.delay + l.slow + w.upTo(w.jitter)
+	at := max(w.now, l.busyUntil) + w.delay + l.slow + w.upTo(w.jitter)
 	if !w.reorder {
 		at = max(at, l.arrivesAt)
 	}

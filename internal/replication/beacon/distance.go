@@ -61,13 +61,3 @@ func (e *Exchange) Distance(now time.Duration) time.Duration {
 	slices.Sort(all)
 	return all[quorum.Others(len(e.peers))]
 }
-
-// Farthest returns the round trip in which this replica reaches all that it hears.
-func (e *Exchange) Farthest(now time.Duration) (farthest time.Duration) {
-	for id := range e.peers {
-		if t := &e.peers[id].trips; t.areRecent(now) {
-			farthest = max(farthest, t.least)
-		}
-	}
-	return farthest
-}

@@ -48,7 +48,7 @@
 //	election.go      is phase 1, with campaign.go; patience.go replaces a useless coordinator
 //	learner.go       grows the base; fastlearner.go counts clean votes
 //	log.go           the recorder seals what must outlast a crash
-//	health.go        who is alive and caught up, with package liveness; understudy.go keeps one more than a majority so
+//	health.go        who is alive and caught up, with package liveness
 //	membership.go    starting, with package rejoin; detour.go gets round a broken link
 //	sentry.go        stops a replica whose past is contradicted
 //

@@ -20,9 +20,7 @@ type health struct {
 	// droppedAt is when a batch or an extension last came too early to be kept.
 	droppedAt time.Duration
 	// fetching means that it is so far behind that live traffic would be of no use.
-	fetching   bool
-	understudy understudy
-	odometer   odometer
+	fetching bool
 }
 
 func (h *health) watchLog(now time.Duration, room, syncing bool) {

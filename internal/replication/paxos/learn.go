@@ -96,7 +96,6 @@ func (n *Node) settle(c *chosen) Learned {
 	s := n.learner.settle(c)
 	n.acceptor.followBase(s.gone)
 	n.fastLearner.prune()
-	n.health.odometer.add(s.gone)
 	if n.timing.see(c.moment.time); len(s.joins) > 0 {
 		n.timing.forgetSettled(n.lanes)
 	}

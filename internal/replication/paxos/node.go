@@ -145,7 +145,6 @@ func (n *Node) Tick(now time.Duration) {
 	}
 	n.health.watchLog(now, n.recorder.room(), n.log.syncing)
 	n.health.watchLag(now, n.base.length, n.peers.quorumBase(n.base.length), n.cfg.Timeouts.Behind())
-	n.health.watchUnderstudy(now)
 	n.membership.join()
 	n.watchFastQuorum()
 	n.election.watchCoordinator()

@@ -60,12 +60,12 @@ func (p *proposer) next(own *lane, d *BatchBuilder, header Batch) *Batch {
 }
 
 // CanPropose reports whether this replica's lane, and the logs of enough peers, have room
-// for another batch, and the understudy can keep up (understudy.go). Whether its own log has is for the owner to say, with Fits.
+// for another batch. Whether its own log has is for the owner to say, with Fits.
 func (p *proposer) CanPropose() bool {
 	if !p.self.Member() || !p.hasRoom(p.lanes.find(p.ownLane())) {
 		return false
 	}
-	return p.health.majorityWith(hasRoom) && !p.health.understudy.isAwaited()
+	return p.health.majorityWith(hasRoom)
 }
 
 // Propose sends the builder's commands as the next batch, and empties the builder.

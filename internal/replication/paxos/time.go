@@ -32,9 +32,6 @@ func (t *timing) SetTime(clocks Time) { t.Time = clocks }
 // SetDistance takes this replica's round trip to a majority, or zero if that is unknown.
 func (t *timing) SetDistance(roundTrip time.Duration) { t.distance = max(roundTrip, 0) }
 
-// SetFarthest takes its round trip to the most distant peer that it hears.
-func (t *timing) SetFarthest(roundTrip time.Duration) { t.farthest = roundTrip }
-
 // Distance returns what SetDistance was last told.
 func (t *timing) Distance() time.Duration { return t.distance }
 
@@ -53,8 +50,6 @@ type timing struct {
 	outdated int64
 	// distance is this replica's round trip to a majority. No coordinator is blamed for that.
 	distance time.Duration
-	// farthest is its round trip to all. A peer may seem so far behind, and lack nothing.
-	farthest time.Duration
 }
 
 // tolerance is how old a stamp may be. Distance alone makes no batch late.

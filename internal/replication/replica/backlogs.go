@@ -25,7 +25,6 @@ func (b *backlogs) hear(now time.Duration, from int, told frames.Backlog) {
 const ownHiccup = 5 * time.Millisecond
 
 // ofCluster is the longest in the quickest majority, so the others' hiccups slow nobody.
-// If those fall behind for good, that is for the understudy's rule in package paxos.
 // But this replica's commands wait for its own, which alone has their reads in it. So that counts, beyond a hiccup.
 func (b *backlogs) ofCluster(now, own time.Duration, voters int) time.Duration {
 	waits := append(make([]time.Duration, 0, paxos.MaxReplicas+1), own)
