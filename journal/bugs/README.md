@@ -734,6 +734,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9408: [A lost report was logged with a wrong amount, or raised no alert](9408-a-lost-report-was-logged-wrongly-or-raised-no-alert.md)
 - 9409: [Anybody could forge the line that tells an operator to charge](9409-anybody-could-forge-a-line-of-lost-usage.md)
 - 9410: [A reboot, or an emptied /dev/shm, lost the reports that waited](9410-a-reboot-lost-the-ends-that-waited.md)
+- 9501: [Two slow replicas held back the majority](9501-two-slow-replicas-held-back-the-majority.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)
