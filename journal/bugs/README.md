@@ -709,6 +709,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 8300: [A few old commands passed for a storm](8300-a-few-old-commands-passed-for-a-storm.md)
 - 8501: [A checkpoint that was asked for crawled again](8501-an-awaited-checkpoint-crawled-again.md)
 - 8850: [`members` showed addresses that `members set` refused](8850-members-showed-addresses-that-it-refused.md)
+- 9101: [A full total made every call free](9101-a-full-total-made-every-call-free.md)
+- 9102: [Calls lapsed before their lease](9102-calls-lapsed-before-their-lease.md)
+- 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
+- 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
+- 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
@@ -718,11 +723,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9305: [Some ways into the store skipped the deadline](9305-some-ways-in-skipped-the-deadline.md)
 - 9306: [A denial was audited under the next user](9306-a-denial-was-audited-under-the-next-user.md)
 - 9307: [One look at an account slowed every charge](9307-a-look-slowed-every-charge.md)
-- 9101: [A full total made every call free](9101-a-full-total-made-every-call-free.md)
-- 9102: [Calls lapsed before their lease](9102-calls-lapsed-before-their-lease.md)
-- 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
-- 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
-- 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
 - 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
 - 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)
@@ -747,5 +747,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9809: [`promote --partial` said that it had what it had given up](9809-a-partial-promotion-claimed-too-much.md)
 - 9810: [Two `accounts apply` at once left tiers that neither file had](9810-two-applies-left-a-tier-without-limits.md)
 - 9811: [Another cluster's backup was replaced if it could not be read](9811-an-unreadable-backup-was-replaced.md)
+- 9812: [While an edit of a period spread, two edges admitted twice the limit](9812-a-spreading-edit-doubled-a-limit.md)
+- 9813: [After an edit of a rule, refunds were taken back](9813-an-edit-took-refunds-back.md)
+- 9814: [An edit of a rule forgave an overdrawn limit](9814-an-edit-forgave-an-overdraft.md)
+- 9815: [Three faults of edited rules and shadow rules that are still open](9815-three-open-faults-of-edited-and-shadow-rules.md)
 
 <!-- End of the generated part. -->

@@ -9,8 +9,8 @@ import (
 )
 
 // A rate limit whose period or algorithm has been edited counts under new keys. For as long as the old counts can
-// matter, a call first looks at both, and raises the new count to the old. The old is left as it is, since other
-// edges may still go by it. A raise is granted only if the count has not risen since the look, so none is made twice.
+// matter, a call first looks at both, and raises the new count to the old. A raise is granted only if the count has not
+// risen since the look, so none is made twice. Other edges may still go by the old count, so the call's hits go there too.
 
 // carry is a check with the former keys that still matter.
 type carry struct {
@@ -25,6 +25,7 @@ func (c *charging) carryCounts(now time.Time, next func()) {
 		next()
 		return
 	}
+	c.carried = carries
 	var looks []command.Command
 	for _, one := range carries {
 		looks = one.appendLooks(looks)
@@ -33,22 +34,58 @@ func (c *charging) carryCounts(now time.Time, next func()) {
 		var raised []*check
 		var raises []command.Command
 		for _, one := range carries {
-			if raise, err := one.raise(replies, now); err != nil {
+			writes, err := one.writes(replies, now)
+			if err != nil {
 				c.withhold(one.check, err)
-			} else if raise != nil {
-				raised, raises = append(raised, one.check), append(raises, raise)
+			}
+			for _, write := range writes {
+				raised = append(raised, one.check)
+				raises = append(raises, write)
 			}
 			replies = replies[1+len(one.from):]
 		}
 		c.askFirst(raises, func(replies []command.Reply) {
 			for i, reply := range replies {
-				if err := ask.Failure(reply); err != nil {
+				if err := ask.Failure(reply); err != nil && raised[i].err == nil {
 					c.withhold(raised[i], err)
 				}
 			}
 			next()
 		})
 	})
+}
+
+// chargeFormers follows the call's charges. Nothing hangs on its success, since the new counts have the hits.
+func (c *charging) chargeFormers(next func()) {
+	var charges []command.Command
+	for _, one := range c.carried {
+		if one.wasCharged(refused(c.checks)) {
+			charges = one.appendOnFormers(charges, command.FlagForce)
+		}
+	}
+	c.askAs(c.asEdge(), charges, func([]command.Reply) { next() })
+}
+
+func (c carry) wasCharged(callIsRefused bool) bool {
+	switch {
+	case c.err != nil || c.looking || c.refund || c.hits == 0:
+		return false
+	case c.Rule.Charge == rules.Always:
+		return true
+	case c.waitsForOthers():
+		return !callIsRefused
+	}
+	return !c.over
+}
+
+// appendOnFormers charges or refunds the check's hits under each former key.
+func (c carry) appendOnFormers(commands []command.Command, flags command.Flags) []command.Command {
+	for _, former := range c.from {
+		op := wideOp(former.Before, former.Key, c.hits)
+		op.Flags = flags
+		commands = append(commands, op.Append(nil))
+	}
+	return commands
 }
 
 // askFirst is a trip that comes before the call's charges.
@@ -79,22 +116,41 @@ func (c *charging) carries(now time.Time) (carries []carry) {
 
 // appendLooks begins with the new key.
 func (c carry) appendLooks(looks []command.Command) []command.Command {
-	looks = append(looks, plainOp(c.Rule, c.Key, 0).Append(nil))
+	looks = append(looks, wideOp(c.Rule, c.Key, 0).Append(nil))
 	for _, former := range c.from {
-		looks = append(looks, plainOp(former.Before, former.Key, 0).Append(nil))
+		looks = append(looks, wideOp(former.Before, former.Key, 0).Append(nil))
 	}
 	return looks
 }
 
+// writes takes the replies to the looks. A refund goes to the former keys first, or the next raise would take it back.
+func (c carry) writes(replies []command.Reply, now time.Time) (writes []command.Command, err error) {
+	raise, err := c.raise(replies, now)
+	if err != nil {
+		return nil, err
+	}
+	if raise != nil {
+		writes = append(writes, raise)
+	}
+	if c.refund && c.hits > 0 {
+		writes = c.appendOnFormers(writes, command.FlagRefund)
+	}
+	return writes, nil
+}
+
 // raise takes the replies to the looks. It returns nil if the new count is high enough.
 func (c carry) raise(replies []command.Reply, now time.Time) (command.Command, error) {
+	most := c.Rule.Capacity()
+	if c.Rule.Charge == rules.Always { // it can be overdrawn, and only then refuses a look
+		most = wideCapacity(c.Rule)
+	}
 	var due int64
 	for i, former := range c.from {
 		used, err := usedOf(former.Before, replies[1+i])
 		if err != nil {
 			return nil, err
 		}
-		due = max(due, min(used, c.Rule.Capacity())-c.refilledIn(now.Sub(former.At)))
+		due = max(due, min(used, most)-c.refilledIn(now.Sub(former.At)))
 	}
 	used, err := usedOf(c.Rule, replies[0])
 	if err != nil || used >= due {
@@ -117,11 +173,31 @@ func (c carry) refilledIn(sinceEdit time.Duration) int64 {
 	return int64(max(sinceEdit, 0).Seconds() * float64(c.Rule.Limit) / c.Rule.Period.Seconds())
 }
 
-// usedOf takes the reply to a look. A key of another type has no count.
+// wideOp has about the largest capacity that the store takes. So it is not refused, and its reply shows a use beyond the rule's own.
+func wideOp(rule *rules.Rule, key []byte, hits int64) command.Op {
+	op := plainOp(rule, key, hits)
+	if rule.Algorithm == rules.Bucket {
+		op.Burst = wideCapacity(rule)
+	} else {
+		op.Limit = wideCapacity(rule)
+	}
+	return op
+}
+
+func wideCapacity(rule *rules.Rule) int64 {
+	const widest = command.NumberLimit / 2
+	if rule.Algorithm != rules.Bucket {
+		return widest
+	}
+	periods := command.MaxPeriodMs / rule.Period.Milliseconds() // a bucket must fill within that time
+	return max(min(periods, widest/int64(rule.Limit))*int64(rule.Limit), rule.Capacity())
+}
+
+// usedOf takes the reply to a wide look. A key of another type has no count.
 func usedOf(rule *rules.Rule, look command.Reply) (int64, error) {
 	if look.Code() == command.CodeWrongType {
 		return 0, nil
 	}
 	verdict, err := ask.ReadVerdict(look)
-	return rule.Capacity() - verdict.Left, err
+	return wideCapacity(rule) - verdict.Left, err
 }

@@ -272,7 +272,7 @@ func TestARecordThatIsWrittenOverDoesNoHarm(t *testing.T) {
 	}
 }
 
-func TestEdgesWithOldAndNewRulesCarryBothWaysAndOnlyOnce(t *testing.T) {
+func TestEdgesWithOldAndNewRulesCountEachHitOnce(t *testing.T) {
 	t.Parallel()
 	old := startEdited(t, start(t, limitOnUser("unit: day, requests_per_unit: 10"), Config{}))
 	old.admits(2)
@@ -283,11 +283,6 @@ func TestEdgesWithOldAndNewRulesCarryBothWaysAndOnlyOnce(t *testing.T) {
 		callAs(e.conn, "", "shop", "user=bob")
 	}
 	readAgain(old, timeouts.RuleRecordTrusted-time.Second)
-	eventually(t, "the old edge knows of the edit", func() bool {
-		match, _ := old.server.config.Rules.Rules().Domain("shop").Match([]rules.Entry{{Key: "user", Value: "ann"}})
-		match.FindFormers()
-		return match.Formers != nil
-	})
 	old.expect("at the old edge", 4)
 	readAgain(old, 2*time.Hour)
 	e.expect("hours later, at the new edge", 6)

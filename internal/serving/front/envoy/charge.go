@@ -33,12 +33,22 @@ type charging struct {
 	checks  []*check
 	done    func(error)
 
+	carried         []carry
 	countedAsFailed bool // see countWithheld
 }
 
 // start fills in the checks' outcomes, and then calls done, perhaps before it
 // returns. An error means that the user may not make the call, and that nothing was charged.
 func (c *charging) start() {
+	if finish := c.done; c.carried != nil {
+		c.done = func(err error) {
+			if err != nil {
+				finish(err)
+				return
+			}
+			c.chargeFormers(func() { finish(nil) })
+		}
+	}
 	all := plan(c.checks)
 	if len(all.together) == 0 {
 		c.ask(all, func(err error) {

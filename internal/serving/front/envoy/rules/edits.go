@@ -102,17 +102,15 @@ func (h *History) Learn(record Record, now time.Time) Record {
 	return record
 }
 
-// formersIn takes an older use to have ended when the next began. A newer one is that of edges which have other rules.
+// formersIn takes an older use to have ended when the next began. Edges that go by a newer one charge this one's keys too.
 func (h *History) formersIn(record Record, sinceMs int64, now time.Time) (formers []Former) {
 	slices.SortFunc(record[:], byAge)
 	for i, use := range record {
-		if !use.isValid() || use.sharesKeys(h.rule.shape()) {
+		if !use.isValid() || use.sharesKeys(h.rule.shape()) || use.SinceMs >= sinceMs {
 			continue
 		}
-		before, at := use.rule(), time.UnixMilli(use.SinceMs)
-		if use.SinceMs < sinceMs {
-			at = time.UnixMilli(min(record[i+1].SinceMs, now.UnixMilli()))
-		}
+		before := use.rule()
+		at := time.UnixMilli(min(record[i+1].SinceMs, now.UnixMilli()))
 		if until := slices.MinFunc([]time.Time{before.forgetsAt(at), h.rule.forgetsAt(at)}, time.Time.Compare); until.After(now) {
 			formers = append(formers, Former{Before: before, At: at, Until: until})
 		}
