@@ -24,6 +24,9 @@
 #ifndef RUNNERS
 #define RUNNERS 0	/* which of them turn out to need a runner, and so cannot run chained */
 #endif
+#ifndef NEW_IDS
+#define NEW_IDS 0	/* which of them have ids of their own, and so are void once they are refused */
+#endif
 #ifndef EXTRA
 #define EXTRA 1		/* copies and withdrawals beyond one for each command */
 #endif
@@ -42,6 +45,7 @@
 
 #define IS_READ(c)	(READS >> (c) & 1)
 #define NEEDS_RUNNER(c)	(RUNNERS >> (c) & 1)
+#define IS_VOID(c)	(NEW_IDS >> (c) & 1 && cmd[c].answer == REFUSED)
 #define BIT(c)		(1 << (c))
 
 /* Forms. */
@@ -85,8 +89,15 @@ bit acknowledged[COPIES + 1];
 
 byte c, k, i, before, opens;
 
-/* Sets before to one more than the predecessor of c, or to zero. Only the last on the key is one. */
-#define findPredecessor() before = (c > 0 && !cmd[c - 1].left -> c : 0)
+/* Sets before to one more than the predecessor of c, or to zero. Only the last on the key is one, that is not void. */
+inline findPredecessor() {
+	before = c;
+	do
+	:: before > 0 && !cmd[before - 1].left && IS_VOID(before - 1) -> before--
+	:: else -> break
+	od;
+	before = (before > 0 && !cmd[before - 1].left -> before : 0)
+}
 
 inline countOpen() {
 	opens = 0;
@@ -174,7 +185,7 @@ end:	do
 		:: c <= submitted && !cmd[c].done && !cmd[c].withdrawing && (c == submitted || sent - submitted < EXTRA) ->
 			if
 			:: before == 0 && cmd[c].form != UNFORMED -> send(cmd[c].form, 0)
-			:: before > 0 && weak(FOLLOWS_BARE_READ) && cmd[c - 1].form == BARE && cmd[c].form == UNFORMED ||
+			:: before > 0 && weak(FOLLOWS_BARE_READ) && cmd[before - 1].form == BARE && cmd[c].form == UNFORMED ||
 			   before > 0 && weak(UNCHAINED_AT_ONCE) && NEEDS_RUNNER(c) && c < submitted && cmd[c].form == UNFORMED ||
 			   before == 0 && cmd[c].form == UNFORMED ->
 				if
@@ -182,9 +193,9 @@ end:	do
 				:: cmd[c].number = sent + 1; cmd[c].form = (IS_READ(c) -> CHAINED : NUMBERED)
 				fi;
 				send(cmd[c].form, 0)
-			:: before > 0 && cmd[c - 1].number > 0 && (cmd[c].form == UNFORMED || cmd[c].number > cmd[c - 1].number) ->
+			:: before > 0 && cmd[before - 1].number > 0 && (cmd[c].form == UNFORMED || cmd[c].number > cmd[before - 1].number) ->
 				cmd[c].form = CHAINED; cmd[c].number = (cmd[c].number > 0 -> cmd[c].number : sent + 1);
-				send(CHAINED, (weak(COPY_NAMES_NONE) && c < submitted -> 0 : cmd[c - 1].number))
+				send(CHAINED, (weak(COPY_NAMES_NONE) && c < submitted -> 0 : cmd[before - 1].number))
 			:: else -> goto over
 			fi;
 			submitted = max(submitted, c + 1)

@@ -50,6 +50,9 @@ func (s *Source) User() string { return s.user.name }
 // Waits reports whether any of the source's commands are in the queue.
 func (s *Source) Waits() bool { return !s.empty() }
 
+// Len counts them.
+func (s *Source) Len() int { return s.queued }
+
 func (s *Source) empty() bool { return s.first == nil }
 
 func (s *Source) push(r *queuedRun) {

@@ -28,6 +28,8 @@ type Source struct {
 	lone entryRef
 	// conflictsUntil is a while after one of its commands last had a predecessor.
 	conflictsUntil time.Duration
+	// lackedRoomAt is when one of its chained commands last got OOM.
+	lackedRoomAt time.Duration
 
 	// acknowledges is the session for which the client itself has made this source.
 	acknowledges *session

@@ -18,9 +18,9 @@ type mending struct {
 	waiting []*stray
 	// stirred means that they may be able to go, and isListed that the line is in strays.mending.
 	stirred, isListed bool
-	// troubled counts the unanswered commands that have been refused. While there are any, no new follower is sent.
+	// troubled counts, by their keys' hashes, the unanswered commands that have been refused. While a key has any, no new follower on it is sent.
 	// It would stand behind copies that are bound to come back, and so would the next, for as long as the source kept sending.
-	troubled int
+	troubled map[uint64]int
 	// allowance is how many of those may yet go again behind others. Each earns two, so that
 	// a line in which every other command is refused is not sent as many times as it is long.
 	allowance int
@@ -51,9 +51,30 @@ func (cmd *stray) unname() {
 func (cmd *stray) trouble() {
 	if cmd.unname(); cmd.line != nil && !cmd.isTroubled {
 		cmd.isTroubled = true
-		cmd.line.troubled++
+		cmd.line.countTrouble(cmd.place, 1)
 		cmd.line.allowance = min(cmd.line.allowance, 2*cmd.line.places.len()) + 1
 	}
+}
+
+func (ln *line) countTrouble(position uint64, change int) {
+	if ln.troubled == nil {
+		ln.troubled = map[uint64]int{}
+	}
+	p := ln.places.at(position)
+	for at := p.usesEnd - uint64(p.keys); at < p.usesEnd; at++ {
+		hash := ln.uses.at(at).hash
+		ln.troubled[hash] += change
+		if ln.troubled[hash] == 0 {
+			delete(ln.troubled, hash)
+		}
+	}
+	if len(ln.troubled) == 0 {
+		ln.troubled = nil
+	}
+}
+
+func (ln *line) hasTroubleOn(uses []keyUse) bool {
+	return ln.troubled != nil && slices.ContainsFunc(uses, func(use keyUse) bool { return ln.troubled[use.hash] > 0 })
 }
 
 func (cmd *stray) needRunner() {
@@ -159,5 +180,5 @@ func (ln *line) noteCopy(cmd *stray, to *pack) {
 func (cmd *stray) verdictStands(verdict command.Reply) bool {
 	ln := cmd.line
 	inItsTurn := cmd.marks&namesOthers == 0 || !cmd.hasPredecessors() && ln.ranAt <= ln.places.at(cmd.place).sentAt
-	return inItsTurn && !verdict.IsChainBroken() && !verdict.IsWithdrawn() && !cmd.body.IsRead() && cmd.body.WatchWithoutRoom() == nil
+	return (inItsTurn || cmd.needsRoomAnyway(verdict)) && !verdict.IsChainBroken() && !verdict.IsWithdrawn() && !cmd.body.IsRead() && cmd.body.WatchWithoutRoom() == nil
 }

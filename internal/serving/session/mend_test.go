@@ -21,7 +21,9 @@ type spitefulCluster struct {
 	dice *rand.Rand
 	// trouble is the chance of each kind of accident.
 	trouble float64
-	asked   []asked
+	// hasIDs gives some writes an id, so that a refusal can make them void.
+	hasIDs bool
+	asked  []asked
 
 	// held have yet to be judged. Nobody hears of the lost ones.
 	held, lost []wired
@@ -57,6 +59,9 @@ func (f *spitefulCluster) ask(connection int) (tag uint64, cmd command.Command) 
 		cmd, a.reads = get(string(key())), true
 	default:
 		cmd = write()
+	}
+	if f.hasIDs && cmd.Kind() == command.KindIncrBy && tag%2 == 0 {
+		cmd = onceAs(fmt.Sprint("id", tag), cmd)
 	}
 	f.asked = append(f.asked, a)
 	return tag, cmd
@@ -120,7 +125,10 @@ func (f *spitefulCluster) judge(w wired) command.Reply {
 		command.SessionsCrowded, command.RunnerBusy, command.HeldUp, admit.Overloaded, failure(command.CodeOOM), failure(command.CodeLoading),
 		command.AppendError(nil, command.CodeNoPerm, "User edge "+command.TextForeignSession), failure(command.CodeSessionExpired),
 	}
+	_, body, isNumbered := w.command.Numbering()
 	switch {
+	case isNumbered && body.Kind() == command.KindOnce && f.dice.IntN(2) == 0:
+		return failure(command.CodeOOM)
 	case f.accident():
 		return refusals[f.dice.IntN(len(refusals))]
 	case f.accident():
@@ -187,12 +195,21 @@ func (f *spitefulCluster) checkKey(key string) error {
 
 func TestOrderAndAnswersHoldWhateverBecomesOfEachCopy(t *testing.T) {
 	t.Parallel()
+	playSpitefully(t, false)
+}
+
+func TestOrderAndAnswersHoldWhenRefusedIDsAreVoid(t *testing.T) {
+	t.Parallel()
+	playSpitefully(t, true)
+}
+
+func playSpitefully(t *testing.T, hasIDs bool) {
 	served := 0
 	for seed := range uint64(150) {
 		f := spitefulCluster{
 			script: newScriptIn(t, format.Nine, Config{Replicas: 3, HasUsers: seed%2 == 0, Deadline: time.Second}),
 			dice:   rand.New(rand.NewPCG(seed, 0)), trouble: []float64{0.003, 0.03, 0.15}[seed%3],
-			kept: map[command.Numbering]command.Reply{}, ran: map[string][]uint64{},
+			kept: map[command.Numbering]command.Reply{}, ran: map[string][]uint64{}, hasIDs: hasIDs,
 		}
 		var sources [3]Source
 		for range 60 {

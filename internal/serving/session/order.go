@@ -13,7 +13,7 @@ import (
 //  1. Every copy of a command names all its predecessors, and runs only if they have run (command/chain.go). So it is
 //     safe wherever it goes. A command that cannot name them, such as a call, waits until they are answered.
 //  2. A command has a new number only if no copy can run under the old one. A read with a number is no exception.
-//  3. A command that has not run leaves the line only after its predecessors, which its followers do not name.
+//  3. A command that has not run leaves the line only after its predecessors, which its followers do not name unless it is void (noroom.go).
 //
 // So that a follower is not only safe but succeeds, it goes behind its predecessors on their link. mend.go has the rest.
 //
@@ -60,6 +60,8 @@ type place struct {
 	// needsRunner means that it has turned out to, or probably will.
 	needsRunner bool
 	answered    bool
+	// hasNewID and isVoid are for noroom.go.
+	hasNewID, isVoid bool
 }
 
 func (ln *line) isUnanswered(position uint64) bool {
@@ -70,7 +72,7 @@ func (ln *line) isUnanswered(position uint64) bool {
 func (ln *line) predecessors(dst []uint64, position uint64) []uint64 {
 	p := ln.places.at(position)
 	for at := p.usesEnd - uint64(p.keys); at < p.usesEnd; at++ {
-		if after := ln.uses.at(at).after; after > 0 && ln.isUnanswered(after-1) {
+		if after := ln.pastVoid(ln.uses.at(at)); after > 0 && ln.isUnanswered(after-1) {
 			dst = appendOnce(dst, after-1)
 		}
 	}
@@ -150,9 +152,10 @@ func (ln *line) shrink() {
 type lines struct {
 	spare []*line
 	// touches and found are those of the command that find has last been given.
-	touches []command.Touch
-	found   []keyUse
-	after   []uint64
+	touches  []command.Touch
+	found    []keyUse
+	after    []uint64
+	hasNewID bool
 }
 
 // open returns a source's line. If it has none, that begins with its lone command.
@@ -181,10 +184,14 @@ func (ls *lines) find(ln *line, cmd command.Command) (after []uint64) {
 	for i := range ls.touches {
 		use := keyUse{hash: hashOf(&ls.touches[i])}
 		if position, ok := ln.uses.last(use.hash); ok && ln.isUnanswered(position) {
-			use.after, ls.after = position+1, appendOnce(ls.after, position)
+			use.after = position + 1
+		}
+		if after := ln.pastVoid(&use); after > 0 && ln.isUnanswered(after-1) {
+			ls.after = appendOnce(ls.after, after-1)
 		}
 		ls.found = append(ls.found, use)
 	}
+	ls.noteID(ln, cmd)
 	return ls.after
 }
 
@@ -197,7 +204,7 @@ func (ls *lines) join(ln *line, p *pack, e *entry) {
 	}
 	ln.places.push(place{
 		session: p.runs[e.run].session, link: p.link, number: e.number, pack: p.position, sentAt: ln.steps,
-		usesEnd: ln.uses.end, keys: uint32(len(ls.found)), nameable: e.form.hasOurNumber() && e.marks&uncommon == 0,
+		usesEnd: ln.uses.end, keys: uint32(len(ls.found)), hasNewID: ls.hasNewID, nameable: e.form.hasOurNumber() && e.marks&uncommon == 0,
 	})
 }
 

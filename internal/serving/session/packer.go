@@ -133,11 +133,16 @@ func (p *packer) writeRun(cost, bytes int) (taken int) {
 	for count == 0 || count < h.Count && h.cost < cost && taken < bytes {
 		tag, cmd, after, _ := rest.Next()
 		t := traitsOf(cmd)
-		if refusal := p.refusalOf(cmd, t); refusal != nil {
+		refusal := p.refusalOf(cmd, t)
+		if refusal == nil && !p.write(tag, cmd, t) {
+			refusal = p.refusalIfStuck(cmd)
+			if refusal == nil {
+				break
+			}
+		}
+		if refusal != nil {
 			p.queue.Reply(h.Source, tag, refusal)
 			refusedCost += t.cost
-		} else if !p.write(tag, cmd, t) {
-			break
 		}
 		rest, count, taken = after, count+1, len(h.Commands)-len(after)
 	}
@@ -242,7 +247,7 @@ func (p *packer) mayFollow(cmd command.Command, t traits, after []uint64) bool {
 			h.link = l
 		}
 	}
-	return ln.troubled == 0 && t.marks&uncommon == 0 && cmd.MayBeChained()
+	return !ln.hasTroubleOn(p.lines.found) && t.marks&uncommon == 0 && cmd.MayBeChained()
 }
 
 // findSession gives the run in hand a session with room for a command, or reports false if that must wait.

@@ -215,7 +215,7 @@ func (ss *strays) deliver(now time.Duration, cmd *stray, reply command.Reply) {
 	}
 	if ln := cmd.line; ln != nil {
 		if cmd.waits = false; cmd.isTroubled {
-			ln.troubled--
+			ln.countTrouble(cmd.place, -1)
 		}
 		code := reply.Code()
 		ln.allowance++

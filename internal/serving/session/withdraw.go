@@ -59,6 +59,9 @@ func (st *settler) withdrawn(now time.Duration, cmd *stray, from *link) {
 
 // passVerdict is for when no copy can run. A chained command may go again instead, under another number.
 func (st *settler) passVerdict(now time.Duration, cmd *stray, from *link, verdict command.Reply) {
+	if cmd.form == chained {
+		cmd.noteVerdict(now, verdict)
+	}
 	if cmd.form != chained || cmd.verdictStands(verdict) {
 		st.passRefusal(now, cmd, verdict)
 		return

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 )
 
 // A command on an account is one op of KindAccount, which stands alone. Package account makes and reads it. Here is
@@ -83,6 +85,15 @@ func (op *Op) AccountArguments() []byte {
 		return op.Hold[1+int(op.Hold[0]) : len(op.Hold)-arrivalBytes]
 	}
 	return op.Hold[1+int(op.Hold[0]):]
+}
+
+// AccountID is the id of an op that has one, which follows its flags. It is empty if the arguments are malformed.
+func (op *Op) AccountID() []byte {
+	arguments := op.AccountArguments()
+	if len(arguments) == 0 {
+		return nil
+	}
+	return wire.NewReader(arguments[1:]).Bytes()
 }
 
 // purgeOfAccount removes the record of that name. Its path is all that lies before two slashes, and rights go by that.
