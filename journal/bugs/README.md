@@ -723,6 +723,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9305: [Some ways into the store skipped the deadline](9305-some-ways-in-skipped-the-deadline.md)
 - 9306: [A denial was audited under the next user](9306-a-denial-was-audited-under-the-next-user.md)
 - 9307: [One look at an account slowed every charge](9307-a-look-slowed-every-charge.md)
+- 9308: [A slow group was taken for down again and again](9308-a-slow-group-was-taken-for-down-again-and-again.md)
+- 9309: [A group that was down, and spelt otherwise, hid its sibling](9309-a-group-spelt-otherwise-hid-its-sibling.md)
+- 9310: [A full tenant held up its connection](9310-a-full-tenant-held-up-its-connection.md)
 - 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
 - 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)

@@ -42,6 +42,8 @@ const (
 	// Overdue is how long a disk or a coordinator must have been silent to be blamed for a stall.
 	// A healthy one is heard from a hundred times as often.
 	Overdue = time.Second
+	// LoopBehind is a wait for an edge's own loop that shows it to have too much work. It is a gateway's whole timeout.
+	LoopBehind = 20 * time.Millisecond
 	// Paused is a wait for a process's own loop that only a pause explains. It is five heartbeats.
 	Paused = 50 * time.Millisecond
 	// MoreClocks is how long a replica that starts among clocks that disagree waits for the silent ones.

@@ -70,6 +70,8 @@ type Group struct {
 	verdicts          uint64
 	probes            session.Source
 	probeAt           time.Duration // never while one is unanswered
+	probedAt          time.Duration
+	slowness          slowness
 	refused           uint64
 }
 
@@ -106,7 +108,7 @@ func (g *Group) flush(now time.Duration, watched bool) *session.Effects {
 		g.watch(now)
 	}
 	out := g.client.Flush(now)
-	if g.next, g.hold = out.Next, out.Hold; watched && g.owes() {
+	if g.next, g.hold = out.Next, out.Hold; watched && (g.owes() || g.slowness.isSuspected()) {
 		g.next = min(g.next, now+timeouts.OutageLook)
 	}
 	return out
@@ -121,10 +123,10 @@ func (g *Group) watch(now time.Duration) {
 		g.plans.suspect = g.plans.suspect || g.Down() // it has had no part in what was levelled meanwhile
 		g.verdicts, g.silence, g.condition = verdicts, 0, answering
 	}
-	if g.silence < timeouts.GroupProbe {
+	if g.silence < timeouts.GroupProbe && !g.slowness.isSuspected() {
 		return
 	}
-	if !g.Down() && g.silence > timeouts.GroupDown+downElections*g.election && g.silence > downTrips*g.client.Stats(now).RoundTrip {
+	if !g.Down() && g.silence > timeouts.GroupDown+downElections*g.election && g.silence > g.longestTrip(now) {
 		g.condition, g.changed = stalled, !g.claim.Heard || g.changed
 	}
 	if g.condition == stalled {
@@ -134,6 +136,11 @@ func (g *Group) watch(now time.Duration) {
 		g.client.GiveUpUnless(now, g.spares, command.GroupDown)
 	}
 	g.Probe(now)
+}
+
+// longestTrip is the longest silence that the group's distance or pace explains.
+func (g *Group) longestTrip(now time.Duration) time.Duration {
+	return max(downTrips*g.client.Stats(now).RoundTrip, min(g.slowness.excuse(), g.client.Outage()))
 }
 
 // keeps reports that a source's commands may wait although the group is down. It must have been a
@@ -151,9 +158,13 @@ func (g *Group) spares(queue *session.Source) bool {
 func (g *Group) Probe(now time.Duration) {
 	if now >= g.probeAt && g.client.Ready() {
 		g.probeAt = never
+		g.probedAt = now
 		g.Input().Submit(now, &g.probes, probe, submit.Terms{User: prober})
 	}
 }
 
 // probed takes any reply to a probe. One that shows the group to work has counted as a verdict.
-func (g *Group) probed(now time.Duration) { g.probeAt = now + timeouts.OutageLook }
+func (g *Group) probed(now time.Duration, reply command.Reply) {
+	g.probeAt = now + timeouts.OutageLook
+	g.slowness.note(now-g.probedAt, reply.Code() == 0)
+}

@@ -2,7 +2,6 @@ package route
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
@@ -124,7 +123,7 @@ func (r *Router) confirmStore(name string) bool {
 	for _, g := range r.groups {
 		switch {
 		case g.parent != nil:
-		case g.claim.Heard || slices.ContainsFunc(r.groups, g.isNamedBy):
+		case g.claim.Heard || r.isNamed(g):
 			lead++
 		default:
 			lead--

@@ -25,6 +25,9 @@ import (
 type Router struct {
 	// Reach makes the way to a group that a split has founded, with NewGroup. Its index is the next. Set it before any use.
 	Reach func(addresses []string) *Group
+	// LookUp, if set, has HearPlace called later with what an address stands for.
+	LookUp func(address string)
+	places places
 
 	// groups has all that there have been, and inUse those that have slots, or may have.
 	groups, inUse []*Group
@@ -62,7 +65,7 @@ type submission struct {
 
 // New takes a single cluster, or the groups of a store, and perhaps that store's name.
 func New(groups []*Group, store string) *Router {
-	r := &Router{groups: groups, store: store, inUse: groups, view: &View{Stage: Learning}}
+	r := &Router{groups: groups, store: store, places: places{}, inUse: groups, view: &View{Stage: Learning}}
 	for i, g := range groups {
 		g.index, r.view.InUse = i, append(r.view.InUse, i)
 	}
@@ -97,15 +100,16 @@ func (s *Source) queue(group int) *session.Source {
 	return nil
 }
 
-// Overloaded is as in submit.Source, and any goroutine may call it. It takes every group,
-// since the caller would refuse commands without a look at their keys.
-func (s *Source) Overloaded(view *View, within time.Duration) bool {
+// Overloaded is as in submit.Source, and any goroutine may call it. It takes every group, since the caller would refuse commands without a look at
+// their keys. But one is enough while the Router's owner is behind: that makes all groups late, and it cannot refuse as fast as commands come.
+func (s *Source) Overloaded(view *View, within time.Duration, isBehind func() bool) bool {
+	count := 0
 	for _, group := range view.InUse {
-		if q := s.queue(group); q == nil || !q.Overloaded(within) {
-			return false
+		if q := s.queue(group); q != nil && q.Overloaded(within) {
+			count++
 		}
 	}
-	return true
+	return count > 0 && (count == len(view.InUse) || isBehind())
 }
 
 // Queued is as in submit.Reporter, and any goroutine may call it. It takes the group with the
@@ -288,7 +292,8 @@ func (r *Router) Flush(now time.Duration, perform func(group int, out *session.E
 func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 	s, ok := answer.Source.Owner.(*Source)
 	if !ok {
-		g.probed(now)
+		_, reply, _, _ := answer.Replies.Next()
+		g.probed(now, reply)
 		return
 	}
 	replies := answer.Replies

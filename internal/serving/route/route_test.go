@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -48,8 +49,16 @@ type fakeGroup struct {
 	perStep int
 	// refuses, if set, may return a refusal.
 	refuses func(command.Command) command.Reply
-	unread  submit.Pack
-	pinged  bool
+	// trip, if set, is how long it takes to read a pack.
+	trip     time.Duration
+	onTheWay []travelling
+	unread   submit.Pack
+	pinged   bool
+}
+
+type travelling struct {
+	commands submit.Pack
+	dueAt    time.Duration
 }
 
 var zero = time.Unix(1_800_000_000, 0)
@@ -95,7 +104,7 @@ func (w *world) run(d time.Duration) {
 			g := w.groups[i]
 			g.pinged = len(out.Pings)+len(out.Questions) > 0
 			for _, send := range out.Sends {
-				g.unread = append(g.unread, send.Commands...)
+				g.onTheWay = append(g.onTheWay, travelling{slices.Clone(send.Commands), w.now + g.trip})
 			}
 		})
 		w.now += time.Millisecond
@@ -106,6 +115,10 @@ func (w *world) run(d time.Duration) {
 }
 
 func (g *fakeGroup) answer(now time.Duration) {
+	for len(g.onTheWay) > 0 && g.onTheWay[0].dueAt <= now {
+		g.unread = append(g.unread, g.onTheWay[0].commands...)
+		g.onTheWay = g.onTheWay[1:]
+	}
 	if g.pinged {
 		g.pinged = false
 		g.Pong(now, 0, g.pong(), g.ownership)
@@ -304,8 +317,11 @@ func TestAnOverloadedGroupShedsOnlyItsOwnCommands(t *testing.T) {
 		calm = append(calm, w.incr(1))
 		w.run(time.Millisecond)
 	}
-	if !w.source.queue(0).Overloaded(time.Second) || w.source.Overloaded(w.router.View(), time.Second) {
+	if !w.source.queue(0).Overloaded(time.Second) || w.source.Overloaded(w.router.View(), time.Second, func() bool { return false }) {
 		t.Error("the group must count as overloaded, and the connection must not")
+	}
+	if isBehind := func() bool { return true }; !w.source.Overloaded(w.router.View(), time.Second, isBehind) || new(Source).Overloaded(w.router.View(), time.Second, isBehind) {
+		t.Error("while the loop is behind, this connection must count as overloaded, and no other")
 	}
 	for i, tag := range calm[:len(calm)-3] {
 		if w.replies[tag] != fmt.Sprint(i+1) {
@@ -375,4 +391,32 @@ func TestAWithdrawalGetsTheOutcomeOfAnyGroup(t *testing.T) {
 	w, id := newWorld(t, "").connect(0, 1, 2), command.NewSessionID(command.Time(zero.UnixNano()), 1)
 	w.expect(w.submit(command.AppendNumbered(nil, command.Op{Kind: command.KindIncrBy, Key: []byte(keys[2]), N: 7}.Append(nil), id, 1, 0)), "7")
 	w.expect(w.submit(command.AppendWithdrawal(nil, id, 1, 0)), "7")
+}
+
+func TestAGroupWhoseRoundTripJumpsIsSoonWaitedFor(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	const trip = 800 * time.Millisecond
+	w.groups[1].trip = trip
+	w.incr(1)
+	w.run(3 * trip)
+	for range 10 {
+		sent := w.incr(1)
+		w.run(trip + 200*time.Millisecond)
+		if _, err := strconv.Atoi(w.replies[sent]); err != nil {
+			t.Fatalf("at %v it got %q", w.now, w.replies[sent])
+		}
+	}
+}
+
+func TestAStallDoesNotLengthenTheWaitInTheNext(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	for range 3 {
+		w.groups[1].perStep = -1
+		sent := w.incr(1)
+		w.run(timeouts.GroupDown + 2*timeouts.OutageLook)
+		w.expect(sent, "UNKNOWN")
+		w.run(time.Second)
+		w.groups[1].perStep = 0
+		w.run(100 * time.Millisecond)
+	}
 }

@@ -95,14 +95,19 @@ func (r *Router) follow(parent *Group, child slot.Child) {
 	}
 }
 
-// isNamedBy reports that a group tells of a child at one of this one's addresses.
-func (g *Group) isNamedBy(parent *Group) bool {
-	o := parent.claim.Ownership
-	return o != nil && slices.ContainsFunc(o.Children, g.isAt)
+// isNamed reports that some group tells of a child at one of this one's addresses.
+func (r *Router) isNamed(g *Group) bool {
+	return slices.ContainsFunc(r.children(), func(child slot.Child) bool { return r.places.overlap(g.addresses, child.Addresses) })
 }
 
-func (g *Group) isAt(child slot.Child) bool {
-	return slices.ContainsFunc(child.Addresses, func(address string) bool { return slices.Contains(g.addresses, address) })
+// children are all that the groups tell of.
+func (r *Router) children() (all []slot.Child) {
+	for _, g := range r.groups {
+		if o := g.claim.Ownership; o != nil {
+			all = append(all, o.Children...)
+		}
+	}
+	return all
 }
 
 // disowns reports that this very cluster planned a child, and has since undone or replaced it.
@@ -119,10 +124,14 @@ func (r *Router) mayHaveBeenGiven(child slot.Child) bool {
 	for _, g := range r.groups {
 		switch {
 		case g.parent != nil || g.claim.Heard:
-		case g.isAt(child):
+		case r.places.overlap(g.addresses, child.Addresses):
 			return true
-		case !slices.ContainsFunc(r.groups, g.isNamedBy):
+		case !r.isNamed(g):
 			unheard++
+			r.lookUp(g.addresses) // it may be a child's, spelt otherwise
+			for _, other := range r.children() {
+				r.lookUp(other.Addresses)
+			}
 		}
 	}
 	if unheard != 1 {

@@ -1,11 +1,13 @@
 package route
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -235,4 +237,40 @@ func TestAnIDIsForgottenBehindItsTryThatIsHandedBack(t *testing.T) {
 		s.expect(forget, "1")
 		s.expect(second, "2")
 	}
+}
+
+// restartBesideASibling lists the parent and an earlier child, which is down. The parent knows that by other addresses.
+func restartBesideASibling(t *testing.T) splitting {
+	s, sibling := newSplit(t), newWorld(t, "").groups[2]
+	o := *s.parent.ownership
+	o.Ranges = slot.Set{slot.Part(0, 4)}
+	o.Children = append([]slot.Child{{Born: 1, State: slot.Released, Ranges: slot.Set{slot.Part(1, 4)}, Addresses: []string{"10.0.0.7:1"}}}, o.Children...)
+	s.parent.ownership = &o
+	s.restart(s.parent, sibling)
+	sibling.addresses = []string{"sibling:1"}
+	s.router.store = o.Name
+	return s
+}
+
+func TestAChildIsFoundWhileItsSiblingIsDownAndListedByAnotherName(t *testing.T) {
+	s := restartBesideASibling(t)
+	var asked []string
+	s.router.LookUp = func(address string) { asked = append(asked, address) }
+	s.connect(0).run(untilDown)
+	for _, address := range asked {
+		s.router.HearPlace(address, []string{strings.Replace(address, "sibling", "10.0.0.7", 1)})
+	}
+	s.run(time.Millisecond)
+	s.connect(2).expect(s.incr(2), "1")
+}
+
+func TestAChildIsFoundWhileItsSiblingIsDownAndHasMoved(t *testing.T) {
+	s := restartBesideASibling(t)
+	s.connect(0).run(untilDown)
+	knownbug.Expect(t, "K82", "not dialled", func() error {
+		if len(s.router.groups) == 2 {
+			return errors.New("the child is not dialled")
+		}
+		return nil
+	})
 }

@@ -165,6 +165,9 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 // HearQueued takes what a replica has said, as in submit.Reporter, of the replies that Receive is about to get.
 func (c *Client) HearQueued(replica int, queued time.Duration) { c.links.all[replica].queued = queued }
 
+// HearOwnDelay takes how much of those replies' round trip was the caller's own backlog. That is no distance, and earns no credit.
+func (c *Client) HearOwnDelay(delay time.Duration) { c.receiver.ownDelay = delay }
+
 // Ready reports whether some replica is connected and says that it can serve.
 func (c *Client) Ready() bool { return c.links.anyReady() }
 

@@ -72,3 +72,20 @@ func TestALatePongDoesNotPutTheClockBack(t *testing.T) {
 		t.Errorf("the clock shows %v, though no delay explains an hour", got)
 	}
 }
+
+func TestTheClientsOwnBacklogIsNoPath(t *testing.T) {
+	const backlog = 300 * ms
+	s := newScript(t, Config{Replicas: 1})
+	for range 5 {
+		s.submit(add("a"))
+		sent := s.takeOne()
+		s.now += backlog + ms
+		s.HearQueued(0, 0)
+		s.HearOwnDelay(backlog)
+		s.reply(sent, ok)
+		s.wait(time.Second)
+	}
+	if path := s.queue.Path(); path != ms {
+		t.Errorf("the path is taken to be %v", path)
+	}
+}

@@ -20,6 +20,9 @@ type receiver struct {
 	strays  *strays
 	settler *settler
 
+	// ownDelay is as in Client.HearOwnDelay.
+	ownDelay time.Duration
+
 	// sums has the outcomes for one run that the ledger has yet to be told of.
 	run *run
 	sums
@@ -165,9 +168,15 @@ func (r *receiver) learnFrom(now time.Duration, p *pack, index int, timed bool) 
 	if l.advance(now, p); !timed {
 		return
 	}
-	if r.queue.Timed(now-p.sentAt, l.queued); !r.links.isSlowAlone(now, p) {
+	r.queue.Timed(r.withoutOwnDelay(now-p.sentAt, l), l.queued)
+	if !r.links.isSlowAlone(now, p) {
 		r.links.trip.observe(min(now-p.sentAt, 2*r.links.trip.suspectAfter()))
 	}
+}
+
+// withoutOwnDelay leaves at least the path that is known, since the delay is only an estimate.
+func (r *receiver) withoutOwnDelay(trip time.Duration, l *link) time.Duration {
+	return max(trip-r.ownDelay, min(trip, r.queue.Path()+l.queued))
 }
 
 // landBefore gives back the credit of the commands that an answered one has passed.

@@ -41,6 +41,8 @@ type mail struct {
 	events []event
 	bytes  submit.Pack
 	madeAt time.Duration
+	// oldest is when its first submission came, or zero.
+	oldest time.Duration
 }
 
 func (m *mail) size() int { return len(m.events)*eventBytes + len(m.bytes) }
@@ -66,16 +68,19 @@ func (m *mail) reset(now time.Duration) {
 	}
 	clear(m.events)
 	m.events, m.bytes = m.events[:0], m.bytes[:0]
+	m.oldest = 0
 }
 
-// inbox is where every other goroutine leaves its work for the loop. It needs no
-// limit of its own: front ends limit what each user has unanswered.
+// inbox is where every other goroutine leaves its work for the loop. It has no limit on its size, since replies share it.
+// Front ends limit what each user has unanswered, and refuse an overloaded user's commands themselves while the loop is behind.
 type inbox struct {
 	loop Loop
 	// hold is the time before which new commands could not leave anyway. While it
 	// is not zero, the loop promises to look again.
 	hold     atomic.Int64
 	refusing atomic.Bool
+	// oldest is when the first of the submissions came that the loop has yet to be done with, or zero.
+	oldest atomic.Int64
 
 	mu   sync.Mutex
 	mail mail
@@ -117,6 +122,10 @@ func (in *inbox) submit(now time.Duration, s *source, commands submit.Pack, term
 	}
 	ev := in.mail.add(commands)
 	ev.source, ev.isRefused, ev.postedAt, ev.terms = s, in.refusing.Load(), now, *terms
+	if in.mail.oldest == 0 {
+		in.mail.oldest = now
+		in.oldest.CompareAndSwap(0, int64(now))
+	}
 	urgent := ev.isRefused || len(in.mail.bytes) >= session.FullPackBytes
 	in.mu.Unlock()
 	if urgent || now >= time.Duration(in.hold.Load()) {
@@ -131,6 +140,22 @@ func (in *inbox) swap(m *mail, now time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	*m, in.mail = in.mail, *m
+}
+
+// endTurn says that the loop is done with the mail that it took.
+func (in *inbox) endTurn() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.oldest.Store(int64(in.mail.oldest))
+}
+
+// lag is how long the oldest submission has waited for the loop, or zero unless that shows the loop to be behind.
+func (in *inbox) lag(now time.Duration) time.Duration {
+	oldest := time.Duration(in.oldest.Load())
+	if oldest == 0 || now-oldest <= timeouts.LoopBehind {
+		return 0
+	}
+	return now - oldest
 }
 
 // refuse takes the lock, so that no submission slips in after it returns.

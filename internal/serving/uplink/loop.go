@@ -39,6 +39,7 @@ func (u *Uplink) turn(m *mail, last bool) (next time.Duration) {
 	defer u.mu.Unlock()
 	u.inbox.swap(m, u.turnedAt)
 	now := u.state.Elapsed()
+	u.lag = u.inbox.lag(now)
 	for i := range fetchedAhead {
 		m.fetch(i)
 	}
@@ -51,6 +52,7 @@ func (u *Uplink) turn(m *mail, last bool) (next time.Duration) {
 	}
 	next, hold := u.state.Router.Flush(now, u.perform)
 	u.turnedAt = now
+	u.inbox.endTurn()
 	if o := u.config.Observer; o != nil && o.Turned(&u.state, now) {
 		next = min(next, now+timeouts.OutageLook)
 	}
@@ -152,6 +154,7 @@ func (u *Uplink) handle(now time.Duration, ev *event, m *mail) {
 		u.state.Router.Lend(now, &ev.source.queue, pack, ev.terms.After(now-ev.postedAt))
 	case ev.link != nil:
 		client := ev.link.group.Input()
+		client.HearOwnDelay(u.lag)
 		client.HearQueued(ev.link.replica, ev.queued)
 		client.Receive(now, ev.link.replica, pack)
 	default:

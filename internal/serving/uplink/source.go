@@ -43,7 +43,8 @@ func (s *source) refuse(commands submit.Pack) {
 }
 
 func (s *source) Overloaded(within time.Duration) bool {
-	return s.queue.Overloaded(s.uplink.view.Load(), within)
+	u := s.uplink
+	return s.queue.Overloaded(u.view.Load(), within, func() bool { return u.inbox.lag(u.state.Elapsed()) > 0 })
 }
 
 func (s *source) Queued() time.Duration { return s.queue.Queued(s.uplink.view.Load()) }

@@ -97,6 +97,8 @@ type Uplink struct {
 	state State
 	// turnedAt is when the last turn began.
 	turnedAt time.Duration
+	// lag is its inbox's, as of then.
+	lag time.Duration
 	// publishAt is when the fields below are next brought up to date.
 	publishAt time.Duration
 	wasReady  bool // at any time so far
@@ -131,6 +133,9 @@ func New(config Config) (*Uplink, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	u.life, u.stop = ctx, stop
 	u.state.Router.Reach = func(addresses []string) *route.Group { return u.reach(ctx, addresses) }
+	if config.Dial == nil { // another dialer's names may mean anything
+		u.state.Router.LookUp = func(address string) { u.running.Go(func() { u.lookUp(ctx, address) }) }
+	}
 	if u.inbox.loop = config.Loop; config.Loop == nil {
 		u.inbox.loop = newGoroutines()
 	}
