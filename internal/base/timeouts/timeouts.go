@@ -44,6 +44,8 @@ const (
 	Overdue = time.Second
 	// LoopBehind is a wait for an edge's own loop that shows it to have too much work. It is a gateway's whole timeout.
 	LoopBehind = 20 * time.Millisecond
+	// StillOverloaded is for how long after an overload a loop that falls behind is taken for its relapse.
+	StillOverloaded = time.Second
 	// Paused is a wait for a process's own loop that only a pause explains. It is five heartbeats.
 	Paused = 50 * time.Millisecond
 	// MoreClocks is how long a replica that starts among clocks that disagree waits for the silent ones.

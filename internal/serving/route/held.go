@@ -8,7 +8,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // A command for a doubted group waits until the plans that it names have been levelled, the doubt has ended, or its
@@ -100,11 +99,7 @@ func (r *Router) doubtedPlans(now time.Duration, cmd command.Command) (names []s
 
 // ownerOf returns nil for a command that belongs to no one group.
 func (r *Router) ownerOf(cmd command.Command) *Group {
-	at := slot.Any
-	if r.view.Map != nil {
-		at = r.view.Map.Of(cmd)
-	}
-	if owner := r.view.owner(at); owner >= 0 {
+	if owner := r.view.ownerOf(cmd); owner >= 0 {
 		return r.groups[owner]
 	}
 	return nil

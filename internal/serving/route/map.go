@@ -59,6 +59,14 @@ func (v *View) GroupOf(cmd command.Command) int {
 	return v.owner(v.Map.Of(cmd))
 }
 
+// ownerOf is owner for a command.
+func (v *View) ownerOf(cmd command.Command) (group int) {
+	if v.Map == nil {
+		return v.owner(slot.Any)
+	}
+	return v.owner(v.Map.Of(cmd))
+}
+
 func (v *View) refusal() command.Reply {
 	if v.Fault == nil {
 		return command.GroupDown

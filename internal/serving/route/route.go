@@ -100,16 +100,26 @@ func (s *Source) queue(group int) *session.Source {
 	return nil
 }
 
-// Overloaded is as in submit.Source, and any goroutine may call it. It takes every group, since the caller would refuse commands without a look at
-// their keys. But one is enough while the Router's owner is behind: that makes all groups late, and it cannot refuse as fast as commands come.
-func (s *Source) Overloaded(view *View, within time.Duration, isBehind func() bool) bool {
-	count := 0
+// Overloaded is as in submit.Source, and any goroutine may call it. It takes every group,
+// since the caller would refuse commands without a look at their keys.
+func (s *Source) Overloaded(view *View, within time.Duration) bool {
 	for _, group := range view.InUse {
-		if q := s.queue(group); q != nil && q.Overloaded(within) {
-			count++
+		if !s.isOverloadedIn(group, within) {
+			return false
 		}
 	}
-	return count > 0 && (count == len(view.InUse) || isBehind())
+	return true
+}
+
+// OverloadedFor is Overloaded for the group of one command.
+func (s *Source) OverloadedFor(view *View, cmd command.Command, within time.Duration) bool {
+	group := view.ownerOf(cmd)
+	return group >= 0 && s.isOverloadedIn(group, within)
+}
+
+func (s *Source) isOverloadedIn(group int, within time.Duration) bool {
+	q := s.queue(group)
+	return q != nil && q.Overloaded(within)
 }
 
 // Queued is as in submit.Reporter, and any goroutine may call it. It takes the group with the

@@ -317,11 +317,11 @@ func TestAnOverloadedGroupShedsOnlyItsOwnCommands(t *testing.T) {
 		calm = append(calm, w.incr(1))
 		w.run(time.Millisecond)
 	}
-	if !w.source.queue(0).Overloaded(time.Second) || w.source.Overloaded(w.router.View(), time.Second, func() bool { return false }) {
+	if !w.source.queue(0).Overloaded(time.Second) || w.source.Overloaded(w.router.View(), time.Second) {
 		t.Error("the group must count as overloaded, and the connection must not")
 	}
-	if isBehind := func() bool { return true }; !w.source.Overloaded(w.router.View(), time.Second, isBehind) || new(Source).Overloaded(w.router.View(), time.Second, isBehind) {
-		t.Error("while the loop is behind, this connection must count as overloaded, and no other")
+	if view := w.router.View(); !w.source.OverloadedFor(view, w.translate("INCR b"), time.Second) || w.source.OverloadedFor(view, w.translate("INCR c"), time.Second) {
+		t.Error("only the commands for that group must count as overloaded")
 	}
 	for i, tag := range calm[:len(calm)-3] {
 		if w.replies[tag] != fmt.Sprint(i+1) {

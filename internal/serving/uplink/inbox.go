@@ -72,7 +72,7 @@ func (m *mail) reset(now time.Duration) {
 }
 
 // inbox is where every other goroutine leaves its work for the loop. It has no limit on its size, since replies share it.
-// Front ends limit what each user has unanswered, and refuse an overloaded user's commands themselves while the loop is behind.
+// Front ends limit what each user has unanswered, and while the loop is behind, an overloaded user's commands are refused before they get here.
 type inbox struct {
 	loop Loop
 	// hold is the time before which new commands could not leave anyway. While it

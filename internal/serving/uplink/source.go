@@ -1,9 +1,12 @@
 package uplink
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -16,6 +19,10 @@ type source struct {
 	uplink  *Uplink
 	closed  atomic.Bool
 	deliver func(replies submit.Pack)
+	// delivering keeps the loop's deliveries apart from Submit's own.
+	delivering sync.Mutex
+	// refused counts the commands that the loop has not heard of. Only Submit uses it.
+	refused int
 	queue   route.Source // the loop's
 }
 
@@ -31,9 +38,39 @@ func (s *source) Submit(commands submit.Pack, terms submit.Terms) {
 	if terms.At.IsZero() {
 		terms.At = time.Now()
 	}
-	if terms.Epoch = s.uplink.state.Start; !s.uplink.inbox.submit(terms.At.Sub(terms.Epoch), s, commands, &terms) {
+	terms.Epoch = s.uplink.state.Start
+	now := terms.At.Sub(terms.Epoch)
+	if s.uplink.inbox.lag(now) > 0 && !terms.Patient {
+		commands = s.shed(commands)
+		if len(commands) == 0 {
+			s.refused += terms.Refused
+			return
+		}
+	}
+	terms.Refused += s.refused
+	s.refused = 0
+	if !s.uplink.inbox.submit(now, s, commands, &terms) {
 		s.refuse(commands)
 	}
+}
+
+// shed refuses the commands for groups in which the user is overloaded, and returns the others. It is for when the loop is
+// behind, which one thread soon is if several give it more than it can refuse. Every group and every user would then be late.
+func (s *source) shed(commands submit.Pack) (kept submit.Pack) {
+	view := s.uplink.view.Load()
+	var refusals submit.Pack
+	kept = commands.Rewritten(func(tag uint64, cmd []byte) []byte {
+		if !s.queue.OverloadedFor(view, cmd, timeouts.StillOverloaded) {
+			return cmd
+		}
+		refusals = refusals.Append(tag, admit.Overloaded)
+		s.refused++
+		return nil
+	})
+	if len(refusals) > 0 {
+		s.answer(refusals)
+	}
+	return kept
 }
 
 func (s *source) refuse(commands submit.Pack) {
@@ -43,8 +80,7 @@ func (s *source) refuse(commands submit.Pack) {
 }
 
 func (s *source) Overloaded(within time.Duration) bool {
-	u := s.uplink
-	return s.queue.Overloaded(u.view.Load(), within, func() bool { return u.inbox.lag(u.state.Elapsed()) > 0 })
+	return s.queue.Overloaded(s.uplink.view.Load(), within)
 }
 
 func (s *source) Queued() time.Duration { return s.queue.Queued(s.uplink.view.Load()) }
@@ -56,6 +92,8 @@ func (s *source) Close() {
 }
 
 func (s *source) answer(replies submit.Pack) {
+	s.delivering.Lock()
+	defer s.delivering.Unlock()
 	if !s.closed.Load() {
 		s.deliver(replies)
 	}
