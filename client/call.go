@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 )
 
 // Call is one request whose cost is known only afterwards. It has an id of its own, and is charged at most once.
@@ -120,8 +121,9 @@ func (c *Call) tryToEnd(ctx context.Context) error {
 	return err
 }
 
+// mayPass counts a wrong credential too, since a secret may be in mid rotation.
 func mayPass(err error) bool {
-	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull) || errors.Is(err, ErrUnknown) && !errors.Is(err, errCallLost)
+	return errors.Is(err, ErrUnavailable) || upstream.IsWrongCredential(err) || errors.Is(err, ErrFull) || errors.Is(err, ErrUnknown) && !errors.Is(err, errCallLost)
 }
 
 // sleep reports false if the context has ended first.

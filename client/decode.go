@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math"
 	"math/big"
 	"time"
@@ -30,9 +31,12 @@ func decodeCounter(reply command.Reply) (*big.Int, error) {
 	if v.Type == command.TypeNil {
 		return nil, nil
 	}
-	value, ok := new(big.Int).SetString(string(v.Bytes), 10)
-	if !ok || v.Type != command.TypeBulk {
+	if v.Type != command.TypeBulk {
 		return nil, unexpected(reply)
+	}
+	value, ok := new(big.Int).SetString(string(v.Bytes), 10)
+	if !ok || value.String() != string(v.Bytes) { // such as "007"
+		return nil, &Error{Kind: ErrWrongType, cause: errors.New("the key holds a string, and no counter")}
 	}
 	return value, nil
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/uplink/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -80,10 +79,8 @@ func unexpected(reply command.Reply) error {
 }
 
 func dialError(err error) error {
-	if refused, ok := errors.AsType[*upstream.RefusedError](err); ok {
-		if prefix, _, _ := strings.Cut(refused.Text, " "); prefix == "NOAUTH" || prefix == "WRONGPASS" {
-			return &Error{Kind: ErrDenied, cause: err}
-		}
+	if upstream.IsWrongCredential(err) {
+		return &Error{Kind: ErrDenied, cause: err}
 	}
 	return &Error{Kind: ErrUnavailable, cause: err}
 }

@@ -51,6 +51,11 @@ func finish[T any](ctx context.Context, c commands, x *exchange, decode func(com
 		return none, err // and x is not reused: its reply may be on the way
 	}
 	defer c.exchanges.Put(x)
+	if x.reply.Code() == command.CodeClusterDown || x.reply.IsGroupDown() {
+		if refusal := c.uplink.WrongCredential(); refusal != nil { // which is no outage, in which a gateway may admit everybody
+			return none, dialError(refusal)
+		}
+	}
 	if x.reply.Code() != 0 {
 		return none, replyError(x.reply)
 	}

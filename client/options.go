@@ -41,7 +41,7 @@ func WithTLS(config *tls.Config) Option {
 	return func(s *settings) { s.uplink.TLS = config }
 }
 
-// WithCluster uses only the cluster of that name, which `tallyhouse status --json` shows. The
+// WithCluster uses only the cluster of that name, or the store if it has groups, which `tallyhouse status --json` shows. The
 // client then starts with any one address that leads there, where otherwise it must reach more
 // than half of them. A cluster that is restored from a backup has a new name.
 //

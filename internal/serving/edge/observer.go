@@ -1,11 +1,8 @@
 package edge
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
@@ -116,7 +113,7 @@ func presenceOf(view *route.View, lone uint64, last *submit.Presence) *submit.Pr
 		if whole.Store = m.Store; !m.Final {
 			whole.Rule = slot.Counted
 		}
-		return &submit.Presence{Cluster: cmp.Or(m.Origin, xxh3.HashString(m.Name)|1), Ownership: whole, Serves: true}
+		return &submit.Presence{Cluster: route.NameAtEdges(m.Store), Ownership: whole, Serves: true}
 	case view.Stage == route.Learning:
 		return new(submit.Presence)
 	case view.Stage != route.Whole:

@@ -1,8 +1,11 @@
 package route
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -25,3 +28,6 @@ func Groups(addresses []string) (groups [][]string, err error) {
 
 // Name is how errors speak of the group at some addresses.
 func Name(addresses []string) string { return "the group at " + addresses[0] }
+
+// NameAtEdges is the cluster's name under which edges answer for a store with groups.
+func NameAtEdges(s slot.Store) uint64 { return cmp.Or(s.Origin, xxh3.HashString(s.Name)|1) }

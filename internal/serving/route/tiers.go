@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -23,7 +22,7 @@ func (r *Router) levelTiers(now time.Duration, l levelling, then func(now time.D
 		keys := map[string]bool{}
 		for i, reply := range replies {
 			switch {
-			case reply.Code() == 0, reply.Code() == command.CodeErr: // a group below format 10 has none
+			case reply.Code() == 0:
 			case l.needsAll:
 				lacking = append(lacking, asked...)
 			default:
@@ -61,5 +60,3 @@ func (r *Router) levelEach(now time.Duration, l levelling, names []string, lacki
 		})
 	}
 }
-
-func (g *Group) isBelowFormat10() bool { return g.plans.told && g.plans.format < format.Ten }

@@ -88,22 +88,6 @@ func TestManyGatewaysWaitForOneLevellingOfTheTiers(t *testing.T) {
 	}
 }
 
-func TestNoGroupGetsATierWhileOneIsBelowFormat10(t *testing.T) {
-	w := newWorld(t, "")
-	w.groups[0].format, w.groups[1].format, w.groups[2].format = format.Ten, format.Nine, format.Ten
-	w.groups[1].refuses = func(cmd command.Command) command.Reply {
-		if op, _ := cmd.Op(); op.NeedsFormat10() {
-			return command.AppendError(nil, command.CodeErr, "malformed command")
-		}
-		return nil
-	}
-	w.connect(0, 1, 2).await(w.say("TH.TIER SET pro"), command.NeedsFormat10.String())
-	w.await(w.say("TH.CHARGE {"+keys[1]+"}"), command.NeedsFormat10.String())
-	if tiers := w.groups[0].store.Do(w.translate("TH.TIER LIST")).String(); tiers != "[]" {
-		t.Errorf("group 0 has the tiers %s", tiers)
-	}
-}
-
 // An ERR would tell a gateway to drop the usage.
 func TestAnEndThatNeedsATierWhichItsGroupHasMissedCanBeSentAgain(t *testing.T) {
 	w, customers := newTiered(t)

@@ -71,6 +71,19 @@ func (u *Uplink) refusedByAll() bool {
 	return true
 }
 
+// WrongCredential returns a server's refusal of the credential, if no server can be used. Otherwise it returns nil.
+func (u *Uplink) WrongCredential() error {
+	if u.Ready() {
+		return nil
+	}
+	for _, l := range u.links {
+		if err := l.trouble(); upstream.IsWrongCredential(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // keepConnected dials a replica again and again, with jittered pauses.
 func (u *Uplink) keepConnected(ctx context.Context, l *link) {
 	log := u.config.Log.With("replica", l.address)
@@ -184,6 +197,12 @@ func (u *Uplink) listen(ctx context.Context, l *link, client *upstream.Client, p
 
 func (l *link) comeUp(now time.Duration, client *upstream.Client, pong upstream.Pong) {
 	l.client, l.group.heard = client, true
+	for _, other := range l.group.links {
+		if other.client != nil && other.client.User() != client.User() { // its user may not number commands for the new one
+			other.client.Close()
+			other.goDown(now)
+		}
+	}
 	l.group.Input().SetUser(client.User())
 	l.group.LinkUp(now, l.replica, l.vet(pong.Pong), pong.Ownership)
 }

@@ -30,13 +30,14 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Config says where the replicas are. Only Replicas is required.
 type Config struct {
 	// Replicas are the --listen addresses of the replicas, or of other edges. A slash stands between two groups: see route.Groups.
 	Replicas []string
-	// Cluster, if not empty, is the name of the only cluster to use, as a status gives it. With several groups it is their store's.
+	// Cluster, if not empty, is the name of the only cluster to use, as a status gives it. For a store with groups it is the store's.
 	Cluster string
 	// Loop is shared with the front ends. Without one, the uplink uses goroutines.
 	Loop Loop
@@ -146,6 +147,8 @@ func New(config Config) (*Uplink, error) {
 	return u, nil
 }
 
+const clusterNameDigits = 16
+
 // assemble starts nothing.
 func assemble(config Config) (*Uplink, error) {
 	lists, err := route.Groups(config.Replicas)
@@ -155,10 +158,15 @@ func assemble(config Config) (*Uplink, error) {
 	store := config.Cluster
 	if len(lists) == 1 && config.Cluster != "" {
 		name, err := strconv.ParseUint(config.Cluster, 16, 64)
-		if err != nil || name == 0 {
-			return nil, fmt.Errorf("%q is not a cluster's name, which is 16 hexadecimal digits", config.Cluster)
+		isClusters := err == nil && name != 0
+		switch {
+		case config.Program.Edge == "" && (!isClusters || len(config.Cluster) < clusterNameDigits): // a Go client, at the edges of a store with groups
+			config.Tuning.Cluster = route.NameAtEdges(slot.Store{Name: store})
+		case isClusters:
+			config.Tuning.Cluster, store = name, ""
+		default:
+			return nil, fmt.Errorf("%q is not a cluster's name, which is %d hexadecimal digits", config.Cluster, clusterNameDigits)
 		}
-		config.Tuning.Cluster, store = name, ""
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	config.Program.Instance, config.Program.Pinned = rand.Uint64(), config.Cluster != ""

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -40,6 +41,12 @@ type Pong struct {
 type RefusedError struct{ Text string }
 
 func (e *RefusedError) Error() string { return e.Text }
+
+// IsWrongCredential reports a RefusedError that is about the user or its secret.
+func IsWrongCredential(err error) bool {
+	refused, ok := errors.AsType[*RefusedError](err)
+	return ok && (strings.HasPrefix(refused.Text, "NOAUTH") || strings.HasPrefix(refused.Text, "WRONGPASS"))
+}
 
 // Client is the calling end of a connection. Whoever opened it runs Listen; the
 // other methods are safe for concurrent use.
