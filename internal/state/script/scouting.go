@@ -1,6 +1,8 @@
 package script
 
 import (
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
@@ -26,15 +28,15 @@ type scouting struct {
 // noteReads adds what a script's command names to its task's reads, and reports whether the script may go on.
 func (w *worker) noteReads(cmd command.Command) bool {
 	t := w.task
-	reads, grew := t.reads.With(cmd)
+	reads, grew := slices.Clip(t.reads).With(cmd)
 	if !grew {
 		return true
 	}
-	t.reads, t.lateReads = reads, t.lateReads+1
-	if t.lateReads > maxLateReads {
+	if t.lateReads == maxLateReads { // the name is not kept, so the next run is stopped by it too
 		w.abortUnlessGuessing("ERR a script may use at most %d holds and ids, and must name the same ones each time that it runs", maxLateReads)
 		return false
 	}
+	t.reads, t.lateReads = reads, t.lateReads+1
 	if w.unread = true; t.wary {
 		w.abort("ERR the script must run again")
 	}

@@ -3,7 +3,10 @@ package script
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 func TestScriptsWithManyHoldsOnOneKeyTakeTwoRunsTogether(t *testing.T) {
@@ -43,5 +46,28 @@ func TestAWrongGuessCountsAgainstNoLimitAndIsNeverShown(t *testing.T) {
 	}
 	if want := []string{"[1 96]", "97"}; !slices.Equal(b.replies["ann"], want) || b.runner.held != (held{}) {
 		t.Errorf("the replies are %v, and the runner holds %+v", b.replies["ann"], b.runner.held)
+	}
+}
+
+func TestAScriptWithTooManyHoldsFailsThoughItsKeyIsBusy(t *testing.T) {
+	for holds, want := range map[int]string{maxLateReads: "done", maxLateReads + 1: "ERR a script may use at most 16 holds"} {
+		b := newBench(4 << 20)
+		b.send("admin", "return redis.call('SET', KEYS[1], 1000)", "b")
+		b.step()
+		b.send("ann", fmt.Sprintf("for i = 1, %d do redis.call('TH.RESERVE', KEYS[1], i, 1, 60000) end return 'done'", holds), "b")
+		commits := 0
+		b.refuses = func(command.Command) bool { // the first commit meets another client's debit
+			commits++
+			if commits == 1 {
+				apply(b.machine, command.Op{Kind: command.KindDebit, Key: []byte("b"), N: 1}.Append(nil), epoch)
+			}
+			return false
+		}
+		for range 100 {
+			b.step()
+		}
+		if got := b.replies["ann"]; len(got) != 1 || !strings.Contains(got[0], want) || commits != 2 {
+			t.Errorf("with %d holds, after %d commits, the replies are %v", holds, commits, got)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 )
 
@@ -18,12 +19,25 @@ func (ld *Loader) summarizeAdvances(from *store.Store, reads eval.Reads) {
 			key := store.AdvanceKeyOf(name)
 			if _, seen := ld.standIns.advances[key]; !seen {
 				ld.standIns.advances[key] = advancesSeen{max(from.Clock, from.TimeOfKey(name)), ld.LoadedAt}
+				ld.unsummed = append(ld.unsummed, key)
 			}
 		}
 	}
-	for key, seen := range ld.standIns.advances {
-		ld.standInForAdvances(from, key, seen.now, command.Never)
-		ld.standInForAdvances(from, key, seen.last, seen.now)
+	for _, key := range ld.unsummed {
+		if seen, isRead := ld.standIns.advances[key]; isRead {
+			ld.standInForAdvances(from, key, seen.now, command.Never)
+			ld.standInForAdvances(from, key, seen.last, seen.now)
+		}
+	}
+	ld.unsummed = ld.unsummed[:0]
+}
+
+// noteAdvances is for a record that has been copied. A node may have stood for its advances until now.
+func (ld *Loader) noteAdvances(held record.Remembered) {
+	for b := range held.OpenBudgets {
+		if b.Advanced() > 0 {
+			ld.unsummed = append(ld.unsummed, store.AdvanceKeyOfDraw(b))
+		}
 	}
 }
 

@@ -16,7 +16,10 @@ type Loader struct {
 	// LoadedAt is the latest time for which records were copied.
 	LoadedAt    command.Time
 	loadedBytes int
+	loadedReads int
 	standIns    standIns
+	// unsummed has the keys whose advances the Load in hand has met. It leaves those of earlier Loads alone.
+	unsummed []store.AdvanceKey
 }
 
 func newLoader(d *Draft) Loader {
@@ -25,6 +28,7 @@ func newLoader(d *Draft) Loader {
 
 func (ld *Loader) begin() {
 	ld.LoadedAt, ld.loadedBytes = 0, 0
+	ld.loadedReads = 0
 	clear(ld.standIns.endingAt)
 	clear(ld.standIns.left)
 	clear(ld.standIns.advances)
@@ -39,6 +43,7 @@ func (ld *Loader) Load(from *store.Store, reads eval.Reads, ticks int) (tooMany 
 	earliest := eval.TimeOfReads(from, reads, ld.draft.stamp) + command.Time(ticks)*txn.DraftStep
 	ld.LoadedAt = max(ld.LoadedAt, earliest)
 	ld.draft.M.Txn.Stamp = ld.LoadedAt
+	ld.loadedReads += len(reads)
 	defer ld.summarizeAdvances(from, reads)
 	for i := range reads {
 		switch op := &reads[i]; op.Kind {
@@ -90,8 +95,14 @@ func (ld *Loader) loadID(from *store.Store, id []byte) {
 		ld.draft.M.Store.IDs.Put(&ld.draft.M.Store.PartKey, record.DecodeRemembered(b))
 		ld.loadedBytes += len(b)
 		ld.loadDraws(from, id, record.DecodeRemembered(b))
+		ld.noteAdvances(record.DecodeRemembered(b))
 	}
 }
 
+// enoughReads take a few milliseconds to copy.
+const enoughReads = 8192
+
 // HasCopiedEnough reports that the machine's other work should not wait for another Load.
-func (ld *Loader) HasCopiedEnough() bool { return ld.draft.Collections.copiedBytes > MaxDraftBytes }
+func (ld *Loader) HasCopiedEnough() bool {
+	return ld.draft.Collections.copiedBytes > MaxDraftBytes || ld.loadedReads >= enoughReads
+}

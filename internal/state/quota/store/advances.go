@@ -77,7 +77,8 @@ func advanceKeyOfDigest(d record.KeyDigest) (k AdvanceKey) {
 	return k
 }
 
-func advanceKeyOfDraw(b record.BudgetDraw) AdvanceKey {
+// AdvanceKeyOfDraw is that of the draw's key.
+func AdvanceKeyOfDraw(b record.BudgetDraw) AdvanceKey {
 	if key := b.SpelledKey(); key != nil {
 		return AdvanceKeyOf(key)
 	}
@@ -111,7 +112,7 @@ func (a *advances) Of(key AdvanceKey) deadlines.Tree {
 func (a *advances) change(held record.Remembered, sign int64, change func(tree *deadlines.Tree, amount int64)) {
 	for b := range held.OpenBudgets {
 		if b.Advanced() > 0 {
-			key := advanceKeyOfDraw(b)
+			key := AdvanceKeyOfDraw(b)
 			a.changing = a.Of(key)
 			change(&a.changing, b.Advanced())
 			a.Set(key, a.changing)
@@ -153,6 +154,12 @@ func (a *advances) Load(c *record.Cell) {
 	if c.Last < c.Now && c.Advanced != a.store.Deadlines.SumAfter(root, max(a.store.Clock, c.Last)) {
 		c.Change()
 	}
+}
+
+// MeetsEnd reports whether an advance lapses by the command's time, and had not by the key's or the agreed clock.
+func (a *advances) MeetsEnd(c *record.Cell) bool {
+	root := a.On(c.Key.Name)
+	return a.store.Deadlines.SumAfter(root, c.Now) != a.store.Deadlines.SumAfter(root, max(a.store.Clock, c.Last))
 }
 
 // Suits reports whether a cell holds that kind, or may come to. A missing key whose allowance is held is a budget.
