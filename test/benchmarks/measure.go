@@ -20,7 +20,7 @@ import (
 // with one workload's keys; those of holds are norrland's and a million more.
 // A run lasts ten seconds, the span of the miss share, or until ids and holds end as fast as they come.
 var series = []struct{ keysOf, runs string }{
-	{"holds", "steady:norrland:10 steady:flat:10 steady:holds:27 saturated:norrland:10"},
+	{"holds", "steady:norrland:10 steady:flat:10 steady:holds:47 saturated:norrland:10"},
 	{"metered", "steady:metered:40 saturated:metered:10"},
 	{"requests", "steady:requests:40 saturated:requests:10"},
 	{"calls", "steady:calls:40 saturated:calls:10"},

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 func TestCallsOnMissingKeysAreClosedInAShareWithoutAnyMargin(t *testing.T) {
@@ -37,8 +36,8 @@ func TestCallsOnMissingKeysAreClosedInAShareWithoutAnyMargin(t *testing.T) {
 	}
 }
 
-func TestTheLargestPrepaidCloseTakesNoMoreMemoryThanItFrees(t *testing.T) {
-	const cost, most, century = room.MostPrepaidCost - 1, 1 << 62, command.MaxPeriodMs
+func TestALargeCloseOfABudgetTakesNoMoreMemoryThanItFrees(t *testing.T) {
+	const cost, most, century = 1 << 35, 1 << 62, command.MaxPeriodMs
 	m, key := NewMachine(worldConfig), strings.Repeat("k", 100)
 	for _, line := range []string{
 		fmt.Sprint("plan set slow ", most, " 0 2000"), fmt.Sprint("plan set fast ", most, " 0 1000"), fmt.Sprint("spend ", most/2, " ", key, "=slow"),
@@ -52,5 +51,61 @@ func TestTheLargestPrepaidCloseTakesNoMoreMemoryThanItFrees(t *testing.T) {
 	reply := apply(m, parse(fmt.Sprint("close h 30000 spend ", cost, " ", key, "=fast")), at(2001))
 	if after := m.Footprint().MemoryBytes; reply.Code() != 0 || after > before {
 		t.Errorf("the close gets %v, and takes the memory from %d to %d", reply, before, after)
+	}
+}
+
+// closeInAShareWithoutRoom holds 100 of each check, lets the limits end, lowers the share below its use, and closes the hold for 110.
+func closeInAShareWithoutRoom(wrapper, checks string) error {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.do(parse("set a:budget 1000"))
+	l.do(parse("hold a:call 999999 debit a:budget 100, " + strings.ReplaceAll(checks, "N", "100")))
+	l.now += 3 * command.Second
+	l.m.Barrier(l.now)
+	l.m.SweepAll()
+	l.grab("long keys", "a:", new(int))
+	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
+	reply := l.do(parse(wrapper + "close a:call 30000 debit a:budget 110, " + strings.ReplaceAll(checks, "N", "110")))
+	if left := l.do(parse("get a:budget")).String(); left != `"890"` {
+		return fmt.Errorf("the close gets %v, and the budget has %s", reply, left)
+	}
+	return nil
+}
+
+// manyWindows has keys of that length.
+func manyWindows(count, keyBytes int) string {
+	var checks []string
+	for i := range count {
+		checks = append(checks, fmt.Sprintf("window a:%0*d N 1000 1000", keyBytes-2, i))
+	}
+	return strings.Join(checks, ", ")
+}
+
+func TestACloseNeedsNoRoomForLimitsThatHaveEnded(t *testing.T) {
+	for _, wrapper := range []string{"", "multi "} {
+		for _, checks := range []string{"window a:w N 1000 1000", "slide a:s N 1000 1000", manyWindows(1, 512), manyWindows(8, 512), manyWindows(63, 60)} {
+			if err := closeInAShareWithoutRoom(wrapper, checks); err != nil {
+				t.Errorf("%s%.60s: %v", wrapper, checks, err)
+			}
+		}
+	}
+}
+
+func TestHoardedHoldsAreNotClosedIntoManyShares(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	call := func(verb string, i, tokens int) command.Reply {
+		checks := strings.NewReplacer("N", fmt.Sprint(tokens), "a:", fmt.Sprint("a:", i, ":")).Replace(manyWindows(8, 500))
+		return l.do(parse(fmt.Sprintf("%s a:%d 999999 %s", verb, i, checks)))
+	}
+	open := 0
+	for ; call("hold", open, 1).Code() == 0; open++ {
+		l.now += command.Second
+		l.m.Barrier(l.now)
+		l.m.SweepAll()
+	}
+	for i := range open {
+		call("close", i, 2)
+	}
+	if used := l.usedBytes(0); open < 10 || used > 4*claim.Ceiling(testShareBytes) {
+		t.Errorf("%d closes take a share of %d to %d bytes", open, testShareBytes, used)
 	}
 }

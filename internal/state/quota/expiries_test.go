@@ -26,9 +26,9 @@ func TestIDsAndTombstonesThatTakeThePlaceOfOthersDriveNoLap(t *testing.T) {
 		}
 		return pages
 	}
-	meter(0, 20)
+	meter(0, 40)
 	const alive = perSecond * int64(2+(record.IdGrace+record.TombstoneLife)/command.Second)
-	if pages := meter(20, 80); pages > 1 || m.store.Records() > alive+5*perSecond {
+	if pages := meter(40, 100); pages > 1 || m.store.Records() > alive+5*perSecond {
 		t.Errorf("%d pages were swept, and %d records are left where %d are alive", pages, m.store.Records(), alive)
 	}
 }

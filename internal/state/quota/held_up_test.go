@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -48,6 +49,41 @@ func TestALateReserveDependsOnNoID(t *testing.T) {
 		}})
 		if (got.String() == "[1 8]") != granted {
 			t.Errorf("in format %d it gets %v", f, got)
+		}
+	}
+}
+
+func TestAHoldThatIsHeldUpLivesFromItsGrant(t *testing.T) {
+	const heldUpMs, lifeMs = 2200, 2000
+	for name, send := range map[string]func(m *Machine, hold command.Command){
+		"on its way":  func(m *Machine, hold command.Command) { apply(m, hold, at(heldUpMs)) },
+		"in a commit": func(m *Machine, hold command.Command) { apply(m, commitOf(m, hold, 0), at(heldUpMs)) },
+	} {
+		for _, before := range []string{"get b", "hold call 3000 debit b 100", "hold call 3000 debit b 1", "hold call 100 debit b 100"} {
+			m, hold := NewMachine(worldConfig), parse(fmt.Sprint("hold call ", lifeMs, " debit b 100"))
+			apply(m, parse("set b 100"), at(-1))
+			apply(m, parse(before), at(-1))
+			hold.SetArrival(epoch)
+			send(m, hold)
+			last, after := ask(m, "get b", at(heldUpMs+lifeMs-1)).String(), ask(m, "get b", at(heldUpMs+lifeMs+1)).String()
+			if last != `"0"` || after != `"100"` {
+				t.Errorf("%s, after %s: the budget has %s just before the end, and %s after it", name, before, last, after)
+			}
+		}
+	}
+}
+
+// A partition can keep a try from the store for 22 seconds.
+func TestAReserveThatComesLongAfterItsSettlingOpensNothing(t *testing.T) {
+	for _, retry := range []string{"reserve b call 900 600000", "get b"} {
+		m := NewMachine(worldConfig)
+		for _, line := range []string{"set b 1000", retry, "settle b call 0"} {
+			apply(m, parse(line), epoch)
+		}
+		m.Barrier(at(29_999))
+		sweepAll(m)
+		if err := errUnlessReplyBegins(twinOf(t, m), "reserve b call 900 600000", at(29_999), "ERR the hold was settled already"); err != nil {
+			t.Errorf("after %s: %v", retry, err)
 		}
 	}
 }

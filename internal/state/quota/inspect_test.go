@@ -104,3 +104,19 @@ func BenchmarkInspect(b *testing.B) {
 		})
 	}
 }
+
+func TestInspectionShowsTheLapseOfAHeldAllowanceAtOnce(t *testing.T) {
+	m := NewMachine(worldConfig)
+	for _, line := range []string{"plan set p 100 0 month1", "hold call 100 spend 50 k=p"} {
+		apply(m, parse(line), epoch)
+	}
+	for atMs, held := range map[int64]int64{99: 50, 100: 0} {
+		twin := twinOf(t, m)
+		if got := maps.Collect(ask(twin, "inspect k", at(atMs)).Fields()); intOf(got["held_of_plan"]) != held {
+			t.Errorf("after %d ms it shows %v", atMs, got)
+		}
+		if err := errUnlessReplyBegins(twin, "spend 0 k=p", at(1), fmt.Sprint("[1 ", 100-held, " ")); err != nil {
+			t.Errorf("behind it, with an earlier stamp, %v", err)
+		}
+	}
+}

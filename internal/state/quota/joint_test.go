@@ -34,12 +34,13 @@ func TestALateCopyOfAJointHoldIsJudgedAsOfItsArrival(t *testing.T) {
 		{0, 0, "set b 100", "OK"},
 		{10, 10, "hold r 1000 debit b 60", "[1 [1 40]]"},
 		{1, 900, "hold r 1000 debit b 60", "[1 [1 40]]"},
-		{0, 1010, "strict get b", `"100"`}, // the copy has extended nothing
-		{1020, 1020, "close r 30000 debit b 5", "[0 [1 95]]"},
-		{31019, 35000, "close r 30000 debit b 5", "[0 [1 95]]"},
-		{31019, 35000, "hold r 1000 debit b 60", "ERR " + money.TextNameTaken},
-		{31019, 37000, "close r 30000 debit b 5", command.HeldUp.String()},
-		{31019, 37000, "hold r 9000 window w 1 5 1000", command.HeldUp.String()},
+		{0, 1899, "strict get b", `"40"`}, // the copy has taken no more, and may have been a renewal
+		{0, 1900, "strict get b", `"100"`},
+		{2020, 2020, "close r 30000 debit b 5", "[0 [1 95]]"},
+		{32019, 36000, "close r 30000 debit b 5", "[0 [1 95]]"},
+		{32019, 36000, "hold r 1000 debit b 60", "ERR " + money.TextNameTaken},
+		{32019, 38000, "close r 30000 debit b 5", command.HeldUp.String()},
+		{32019, 38000, "hold r 9000 window w 1 5 1000", command.HeldUp.String()},
 	} {
 		c := parse(step.line)
 		c.SetArrival(at(step.arrivalMs))

@@ -33,18 +33,3 @@ func TestSpendsOnExistingBooksGoOnInAShareThatWasLowered(t *testing.T) {
 		return nil
 	})
 }
-
-func TestACloseInATransactionNeedsNoRoomForALimitThatHasEnded(t *testing.T) {
-	l := newTenantsLanes(sharing(testShareBytes, "a:"))
-	l.do(parse("hold a:h 999999 window a:w 5 99 500"))
-	l.now += command.Second
-	l.grab("long keys", "a:", new(int))
-	l.m.SweepAll()
-	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
-	knownbug.Expect(t, "K33", `gets OOM`, func() error {
-		if reply := l.do(parse("multi close a:h 30000 window a:w 5 99 500")); reply.Code() != 0 {
-			return fmt.Errorf("it gets %v", reply)
-		}
-		return nil
-	})
-}

@@ -39,9 +39,9 @@ func (p *plainPool) reserve(name int, h record.Hold) (granted bool) {
 func (p *plainPool) settle(name int, actual int64, now, clock command.Time) (found bool) {
 	h, found := p.holds[name]
 	if delete(p.holds, name); found {
-		p.balance, p.settled[name] = p.balance+h.Amount-actual, now+10*command.Second
+		p.balance, p.settled[name] = p.balance+h.Amount-actual, now+30*command.Second
 	} else if p.settled[name] <= clock {
-		p.settled[name] = now + 10*command.Second
+		p.settled[name] = now + 30*command.Second
 	}
 	return found
 }

@@ -85,14 +85,14 @@ func heldUpAtRandom(s *Stage) {
 	}
 }
 
-// tombstones wants a settled hold's name to stay closed for ten seconds, through a restart of all and a new disk, and then to open again.
+// tombstones wants a settled hold's name to stay closed for 30 seconds, through a restart of all and a new disk, and then to open again.
 func tombstones(s *Stage) {
 	key := s.load.Key("tombstone")
 	reserve := []string{"TH.RESERVE", key, "h", "40", "3600000"}
 	if s.load.Insist(everybody, "SET", key, "100") != "OK" || s.load.Insist(everybody, reserve...) != "[ 1 60 ]" {
 		return
 	}
-	closedUntil := ledger.Now() + 10*time.Second - min(s.load.Tolerance, time.Second)
+	closedUntil := ledger.Now() + 30*time.Second - min(s.load.Tolerance, time.Second)
 	if !talk.Answered(s.load.Insist(everybody, "TH.SETTLE", key, "h", "10")) {
 		return
 	}
@@ -100,7 +100,7 @@ func tombstones(s *Stage) {
 	s.Wipe(s.r[0])
 	s.Heal()
 	reply := ""
-	cluster.Eventually(10*time.Second+s.Patience, func() bool {
+	cluster.Eventually(30*time.Second+s.Patience, func() bool {
 		reply = s.load.Insist(everybody, reserve...)
 		if ledger.Now() < closedUntil {
 			s.ledger.Of(20).Expect(reply == "-ERR" || !talk.Answered(reply), "a reserve of a hold that was just settled got %s", reply)

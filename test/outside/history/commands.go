@@ -243,7 +243,7 @@ func (m moment) isRepeat(key string, args []string) bool {
 	return e.kind == "hold" && Int(args[1]) <= Int(e.value)
 }
 
-// settle closes the name for ten seconds, or longer by as much as the cluster is out of service.
+// settle closes the name for at least ten seconds, as in format 10, and longer by as much as the cluster is out of service.
 func settle(m moment, key string, args []string) string {
 	hold := holdName(key, args[0])
 	found := m.state[hold].kind == "hold"

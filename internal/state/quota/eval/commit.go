@@ -133,17 +133,20 @@ func (cm *Committer) stampOfCommit(h *command.CommitHead) command.Time {
 }
 
 // moveLives adds to the lives that the commit in hand begins what they have lost since its draft.
-// The life of a joint hold is not among them, since that counts from its arrival.
 func (cm *Committer) moveLives(h *command.CommitHead, parts command.Parts) {
 	if h.Lives != command.MovableLives || cm.txn.Stamp <= h.Stamp+txn.LateCommit {
 		return
 	}
 	lostMs := int64(cm.txn.Stamp/command.Millisecond - h.Stamp/command.Millisecond)
 	for i := range parts {
-		if op := &parts[i].Op; BeginsLife(op) || op.Kind == command.KindOnce && parts[i].Bytes.JointKind() != command.KindHold {
+		if op := &parts[i].Op; BeginsLife(op) || op.Kind == command.KindOnce && !cm.livesFromArrival(parts[i].Bytes) {
 			op.TTLMs = record.SumOrMost(op.TTLMs, lostMs)
 		}
 	}
+}
+
+func (cm *Committer) livesFromArrival(once command.Command) bool {
+	return cm.store.Rules.HoldsLiveFromArrival && once.JointKind() == command.KindHold
 }
 
 // distanceOf is at most the round trip of a distant runner, which insists for eight of those, rounded up to twice that.

@@ -89,14 +89,14 @@ func (cm *Committer) SpellFacts(dst []byte, op *command.Op) []byte {
 	return dst
 }
 
-// holdsFact is one more than the number of a key's open holds. It is zero in format 7 and negative in format 9,
+// holdsFact is one more than the number of a key's open holds. It is zero in format 7 and negative in formats 9 and 11,
 // so it also fails every commit that was drafted in the format before, whose commands may mean something else by now.
 func (cm *Committer) holdsFact(c *record.Cell) int64 {
 	if cm.store.Rules.IgnoresOpenHolds {
 		return 0
 	}
 	fact := 1 + int64(cm.store.Holds.CountOpen(c))
-	if cm.store.Format == format.Nine {
+	if cm.store.Format == format.Nine || cm.store.Format == format.Eleven {
 		return -fact
 	}
 	return fact

@@ -27,12 +27,22 @@ func (e *Evaluator) lookForInspection(op *command.Op, c *record.Cell) (steady bo
 	if c.Kind == record.KindSliding {
 		return !e.store.MeetsEndOfCount(c)
 	}
+	if e.meetsLapseOfAdvance(c) {
+		return false
+	}
 	// A hold of nothing changes no balance when it lapses, but it leaves the list.
 	return !e.store.Holds.MeetsEnd(c) && e.store.Holds.LookAt(c)
 }
 
+func (e *Evaluator) meetsLapseOfAdvance(c *record.Cell) bool {
+	return !e.store.Rules.InspectsLapsedAdvances && c.Is(record.KindCounter) && e.store.Advances.MeetsEnd(c)
+}
+
 // inspect answers TH.INSPECT with a map, whose fields depend on the kind of value.
 func (e *Evaluator) inspect(op *command.Op, c *record.Cell) {
+	if e.meetsLapseOfAdvance(c) { // it is a write, then. A missing key takes less room for that than the lapsed hold has paid for.
+		c.Change()
+	}
 	reply := startMap(&e.txn.Out)
 	kind, use := e.txn.ShownKind(c).InspectedName(), e.planUseOf(c)
 	if !c.Exists() && use.isAny() {
@@ -76,7 +86,7 @@ type planUse struct {
 func (u *planUse) isAny() bool { return len(u.periods) > 0 || u.held.Positive() }
 
 // planUseOf goes by the key's own time, before which no command on it can run any more. So it need not
-// record the command's, for which a key that has only books has no room.
+// record the command's for the end of a period, for which a key that has only books has no room.
 func (e *Evaluator) planUseOf(c *record.Cell) (u planUse) {
 	if e.store.Rules.InspectsNoBooks {
 		return u

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/meter"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -30,6 +31,8 @@ type jointHold struct {
 	end command.Time // zero if there was no record
 	// ofFormat8 means that the hold was opened in that format, or is being.
 	ofFormat8 bool
+	// leastBytes is the size to which the record of a TH.HOLD is padded.
+	leastBytes int
 	// draws go by check. raises is the memory of theirs.
 	draws  []meter.Draw
 	raises []byte
@@ -107,12 +110,28 @@ func (j *jointHold) run(p command.Parts, sameKeys bool, arrival command.Time) {
 	case badPlan != nil:
 		e.txn.Out = command.AppendError(e.txn.Out, command.CodeErr, badPlan.Error())
 	case p[1].Kind == command.KindHold:
-		// Its life counts from its arrival, so a copy that was delayed extends nothing.
-		j.raise(max(j.end, min(arrival, j.now).PlusMs(lifeMs), j.now+1))
+		j.leastBytes = j.leastRecordBytes(p[2:])
+		j.raise(max(j.end, j.startOfLife(arrival).PlusMs(lifeMs), j.now+1))
 	default:
 		j.close(e.store.Lookahead.FingerprintOfBody(&p[0].Op), lifeMs)
 	}
 	j.save()
+}
+
+// startOfLife is the time of the grant, however long the command was held up. A late copy
+// looks like a late renewal, so it too extends the hold: to hold too long is safe, and too briefly is not.
+func (j *jointHold) startOfLife(arrival command.Time) command.Time {
+	if j.e.store.Rules.HoldsLiveFromArrival {
+		return min(arrival, j.now)
+	}
+	return j.now
+}
+
+func (j *jointHold) leastRecordBytes(checks command.Parts) int {
+	if j.ofFormat8 || j.e.store.Rules.PadsNoHolds {
+		return 0
+	}
+	return price.LeastHoldBytes(checks)
 }
 
 // retention is for how long the limits may count the hold.
@@ -141,7 +160,7 @@ func (j *jointHold) saveDraws(end command.Time) {
 		b = j.appendLimitDraw(b, i, end)
 	}
 	receiptBytes := record.ReceiptHeadBytes + j.order.budgets.count*spendReplyBytes + j.order.limits.count*record.LimitReceiptBytes
-	j.scratch = append(b, make([]byte, max(record.MarkedHeadBytes+receiptBytes-len(b), 0))...) // the room for its receipt
+	j.scratch = append(b, make([]byte, max(record.MarkedHeadBytes+receiptBytes-len(b), j.leastBytes-len(b), 0))...) // the room for its close
 	if !j.e.txn.IsAlone {
 		j.noteDrawnLimits(len(j.scratch) - limitsAt)
 	}

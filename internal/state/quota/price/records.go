@@ -65,7 +65,7 @@ func DrawsGrowth(body command.Parts) (growth Footprint) {
 	return growth.Plus(DrawsExcess(body))
 }
 
-// DrawsExcess is the part of that which format 9 adds.
+// DrawsExcess is the part of that which formats 9 and 11 add.
 func DrawsExcess(body command.Parts) (excess Footprint) {
 	if body[0].Kind != command.KindHold {
 		return excess
@@ -80,7 +80,7 @@ func DrawsExcess(body command.Parts) (excess Footprint) {
 			excess = excess.Plus(emptyBooksFootprint)
 		}
 	}
-	return excess.Plus(Named(0, 0, room.Slides*(record.LimitDrawBytes+room.Bytes()-record.PartReplyBytes)))
+	return excess.Plus(Named(0, 0, room.Slides*(record.LimitDrawBytes+room.Bytes()-record.PartReplyBytes)+paddingBytes(body)))
 }
 
 // RecordFootprint is what a record counts for, apart from an opaque value or a Turnover. Holds that end

@@ -82,9 +82,12 @@ func (v *Value) Owns(h Hold, at command.Time) bool {
 // which also tells when a try is too late to run (see IsHeldUp). So however long that clock stands
 // still in an outage, a stranded try either finds the tombstone or does not run.
 
-// TombstoneLife outlasts every try that reached the store before the settling. Such a try is stamped within
+// BriefTombstoneLife outlasts every try that reached the store before the settling. Such a try is stamped within
 // one grace, and runs within IdGrace - ClockAge of its stamp. That leaves ClockAge for stamps that disagree.
-const TombstoneLife = 2 * command.Grace
+const BriefTombstoneLife = 2 * command.Grace
+
+// TombstoneLife is as long as a receipt lasts. It also stops a try that a proxy or a socket has kept from the store.
+const TombstoneLife = 30 * command.Second
 
 // closedGeneration marks a tombstone. It is beyond LatestTime, so no set of holds has it.
 const closedGeneration = math.MaxUint64

@@ -9,21 +9,19 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
 
-// An open call must not be refused for a key that is missing, or it would be free. Most need no room for one.
-
-// A close frees a budget's draw, with its key and its BudgetDrawFootprint. In memory that is more than the key's
-// own record, its part of the receipt and a new period in its books take together, for any cost below this.
-const MostPrepaidCost = 1 << 35
-
-// prepayBudgets amends the Finding of the checks of a close, whose hold is open.
-func prepayBudgets(f Finding, body command.Parts) {
-	for op := range body.Ops {
+// prepayClose amends the Finding of the checks of a close, whose hold is open. See price/closing.go.
+func (fd *Finder) prepayClose(f Finding, once command.Parts) {
+	held := record.DecodeRemembered(fd.store.Get(fd.store.Lookahead.KeyOf(&once[0].Op)))
+	budgets, _ := held.Draws()
+	left := price.ClosingRoom(len(held.Reply), budgets)
+	for op := range once[1:].Ops {
 		if !price.MayCreate(op) {
 			continue
 		}
-		if op.Kind == command.KindDebit && op.N < MostPrepaidCost && record.SpellsKey(op.Key, int(body[0].Count)) {
-			f[0].PrepaidBytes = min(f[0].PrepaidBytes+int32(price.KeyMemoryBytes+len(op.Key)), int32(price.OpGrowth(op).MemoryBytes)-f[0].PaidBytes)
-		}
+		unpaid := price.OpGrowth(op).MemoryBytes - int64(f[0].PaidBytes+f[0].PrepaidBytes)
+		prepaid := max(min(unpaid, left), 0)
+		f[0].PrepaidBytes += int32(prepaid)
+		left -= prepaid
 		f = f[1:]
 	}
 }
@@ -47,6 +45,7 @@ func (fd *Finder) payForHeldLimits(f Finding, p command.Parts, now command.Time)
 		f = f[1:] // the first is the name's
 		if ops[i].Kind.IsLimit() && ops[i].N <= draws[i].Amount {
 			f[0].PaidBytes = int32(price.OpGrowth(&ops[i].Op).MemoryBytes)
+			f[0].PrepaidBytes = 0
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (fd *Finder) findPart(dst Finding, p command.Parts, stamp command.Time, mos
 		body := len(dst) + 1
 		dst = fd.findPart(append(dst, ofID), p[1:], stamp, min(most, ofBody))
 		if ofBody == store.NeedForHold && p[1].Kind == command.KindClose {
-			prepayBudgets(dst[body:], p[1:])
+			fd.prepayClose(dst[body:], p)
 		}
 	case op.Kind.IsGroup():
 		for inside := range p.Inside {

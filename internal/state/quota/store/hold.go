@@ -70,8 +70,15 @@ func (hs *Holds) Close(key *table.Key, now command.Time) {
 	if hs.store.Rules.forgetsSettledHolds {
 		hs.store.Remove(record.SpaceHolds, key)
 	} else {
-		hs.Write(key, record.Tombstone(now.Plus(record.TombstoneLife)), 0)
+		hs.Write(key, record.Tombstone(now.Plus(hs.tombstoneLife())), 0)
 	}
+}
+
+func (hs *Holds) tombstoneLife() command.Time {
+	if hs.store.Rules.closesNamesBriefly {
+		return record.BriefTombstoneLife
+	}
+	return record.TombstoneLife
 }
 
 // Lapse gives back the holds that end by the given time.

@@ -64,6 +64,14 @@ type rules struct {
 
 	// RefusesCrossingOutOfTurn means that a chained command whose keys cross slots gets its outcome though its predecessors have not run.
 	RefusesCrossingOutOfTurn bool
+	// HoldsLiveFromArrival means that a TH.HOLD which is held up loses that time of its life.
+	HoldsLiveFromArrival bool
+	// PadsNoHolds means that a hold on many long keys does not pay for all that its close may make. See price/closing.go.
+	PadsNoHolds bool
+	// closesNamesBriefly means that a tombstone lasts for BriefTombstoneLife.
+	closesNamesBriefly bool
+	// InspectsLapsedAdvances means that TH.INSPECT shows an advance until the agreed clock has passed its end.
+	InspectsLapsedAdvances bool
 }
 
 func RulesOf(f format.Number) rules {
@@ -94,6 +102,10 @@ func RulesOf(f format.Number) rules {
 		alertsShareRoom:                f < format.Ten,
 
 		RefusesCrossingOutOfTurn: f < format.Eleven,
+		HoldsLiveFromArrival:     f < format.Eleven,
+		PadsNoHolds:              f < format.Eleven,
+		closesNamesBriefly:       f < format.Eleven,
+		InspectsLapsedAdvances:   f < format.Eleven,
 	}
 }
 
