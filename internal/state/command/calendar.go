@@ -151,6 +151,15 @@ func (c *Calendar) LongestMs() int64 {
 	return [...]int64{Monthly: 31, Weekly: 7, Daily: 1}[c.Unit]*dayMs + clockChangeMs
 }
 
+// MeanMs is the length of its periods in the long run.
+func (c *Calendar) MeanMs() int64 {
+	if c.Unit == Fixed {
+		return c.LengthMs
+	}
+	const daysIn400Years, monthsIn400Years = 146097, 4800
+	return [...]int64{Monthly: daysIn400Years * dayMs / monthsIn400Years, Weekly: 7 * dayMs, Daily: dayMs}[c.Unit]
+}
+
 func (c *Calendar) validate() error {
 	switch {
 	case c.Unit > Fixed || !c.Zone.valid():

@@ -3,6 +3,7 @@ package events
 import (
 	"cmp"
 	"hash/crc32"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -34,6 +35,8 @@ type Feed struct {
 	InFormat8 bool
 	// AlertsShareRoom means that they lie among the other events of budgets, as before format 10.
 	AlertsShareRoom bool
+	// MissesTopUps means that blind adds report a key once a minute though it has had funds meanwhile, as before format 11.
+	MissesTopUps bool
 	// leastBytes is its size at first, and wantedBytes what capacity will be after the next barrier.
 	leastBytes, capacity, wantedBytes int64
 	bytes                             int64
@@ -93,7 +96,12 @@ type report struct {
 type drain struct {
 	time command.Time
 	left int64
+	// taken is the sum of the negative adds, if the key has been reported as empty lately. Then it stays listed whatever is left.
+	taken int64
 }
+
+// hadFunds reports that the key would have something without those adds, and so has been topped up since it was reported.
+func (d drain) hadFunds() bool { return d.taken > 0 && d.left > -d.taken }
 
 // NewFeed returns an empty feed of a size that must be the same on every replica.
 func NewFeed(leastBytes int64) *Feed {
@@ -131,7 +139,8 @@ func (f *Feed) add(e Event, isDrain bool) {
 		return
 	}
 	if !f.InFormat8 && e.Kind != Lapsed {
-		_, e.afterDrain = f.drained[string(e.Key)]
+		d, isListed := f.drained[string(e.Key)]
+		e.afterDrain = isListed && d.left <= 0
 		e.rank = f.waiting.rankFor(&e, isDrain)
 		f.waiting.moveRanks(&e, +1)
 	}
@@ -165,12 +174,15 @@ func (f *Feed) latestOfBudget(key []byte) report {
 }
 
 // Overdrawn takes a negative add that has left a budget with nothing, whether or not that had anything before.
-func (f *Feed) Overdrawn(key []byte, left int64, at command.Time) { f.overdrawn(key, left, at, false) }
-
-func (f *Feed) overdrawn(key []byte, left int64, at command.Time, isDrain bool) {
-	if last := f.latestOfBudget(key); !last.empty || at-last.time >= Quiet {
-		f.add(Event{Kind: Exhausted, Time: at, Key: key, Left: left}, isDrain)
+func (f *Feed) Overdrawn(key []byte, left int64, at command.Time) {
+	if !f.wasLatelyEmpty(key, at) {
+		f.add(Event{Kind: Exhausted, Time: at, Key: key, Left: left}, false)
 	}
+}
+
+func (f *Feed) wasLatelyEmpty(key []byte, at command.Time) bool {
+	last := f.latestOfBudget(key)
+	return last.empty && at-last.time < Quiet
 }
 
 func (f *Feed) mostWaiting() int { return int(min(f.capacity/bytesForEachWaiting, MostAtABarrier)) }
@@ -187,19 +199,24 @@ func (f *Feed) Lose(key []byte) {
 //
 // Which of several adds takes a budget to nothing depends on their order. But whether they leave it with nothing does not,
 // and if they do and any is negative, so does the last negative one. So in every order drained ends up the same.
+// Nor does the sum of the negative ones, which tells a key that has run out again from one that goes on being overdrawn.
 func (f *Feed) Added(key []byte, n, left int64, at command.Time) {
-	if len(f.drained) > 0 || n < 0 && left <= 0 {
+	if len(f.drained) > 0 || n < 0 {
 		f.noteAdd(key, n, left, at)
 	}
 }
 
 func (f *Feed) noteAdd(key []byte, n, left int64, at command.Time) {
-	switch _, known := f.drained[string(key)]; {
-	case left > 0 && known:
+	d, known := f.drained[string(key)]
+	if n < 0 && !f.MissesTopUps && f.wasLatelyEmpty(key, at) {
+		d.taken += min(-max(n, -math.MaxInt64), math.MaxInt64-d.taken)
+	}
+	switch {
+	case d.taken > 0, left <= 0 && (known || n < 0):
+		f.drained[string(key)] = drain{at, left, d.taken}
+	case known:
 		delete(f.drained, string(key))
 		f.saving.loose[drainedName(string(key))] = struct{}{} // another replica may have saved it
-	case left <= 0 && (known || n < 0):
-		f.drained[string(key)] = drain{at, left}
 	default:
 		return
 	}
@@ -214,7 +231,9 @@ func (f *Feed) Barrier(clock command.Time, save Saver) {
 	}
 	for key, d := range f.drained {
 		recently := min(clock-command.Second, cmp.Or(refusals[key], clock)) // the last barrier may be long ago
-		f.overdrawn([]byte(key), d.left, max(d.time, recently), true)
+		if at := max(d.time, recently); d.left <= 0 && (d.hadFunds() || !f.wasLatelyEmpty([]byte(key), at)) {
+			f.add(Event{Kind: Exhausted, Time: at, Key: []byte(key), Left: d.left}, true)
+		}
 		f.saving.due = true
 	}
 	f.drained, f.saving.loose = map[string]drain{}, map[string]struct{}{}
@@ -344,7 +363,8 @@ func (f *Feed) Forget(save Saver) {
 		}
 	}
 	save([]byte{recordHead}, nil)
-	alertsShareRoom := f.AlertsShareRoom
+	alertsShareRoom, missesTopUps := f.AlertsShareRoom, f.MissesTopUps
 	*f = *NewFeed(f.leastBytes)
 	f.AlertsShareRoom = alertsShareRoom
+	f.MissesTopUps = missesTopUps
 }

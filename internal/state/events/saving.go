@@ -120,9 +120,16 @@ func (f *Feed) showLoose(show Saver) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(f.drained)) {
-		d := f.drained[key]
-		show([]byte(drainedName(key)), binary.AppendVarint(binary.AppendVarint(nil, int64(d.time)), d.left))
+		show([]byte(drainedName(key)), f.drained[key].encoded())
 	}
+}
+
+func (d drain) encoded() []byte {
+	b := binary.AppendVarint(binary.AppendVarint(nil, int64(d.time)), d.left)
+	if d.taken > 0 {
+		b = binary.AppendVarint(b, d.taken)
+	}
+	return b
 }
 
 // AroundBytes is the most that whoever stores a record may add to it.
@@ -130,7 +137,7 @@ const AroundBytes = 16
 
 // SavedBytes bounds the records together, as they are stored.
 func (f *Feed) SavedBytes() int64 {
-	const drainBytes = 2 * binary.MaxVarintLen64
+	const drainBytes = 3 * binary.MaxVarintLen64
 	loose := headBytes + AroundBytes
 	for _, list := range f.waiting.lanes {
 		for _, encoded := range list {
@@ -191,7 +198,10 @@ func load(f *Feed, name, value []byte) (ok bool) {
 		}
 		return ok
 	case recordDrained:
-		d := drain{command.Time(r.Varint()), r.Varint()}
+		d := drain{time: command.Time(r.Varint()), left: r.Varint()}
+		if !r.Done() {
+			d.taken = r.Varint()
+		}
 		if ok = command.ValidName(name[1:]); f != nil {
 			f.drained[string(name[1:])] = d
 		}

@@ -177,7 +177,8 @@ func (a *Applier) meetsDeadline(key *table.Key) bool {
 		return false
 	}
 	var c record.Cell
-	return !a.txn.Look(&c, key)
+	steady := a.txn.Look(&c, key)
+	return !steady || c.HadDebt && c.Exists() // what an add does to a debt depends on their order
 }
 
 // change runs an add or a write.

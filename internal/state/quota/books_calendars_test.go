@@ -86,6 +86,35 @@ func TestALeadInThatIsMostOfAPeriodHasAnAllowance(t *testing.T) {
 	}
 }
 
+func TestAMoveToSlightlyLongerPeriodsCostsNoAllowance(t *testing.T) {
+	y := calendarYear{t, NewMachine(worldConfig)}
+	y.setPlan("p", 1000, command.Calendar{Unit: command.Fixed, LengthMs: 24 * books.HourMs})
+	y.expect("01-10 12", "spend 900 k=p", "[1 100 ")
+	y.setPlan("p", 1000, command.Calendar{Unit: command.Daily, Zone: monthsAt(10).Zone})
+	y.expect("01-10 15", "spend 1 k=p", "[1 99 1 32400000 ")
+	y.expect("01-11 00", "spend 1 k=p", "[1 999 1 50400000 ")
+
+	y.setPlan("p", 1000, command.Calendar{Unit: command.Fixed, LengthMs: 30 * 24 * books.HourMs})
+	y.expect("02-10 12", "spend 900 m=p", "[1 100 ") // until 12 March
+	y.setPlan("p", 1000, command.Calendar{From: 10})
+	y.expect("03-11 12", "spend 1 m=p", "[1 99 ")
+	y.expect("03-12 12", "spend 1 m=p", "[1 999 ")
+}
+
+func TestALengthBetweenTwoGivesNoAllowanceAgain(t *testing.T) {
+	y := calendarYear{t, NewMachine(worldConfig)}
+	y.setPlan("month", 1000, monthsAt(0))
+	y.setPlan("d7", 10, command.Calendar{Unit: command.Weekly})
+	y.setPlan("d14", 10, command.Calendar{Unit: command.Fixed, LengthMs: 14 * 24 * books.HourMs})
+	y.setPlan("d21", 10, command.Calendar{Unit: command.Fixed, LengthMs: 21 * 24 * books.HourMs})
+	y.expect("01-01 12", "spend 1000 k=month", "[1 0 ")
+	for _, plan := range []string{"d7", "d14", "d21"} {
+		y.m = twinOf(t, y.m)
+		apply(y.m, parse("spend 1 k="+plan+" force"), dateOf(t, "01-20 12"))
+	}
+	y.expect("01-20 12", "spend 0 k=month", "[1 0 ")
+}
+
 func TestShorterPeriodsBeginAtOnce(t *testing.T) {
 	y := calendarYear{t, NewMachine(worldConfig)}
 	y.setPlan("month", 1000, monthsAt(0))

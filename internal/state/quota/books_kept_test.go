@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/books"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
@@ -13,7 +14,7 @@ var hourly = command.Calendar{Unit: command.Fixed, LengthMs: books.HourMs}
 
 // A job that invoices once a day must find the month's row.
 func TestShortPeriodsDoNotPushALongOneOutOfTheBooks(t *testing.T) {
-	y := calendarYear{t, NewMachine(worldConfig)}
+	y := calendarYear{t, machineIn(format.Ten)}
 	y.setPlan("month", 1000, monthsAt(0))
 	y.setPlan("hour", 100, hourly)
 	y.expect("01-05 12", "spend 900 b=month", "[1 ")
@@ -41,6 +42,31 @@ func TestShortPeriodsDoNotPushALongOneOutOfTheBooks(t *testing.T) {
 	}
 	if row := spendHours("01-30"); row != nil {
 		t.Errorf("%v is still kept", row)
+	}
+}
+
+func TestShortPeriodsWithinALongOneShareARowADay(t *testing.T) {
+	y := calendarYear{t, NewMachine(worldConfig)}
+	y.setPlan("month", 1000, monthsAt(0))
+	y.setPlan("hour", 100, hourly)
+	y.expect("01-05 12", "spend 100 b=month", "[1 900 ")
+	for _, date := range []string{"01-10", "01-11"} {
+		for hour := 10; hour < 20; hour++ {
+			y.expect(fmt.Sprint(date, " ", hour), "spend 30 b=hour", "[1 70 30 3600000 ")
+			y.m = twinOf(t, y.m)
+		}
+	}
+	y.expect("01-11 19", "spend 50 b=hour refund", "[1 100 30 ") // only what this hour has paid
+	y.expect("01-11 20", "spend 10 b=month", "[1 320 ")
+	y.m.Barrier(dateOf(t, "01-11 20"))
+	ms := func(date string) int64 { return int64(dateOf(t, date) / command.Millisecond) }
+	want := map[int64][]int64{
+		ms("01-01 00"): {ms("01-01 00"), ms("01-10 10"), 1, 100, 100, 0, 0},
+		ms("01-10 10"): {ms("01-10 10"), ms("01-11 10"), 1, 300, 300, 0, 0},
+		ms("01-11 10"): {ms("01-11 10"), ms("02-01 00"), 0, 280, 280, 0, 0},
+	}
+	if got := listedPeriods(y.m); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the books have %v, and not %v", got, want)
 	}
 }
 

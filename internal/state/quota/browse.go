@@ -55,6 +55,7 @@ func (br *Browser) walkKeys(cursor uint64, count int, visit func(key []byte)) (n
 		}
 		var v record.Value
 		br.store.DecodeValue(&v, b)
+		br.store.PassDebt(&v, now)
 		if v.Kind != record.KindNothing && v.Deadline() > now {
 			visit(name)
 			return 1

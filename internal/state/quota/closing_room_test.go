@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -88,6 +89,10 @@ func TestACloseNeedsNoRoomForLimitsThatHaveEnded(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACloseNeedsNoRoomForVeryManyLongLimits(t *testing.T) {
+	knownbug.Expect(t, "K33", `gets OOM`, func() error { return closeInAShareWithoutRoom("", manyWindows(24, 512)) })
 }
 
 func TestHoardedHoldsAreNotClosedIntoManyShares(t *testing.T) {

@@ -78,7 +78,7 @@ func TestADebtOutlivesTheExpiryOfItsKey(t *testing.T) {
 			apply(m, parse(line), epoch)
 		}
 		for i, line := range c.lines {
-			apply(m, parse(line), at(1+200*int64(i/2))) // the third comes after the expiry
+			ask(m, line, at(1+200*int64(i/2))) // the third comes after the expiry
 		}
 		m.Barrier(at(later))
 		if got := ask(restore(t, worldConfig, stateOf(m)), "get k", at(later)).String(); got != c.want {

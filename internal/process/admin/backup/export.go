@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -117,6 +118,9 @@ func rowOf(e *entry.Entry) (r row, ok bool) {
 	r = row{Key: string(name), Database: database, Kind: e.Kind.String(), Hold: string(e.Hold)}
 	if e.ExpiresMs != 0 {
 		r.Expires = time.UnixMilli(e.ExpiresMs).UTC().Format(milliseconds)
+	}
+	if parkedMs := e.DebtMarks.ParkedMs; parkedMs != 0 && !e.Balance.Less(int128.Int{}) { // a lapse has ended its debt
+		r.Expires = time.UnixMilli(parkedMs).UTC().Format(milliseconds)
 	}
 	switch e.Kind {
 	case record.KindCounter:

@@ -12,18 +12,30 @@ import (
 // asidePeriod is the last one that a key had before it moved to a calendar with periods of another length. Without it, a day
 // under a daily plan would hide a month's use from the next monthly calendar.
 type asidePeriod struct {
-	// From until on, no period of its length reaches back to its end.
+	// until is its end and the LongestMs of its calendar.
 	until, end int64
 	// drawn is what is gone of its allowance, apart from what the books' open period has paid.
 	drawn int64
+	// ahead is as in Books.
+	ahead int64
 }
 
 func (p asidePeriod) lengthMs() int64 { return p.until - p.end }
 
+func (p asidePeriod) meanMs() int64 { return meanOf(p.lengthMs()) }
+
+func (p asidePeriod) aheadMs() int64 { return p.ahead * p.meanMs() / wholePeriod }
+
+// earnedAt is when the allowances of its length would have run out, if each had come with a whole period.
+func (p asidePeriod) earnedAt() int64 { return p.end + p.aheadMs() }
+
+// From lapsesAt on, no period of its length reaches back to that.
+func (p asidePeriod) lapsesAt() int64 { return p.until + p.aheadMs() }
+
 // add counts a period that is being closed, if it began in this one.
 func (p *asidePeriod) add(closed Period) {
 	if closed.Start < p.end {
-		p.drawn = record.SumOrMost(p.drawn, closed.Allowance)
+		p.drawn = record.SumOrMost(closed.Allowance, p.drawn)
 	}
 }
 
@@ -34,19 +46,37 @@ type asidePeriods []asidePeriod
 const maxAsideBytes = 2 * (2*7 + 9)
 
 func (s *asidePeriods) forget(nowMs int64) {
-	*s = slices.DeleteFunc(*s, func(p asidePeriod) bool { return p.until <= nowMs })
+	*s = slices.DeleteFunc(*s, func(p asidePeriod) bool { return p.lapsesAt() <= nowMs })
 }
 
-// take removes the periods of about a length, and returns the latest, or zero.
-func (s *asidePeriods) take(lengthMs int64) (last asidePeriod) {
-	isAlike := func(p asidePeriod) bool { return areAlike(p.lengthMs(), lengthMs) }
-	for _, p := range *s {
-		if isAlike(p) && p.end >= last.end {
+// take removes the period of a length, and returns it, or zero.
+func (s *asidePeriods) take(meanMs int64) (own asidePeriod) {
+	hasLength := func(p asidePeriod) bool { return p.meanMs() == meanMs }
+	own = s.latest(hasLength)
+	*s = slices.DeleteFunc(*s, hasLength)
+	return own
+}
+
+// latest returns the chosen period that ends last, or zero.
+func (s asidePeriods) latest(chosen func(asidePeriod) bool) (last asidePeriod) {
+	for _, p := range s {
+		if chosen(p) && p.end > last.end {
 			last = p
 		}
 	}
-	*s = slices.DeleteFunc(*s, isAlike)
 	return last
+}
+
+// dropShortest is for a key that has one length too many. All the others then last as long as that one would have, so that it is refused until then.
+func (s *asidePeriods) dropShortest() {
+	dropped := slices.MinFunc(*s, func(p, q asidePeriod) int { return cmp.Compare(p.meanMs(), q.meanMs()) })
+	*s = slices.DeleteFunc(*s, func(p asidePeriod) bool { return p == dropped })
+	for i := range *s {
+		p := &(*s)[i]
+		laterMs := max(dropped.lapsesAt()-p.lapsesAt(), 0)
+		p.end += laterMs
+		p.until += laterMs
+	}
 }
 
 // keep drops all but so many, the shortest first.
@@ -70,6 +100,6 @@ func (s *asidePeriods) decode(r *command.Reader, count uint64) {
 	var end int64
 	for range count {
 		end += r.Varint()
-		*s = append(*s, asidePeriod{end + int64(r.Uvarint()), end, int64(r.Uvarint())})
+		*s = append(*s, asidePeriod{until: end + int64(r.Uvarint()), end: end, drawn: int64(r.Uvarint())})
 	}
 }

@@ -47,8 +47,10 @@ func (p *Period) decode(r *command.Reader) {
 
 // Books are the contents of that record.
 type Books struct {
-	Open Period // the latest, which may have ended
-	// carried counts against the open period's allowance, though an earlier one used it. See leadIn.
+	Open Period // the latest row, which may have ended
+	// earlyMs is how long before that row the present period ends. See rows.go.
+	earlyMs int64
+	// carried counts against the period's allowance, though an earlier one used it. It is below zero if the row has earlier periods too.
 	carried int64
 	// LongestMs is that of the calendar with the longest periods under which the open one has been used.
 	LongestMs int64
@@ -63,16 +65,27 @@ type Books struct {
 	Lent int64
 	// InFormat8 is not stored. It says by which rules they turn and are written.
 	InFormat8 bool
+	// OfFormat11 means that they have been written in that format, or a later one.
+	OfFormat11 bool
 }
 
 // The shape of books is one byte: twice the number of their periods aside, and one if lent follows those.
-// If longShape is added, ahead and unalerted come first.
-const longShape, mostShape = 0x78, 0x7f
+// If longShape is added, two numbers come first: the aheads of the open period and those aside, and unalerted with earlyMs.
+// Format 11 adds shapeOf11 or longShapeOf11 instead.
+const (
+	shapes               = 2 * (mostAside + 1)
+	shapeOf11            = longShapeOf11 - shapes
+	longShapeOf11        = longShape - shapes
+	longShape, mostShape = 0x78, 0x7f
+)
+
+// Each ahead, and unalerted, has so many bits of its number.
+const fieldBits, fieldMask = 7, 1<<7 - 1
 
 // pastBytes is the room of the closed periods and those aside. One of the latter takes three bytes or more.
 const (
 	pastBytes = KeptPeriods*maxPeriodBytes + maxAsideBytes - 1 - 9
-	_         = uint(longShape/2 - 1 - pastBytes/3)
+	_         = uint(shapeOf11/2 - 1 - pastBytes/3)
 	_         = uint(mostShape - longShape - 2*mostAside - 1)
 )
 
@@ -87,14 +100,10 @@ func (b *Books) Decode(contents []byte) {
 	b.carried, b.LongestMs = int64(r.Uvarint()), int64(r.Uvarint())
 	shape := r.Uvarint()
 	b.aside, b.Lent, b.ahead, b.Unalerted = b.aside[:0], 0, 0, 0
+	b.earlyMs = 0
+	b.OfFormat11 = shape >= shapeOf11 && shape < longShape
 	if shape <= mostShape {
-		if shape >= longShape {
-			shape, b.ahead, b.Unalerted = shape-longShape, int64(r.Uvarint()), int64(r.Uvarint())
-		}
-		b.aside.decode(&r, shape/2)
-		if shape%2 == 1 {
-			b.Lent = int64(r.Uvarint())
-		}
+		b.decodeShaped(&r, shape)
 	} else {
 		b.aside.decodeInFormat8(&r, shape)
 	}
@@ -102,21 +111,58 @@ func (b *Books) Decode(contents []byte) {
 	b.closed = append(b.closed[:0], r.Rest()...)
 }
 
+// decodeShaped reads what lies between the shape and the open row.
+func (b *Books) decodeShaped(r *command.Reader, shape uint64) {
+	var aheads, alerts int64
+	if shape >= longShapeOf11 {
+		aheads = int64(r.Uvarint())
+		alerts = int64(r.Uvarint())
+	}
+	if shape >= shapeOf11 {
+		shape = (shape - shapeOf11) % shapes
+	}
+	b.ahead = aheads & fieldMask
+	b.Unalerted = alerts & fieldMask
+	b.earlyMs = alerts >> fieldBits
+	b.aside.decode(r, shape/2)
+	for i := range b.aside {
+		aheads >>= fieldBits
+		b.aside[i].ahead = aheads & fieldMask
+	}
+	if shape%2 == 1 {
+		b.Lent = int64(r.Uvarint())
+	}
+}
+
 func (b *Books) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.carried)), uint64(b.LongestMs))
 	if b.InFormat8 {
 		dst = b.aside.appendInFormat8(dst)
 	} else {
-		if shape := byte(2*len(b.aside)) + byte(record.OneIf(b.Lent > 0)); b.ahead == 0 && b.Unalerted == 0 {
-			dst = append(dst, shape)
-		} else {
-			dst = append(dst, longShape+shape, byte(b.ahead), byte(b.Unalerted))
-		}
-		if dst = b.aside.append(dst); b.Lent > 0 {
+		if dst = b.aside.append(b.appendShape(dst)); b.Lent > 0 {
 			dst = binary.AppendUvarint(dst, uint64(b.Lent))
 		}
 	}
 	return append(b.Open.append(dst), b.closed...)
+}
+
+func (b *Books) appendShape(dst []byte) []byte {
+	var aheads int64
+	for _, p := range slices.Backward(b.aside) {
+		aheads = (aheads | p.ahead) << fieldBits
+	}
+	aheads |= b.ahead
+	alerts := b.earlyMs<<fieldBits | b.Unalerted
+	shape := byte(2*len(b.aside)) + byte(record.OneIf(b.Lent > 0))
+	short, long := shape, longShape+shape
+	if b.OfFormat11 {
+		short = shapeOf11 + shape
+		long = longShapeOf11 + shape
+	}
+	if aheads == 0 && alerts == 0 {
+		return append(dst, short)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(append(dst, long), uint64(aheads)), uint64(alerts))
 }
 
 // Periods yields those in which anything was used, the latest first.
@@ -130,7 +176,7 @@ func (b *Books) Periods(yield func(Period) bool) {
 }
 
 // Drawn is how much of the open period's allowance is gone.
-func (b *Books) Drawn() int64 { return record.SumOrMost(b.carried, b.Open.Allowance) }
+func (b *Books) Drawn() int64 { return max(record.SumOrMost(b.Open.Allowance, b.carried), 0) }
 
 // closeOpen puts another period in the place of the open one.
 func (b *Books) closeOpen(next Period) {

@@ -11,8 +11,8 @@ import (
 func TestTheLargestBooksFitTheirPrice(t *testing.T) {
 	const most, yearMs = math.MaxInt64, 366 * 24 * HourMs
 	now := int64(1)<<42 - 9*yearMs
-	b := Books{carried: most, LongestMs: yearMs, Lent: most, ahead: wholePeriod/2 - 1, Unalerted: 100}
-	b.aside = asidePeriods{{now + 3*yearMs, now + 2*yearMs, most}, {now, now - yearMs, most}}
+	b := Books{carried: most, LongestMs: yearMs, Lent: most, ahead: wholePeriod/2 - 1, Unalerted: 100, OfFormat11: true}
+	b.aside = asidePeriods{{now + 3*yearMs, now + 2*yearMs, most, mostAhead}, {now, now - yearMs, most, mostAhead}}
 	for range 1 + KeptPeriods {
 		b.closeOpen(Period{now, now + 2*yearMs, most, most, most})
 	}

@@ -22,7 +22,7 @@ func (s asidePeriods) appendInFormat8(dst []byte) []byte {
 // decodeInFormat8 is given the first number.
 func (s *asidePeriods) decodeInFormat8(r *command.Reader, until uint64) {
 	for ; until != 0; until = r.Uvarint() {
-		*s = append(*s, asidePeriod{int64(until), int64(r.Uvarint()), int64(r.Uvarint())})
+		*s = append(*s, asidePeriod{until: int64(until), end: int64(r.Uvarint()), drawn: int64(r.Uvarint())})
 		if len(*s) == asideInFormat8 {
 			return
 		}

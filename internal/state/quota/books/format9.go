@@ -27,7 +27,7 @@ func (b *Books) turnTo(calendar Calendar, nowMs int64) {
 	var next Period
 	next.Start, next.End = calendar.Period(nowMs)
 	if b.aside.forget(nowMs); calendar.LongestMs() < b.LongestMs {
-		b.aside = append(b.aside, asidePeriod{b.Open.End + b.LongestMs, b.Open.End, b.Drawn()})
+		b.aside = append(b.aside, asidePeriod{until: b.Open.End + b.LongestMs, end: b.Open.End, drawn: b.Drawn()})
 	}
 	if b.InFormat8 && len(b.aside) > asideInFormat8 {
 		b.aside.join(asideInFormat8 - 1)
@@ -53,7 +53,7 @@ func (b *Books) lengthen(calendar Calendar, nowMs int64) {
 // join has one stand for itself and the next. That errs towards carrying too much.
 func (s *asidePeriods) join(i int) {
 	p, q := (*s)[i], (*s)[i+1]
-	*s = slices.Replace(*s, i, i+2, asidePeriod{max(p.until, q.until), max(p.end, q.end), max(p.drawn, q.drawn)})
+	*s = slices.Replace(*s, i, i+2, asidePeriod{until: max(p.until, q.until), end: max(p.end, q.end), drawn: max(p.drawn, q.drawn)})
 }
 
 // fit joins those that err least by it, until they take no more than so many bytes.

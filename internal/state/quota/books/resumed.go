@@ -27,6 +27,7 @@ func (b *Books) turnOrResume(calendar Calendar, nowMs int64, turn func(Calendar,
 		}
 	}
 	b.Open, b.carried = resumed, max(b.carried, shared)
+	b.earlyMs = 0
 }
 
 // takeClosed removes the closed period that has a time, if there is one.
@@ -52,7 +53,7 @@ func (b *Books) takeAhead(nowMs int64) (ahead []Period) {
 	for _, p := range ahead {
 		if p == b.Open {
 			b.Open = Period{Start: p.Start, End: p.End}
-			b.carried = record.SumOrMost(b.carried, p.Allowance)
+			b.carried = record.SumOrMost(p.Allowance, b.carried)
 		} else {
 			b.takeClosed(p.Start)
 		}

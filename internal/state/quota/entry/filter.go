@@ -227,15 +227,15 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 	case record.KindOnce:
 		return record.IdKept(e.Deadline, at.Clock)
 	}
+	if e.Kind == record.KindCounter && e.Deadline <= at.Clock { // all its holds have lapsed
+		e.Generation, e.Borrowed, e.Deadline = 0, false, 0
+	}
 	v := e.KeyValue()
 	if v.Deadline() <= at.Clock {
 		return false
 	}
 	if e.Time <= at.Clock && !v.RemembersTime() {
 		e.Time = 0
-	}
-	if e.Kind == record.KindCounter && e.Deadline <= at.Clock { // all its holds have lapsed
-		e.Generation, e.Borrowed, e.Deadline = 0, false, 0
 	}
 	return true
 }

@@ -38,6 +38,7 @@ func (s Shift) Apply(e *Entry) (kept bool, err error) {
 		e.Deadline = s.moved(e.Deadline)
 	case record.KindCounter, record.KindHold:
 		e.Deadline, e.ExpiresMs, e.Generation = s.moved(e.Deadline), s.movedExpiry(e.ExpiresMs), s.movedGeneration(e.Generation)
+		e.DebtMarks.ParkedMs = s.movedExpiry(e.DebtMarks.ParkedMs)
 	case record.KindBucket:
 		e.Deadline = s.moved(e.Deadline)
 		if e.Marked { // Amount is then its version

@@ -130,6 +130,7 @@ func (e *Evaluator) Execute(op *command.Op, c *record.Cell) {
 	case command.KindAdd:
 		c.Become(record.KindCounter)
 		c.Balance = c.Balance.Add(int128.Of(op.N))
+		e.checker.TopUp(c, op.N)
 		e.txn.Out = command.AppendOK(e.txn.Out)
 	case command.KindSettle:
 		e.checker.Settle(op, c)

@@ -41,9 +41,10 @@ func (e *Evaluator) executeRedis(op *command.Op, c *record.Cell) {
 		e.txn.Out = command.AppendInt(e.txn.Out, c.TTL(op.Kind))
 	case command.KindPersist:
 		e.txn.Out = command.AppendInt(e.txn.Out, record.OneIf(c.ExpiresMs != 0))
-		if c.ExpiresMs != 0 {
+		if c.ExpiresMs != 0 || c.ParkedMs != 0 {
 			c.Change()
 			c.ExpiresMs = 0
+			c.ParkedMs = 0
 		}
 	}
 }
@@ -78,6 +79,7 @@ func (e *Evaluator) set(op *command.Op, c *record.Cell) {
 	}
 	e.txn.DropBorrowedHolds(c)
 	e.assign(c, op.N)
+	e.checker.Replaced(c)
 	if op.TTLMs != 0 && !c.IsInDebt() { // INCREX is committed as a SET
 		e.expireAt(c, c.ExpiryOf(op))
 	} else if op.TTLMs == 0 && !op.Flags.Any(command.FlagKeepTTL) {
@@ -106,6 +108,7 @@ func (e *Evaluator) incrBy(op *command.Op, c *record.Cell) {
 		return
 	}
 	e.assign(c, sum)
+	e.checker.TopUp(c, op.N)
 	e.txn.Out = command.AppendInt(e.txn.Out, sum)
 }
 

@@ -19,6 +19,8 @@ type account struct {
 	found command.Time
 	// hadPeriod is false if the record is missing or empty.
 	hadPeriod bool
+	// predatesFormat11 means that they were last written in an earlier format.
+	predatesFormat11 bool
 	// allowance and alerts are the plan's, and drawnBefore is what the command found gone of that.
 	allowance, drawnBefore int64
 	alerts                 []byte
@@ -46,20 +48,31 @@ func (a *account) load(ks *store.Store, op *command.Op, c *record.Cell, p *comma
 	a.Decode(held.Contents(command.TypeBooks))
 	a.InFormat8, a.repaid, a.changed = ks.Format < format.Nine, false, false
 	a.found, a.hadPeriod, a.tried = held.Deadline, a.Open.End != 0, 0
+	a.predatesFormat11 = a.hadPeriod && !a.OfFormat11
 	longestMs := a.LongestMs
-	if ks.Rules.PeriodsRunToTheirEnds {
+	switch {
+	case ks.Rules.PeriodsRunToTheirEnds:
 		a.turned = a.FollowInFormat9(calendar, c.NowMs())
-	} else {
+	case ks.Rules.AlikeLengthsShareAPeriod:
+		a.turned, err = a.FollowInFormat10(calendar, c.NowMs())
+	default:
 		a.turned, err = a.Follow(calendar, c.NowMs())
 	}
 	if err != nil && op.Flags.Any(command.FlagActual|command.FlagForce) { // the call has run, and a refusal would make it free
 		a.Decode(held.Contents(command.TypeBooks))
-		a.turned, err = a.Stay(c.NowMs()), nil
+		a.turned, err = a.stay(ks, c.NowMs()), nil
 	}
 	a.allowance, a.drawnBefore, a.alerts = p.Allowance, a.Drawn(), append(a.alerts[:0], p.Alerts...)
 	a.alerted = 100 - a.Unalerted
 	a.wasLowered = !ks.Rules.AlertsOnlyOnCrossing && !a.turned && a.LongestMs == longestMs && a.percentGone() > a.alerted
 	return err
+}
+
+func (a *account) stay(ks *store.Store, nowMs int64) (turned bool) {
+	if ks.Rules.AlikeLengthsShareAPeriod {
+		return a.StayInFormat10(nowMs)
+	}
+	return a.Stay(nowMs)
 }
 
 // percentGone is that of the allowance, rounded down, and at most 100. Without an allowance it stays as it was.

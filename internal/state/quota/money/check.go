@@ -52,6 +52,7 @@ func (ck *Checker) Check(op *command.Op, c *record.Cell) {
 	}
 	if charges {
 		ck.charge(&m, c)
+		ck.txn.EndDebtIfMadeGood(c) // it may be a refund
 	}
 	if ck.report(&m, c, v); ck.txn.Tallies() {
 		ck.txn.Tally(op, v.Room())

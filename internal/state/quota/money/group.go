@@ -233,6 +233,7 @@ func (g *group) report(verdict bool) {
 func (g *group) save() {
 	for i := range g.checks {
 		if k := &g.checks[i]; k.first == i {
+			g.e.txn.EndDebtIfMadeGood(k.cell) // a check may be a refund
 			g.e.store.Save(k.cell)
 		}
 	}

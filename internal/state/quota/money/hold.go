@@ -57,6 +57,7 @@ func (ck *Checker) Settle(op *command.Op, c *record.Cell) {
 		c.Balance = balance
 		ck.store.Deadlines.Leave(&c.Holds, h)
 		ck.keepDebt(c)
+		balance = c.Balance // the key may have gone with its debt
 	} else if !h.IsClosed(ck.store.Clock) && !ck.txn.SparesTombstones && !ck.store.Rules.LeavesUnknownHoldsOpen {
 		ck.store.Holds.Close(key, c.Now)
 	}

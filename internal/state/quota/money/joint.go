@@ -235,6 +235,9 @@ func (j *jointHold) raise(end command.Time) {
 		return
 	}
 	j.commit(granted)
+	if j.hasSpend() {
+		j.spending.keepDebts()
+	}
 	if j.report(granted); !granted {
 		return
 	}

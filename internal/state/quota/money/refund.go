@@ -15,7 +15,7 @@ func (s *spending) refund() {
 		switch src, a := &s.sources[i], s.sources[i].account; {
 		case s.all.checks[i].UsesBooks():
 			src.share = s.refundBalance(i, &a.Open.Balance, left)
-			src.share += a.takeOff(&a.Open.Allowance, left-src.share)
+			src.share += a.takeOff(&a.Open.Allowance, min(left-src.share, a.Drawn())) // the row may have earlier periods too
 		case a != nil && knowsOthers:
 			src.share = s.refundBalance(i, &a.Open.Others, left)
 		}
@@ -40,6 +40,7 @@ func (s *spending) refundBalance(i int, figure *int64, most int64) (amount int64
 	if c := s.cell(i); amount > 0 && c.Exists() {
 		c.Change()
 		c.Balance = c.Balance.Plus(amount)
+		s.e.txn.EndDebtIfMadeGood(c)
 	}
 	return amount
 }

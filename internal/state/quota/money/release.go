@@ -29,6 +29,7 @@ func (ck *Checker) release(name *table.Key, op *command.Op) {
 		ck.store.Holds.AdoptOrphan(c, h)
 		c.Balance = c.Balance.Plus(h.Amount)
 		ck.store.Deadlines.Leave(&c.Holds, h)
+		ck.txn.EndDebtIfMadeGood(c)
 	}
 	ck.store.Save(c)
 	b.Set(record.Draw{})

@@ -57,6 +57,8 @@ type source struct {
 	account *account
 	// hasPaid means that its balance has paid some of the cost.
 	hasPaid bool
+	// wasMissing means that the command found no counter.
+	wasMissing bool
 	// hadFunds means that the command found something left of its allowance, balance or overdraft.
 	hadFunds bool
 	// verdict is the whole SPEND's.
@@ -99,7 +101,7 @@ func (s *spending) open(first int) error {
 	var firstAccount *account
 	for i := first; i < end; i++ {
 		src := &s.sources[i]
-		*src, s.indexes = source{}, append(s.indexes, i)
+		*src, s.indexes = source{wasMissing: !s.cell(i).Exists()}, append(s.indexes, i)
 		if src.asked, src.end = ops[i].N, end; !ops[i].UsesBooks() {
 			continue
 		}
@@ -378,8 +380,8 @@ func (s *spending) report(dst command.Reply, first int) command.Reply {
 	for i := range sources {
 		src, c := &sources[i], s.cell(first+i)
 		available, amount = record.SumOrMost(available, src.room(c)), record.SumOrMost(amount, src.share)
-		if a := src.account; a != nil && (renewsAfterMs < 0 || a.Open.End-c.NowMs() < renewsAfterMs) {
-			renewsAfterMs = a.Open.End - c.NowMs()
+		if a := src.account; a != nil && (renewsAfterMs < 0 || a.PeriodEnd()-c.NowMs() < renewsAfterMs) {
+			renewsAfterMs = a.PeriodEnd() - c.NowMs()
 		}
 	}
 	dst = command.AppendVerdict(dst, byte(4+len(sources)), s.all.checks[first].verdict.Room(), available)

@@ -18,6 +18,7 @@ func ClosingRoom(holdBytes, budgets int) int64 {
 }
 
 // LeastHoldBytes is the size of a hold whose ClosingRoom has all the keys of its checks. For most it is below zero.
+// No record is large enough for over 10 KB of keys.
 func LeastHoldBytes(checks command.Parts) int {
 	var keys int64
 	var budgets int
@@ -30,7 +31,7 @@ func LeastHoldBytes(checks command.Parts) int {
 			budgets++
 		}
 	}
-	return int((keys - ClosingRoom(0, budgets) + closingFactor - 1) / closingFactor)
+	return min(int((keys-ClosingRoom(0, budgets)+closingFactor-1)/closingFactor), record.MostDrawsBytes)
 }
 
 // paddingBytes bounds what that adds to the room for the reply of a TH.HOLD.

@@ -16,6 +16,8 @@ type Cell struct {
 	Stored Extras
 	// HadFunds means that a write has found a budget that had not run out.
 	HadFunds bool
+	// HadDebt means that the table has it with the mark of a debt, which may have ended since. It needs format 11.
+	HadDebt bool
 	// Advanced is what open holds have of the key's allowance and overdraft. Only a SPEND with a plan loads it.
 	Advanced int128.Int
 	// KnownEnd is the FirstEnd of what the table holds.

@@ -1,22 +1,56 @@
 package record
 
-import "github.com/tallyhouse/tallyhouse/internal/base/int128"
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/int128"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
 
 // DebtMarks are what a counter remembers so that no expiry ends a SPEND's debt. See money/debts.go.
 type DebtMarks struct {
-	// Owes means that it was below zero after the last SPEND that its balance paid for.
+	// ParkedMs is the expiry that the debt has put off, or zero. Only a counter that Owes has one.
+	ParkedMs int64
+	// Owes means that a SPEND has left it below zero.
 	Owes bool
-	// HadLongHold means that a hold has been given over a day to run since it last had none.
+	// HadLongHold is only of format 10. It means that a hold has been given over a day to run since it last had none.
 	HadLongHold bool
 }
 
 // IsInDebt tells a SPEND's debt from a counter that is merely below zero, as those of Redis's limiters are.
 func (v *Value) IsInDebt() bool { return v.Owes && v.Balance.Less(int128.Int{}) }
 
+// Park marks a counter as in debt, and puts its expiry off.
+func (v *Value) Park() {
+	v.Owes = true
+	if v.ExpiresMs != 0 && v.ExpiresMs < longHoldBit {
+		v.ParkedMs = v.ExpiresMs
+	}
+	v.ExpiresMs = 0
+}
+
+// Unpark ends a debt. The expiry that comes back may have passed.
+func (v *Value) Unpark() {
+	v.ExpiresMs = max(v.ExpiresMs, v.ParkedMs)
+	v.DebtMarks = DebtMarks{}
+}
+
+// ParkedEnd is when a counter with a ParkedMs would have been gone.
+func (v *Value) ParkedEnd() command.Time { return command.Millisecond.PlusMs(v.ParkedMs) }
+
+// deadlineOfParked is when its record can go, which every replica must see alike, whatever lapses it has swept. Commands
+// may find the key gone sooner, if the first lapses make the debt good. See Store.EndsDebt.
+func (v *Value) deadlineOfParked() command.Time {
+	isBeingLoaded := v.Holds.Generation != 0 && !v.Holds.Any()
+	if isBeingLoaded || v.Balance.Add(v.Holds.Held()).Less(int128.Int{}) {
+		return command.Never
+	}
+	return max(v.ParkedEnd(), v.Holds.Latest)
+}
+
 // HasFunds reports whether a counter would have anything if all its holds came back.
 func (v *Value) HasFunds() bool { return v.Balance.Add(v.Holds.Held()).Positive() }
 
 // The marks share a word with the expiry. One that is 70 million years away leaves them no room.
+// With marksBit alone, the time is a parked one.
 const (
 	marksBit = 1 << (63 - iota)
 	owesBit
@@ -28,13 +62,20 @@ func (v *Value) ExpiryWord() uint64 {
 	if v.DebtMarks == (DebtMarks{}) || v.ExpiresMs >= longHoldBit {
 		return uint64(v.ExpiresMs)
 	}
+	if v.ParkedMs != 0 {
+		return uint64(v.ParkedMs) | marksBit
+	}
 	return uint64(v.ExpiresMs) | marksBit | uint64(OneIf(v.Owes))*owesBit | uint64(OneIf(v.HadLongHold))*longHoldBit
 }
 
 // SplitExpiryWord gives a negative time for a word that ExpiryWord cannot have made.
 func SplitExpiryWord(word uint64) (expiresMs int64, marks DebtMarks) {
-	if word&marksBit == 0 || word&(owesBit|longHoldBit) == 0 {
+	ms := int64(word & (longHoldBit - 1))
+	switch {
+	case word&marksBit == 0 || word == marksBit:
 		return int64(word), DebtMarks{}
+	case word&(owesBit|longHoldBit) == 0:
+		return 0, DebtMarks{Owes: true, ParkedMs: ms}
 	}
-	return int64(word & (longHoldBit - 1)), DebtMarks{Owes: word&owesBit != 0, HadLongHold: word&longHoldBit != 0}
+	return ms, DebtMarks{Owes: word&owesBit != 0, HadLongHold: word&longHoldBit != 0}
 }

@@ -72,6 +72,8 @@ func (v *Value) Deadline() command.Time {
 		return v.Ends
 	case v.ExpiresMs != 0:
 		return command.Millisecond.PlusMs(v.ExpiresMs)
+	case v.ParkedMs != 0:
+		return v.deadlineOfParked()
 	}
 	return command.Never
 }

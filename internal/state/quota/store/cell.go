@@ -16,6 +16,7 @@ func (s *Store) Load(c *record.Cell, key *table.Key) {
 	b := s.Table.Get(key)
 	s.DecodeValue(&c.Value, b)
 	c.Key, c.Now, c.HadFunds, c.Advanced = key, max(s.Clock, c.Last), false, int128.Int{}
+	c.HadDebt = false
 	if b == nil {
 		c.Stored, c.KnownEnd = 0, command.Never
 		return

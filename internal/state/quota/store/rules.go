@@ -68,6 +68,12 @@ type rules struct {
 	HoldsLiveFromArrival bool
 	// PadsNoHolds means that a hold on many long keys does not pay for all that its close may make. See price/closing.go.
 	PadsNoHolds bool
+	// AlikeLengthsShareAPeriod means that books follow calendars as in books/format10.go.
+	AlikeLengthsShareAPeriod bool
+	// GivesDebtsGrace means that a debt drops its key's expiry, or puts it off by a day, and that its mark may outlive it. See money/format10.go.
+	GivesDebtsGrace bool
+	// feedMissesTopUps means that blind adds raise no event if they empty a key again within a minute.
+	feedMissesTopUps bool
 	// closesNamesBriefly means that a tombstone lasts for BriefTombstoneLife.
 	closesNamesBriefly bool
 	// InspectsLapsedAdvances means that TH.INSPECT shows an advance until the agreed clock has passed its end.
@@ -104,6 +110,9 @@ func RulesOf(f format.Number) rules {
 		RefusesCrossingOutOfTurn: f < format.Eleven,
 		HoldsLiveFromArrival:     f < format.Eleven,
 		PadsNoHolds:              f < format.Eleven,
+		AlikeLengthsShareAPeriod: f < format.Eleven,
+		GivesDebtsGrace:          f < format.Eleven,
+		feedMissesTopUps:         f < format.Eleven,
 		closesNamesBriefly:       f < format.Eleven,
 		InspectsLapsedAdvances:   f < format.Eleven,
 	}

@@ -93,6 +93,7 @@ func (s *Store) SetFormat(f format.Number) {
 	s.Format, s.Rules = f, RulesOf(f)
 	if s.Feed != nil {
 		s.Feed.InFormat8, s.Feed.AlertsShareRoom = s.Rules.HasEventsOfFormat8, s.Rules.alertsShareRoom
+		s.Feed.MissesTopUps = s.Rules.feedMissesTopUps
 	}
 }
 

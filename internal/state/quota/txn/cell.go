@@ -10,6 +10,10 @@ import (
 // Fetch is load for the command in hand.
 func (t *Txn) Fetch(c *record.Cell, key *table.Key) {
 	t.store.Load(c, key)
+	if (c.Owes || c.HadLongHold) && !t.store.Rules.GivesDebtsGrace {
+		c.HadDebt, c.HadLongHold = c.Owes, false
+		t.store.PassDebt(&c.Value, c.Now)
+	}
 	c.Now = max(t.Stamp, c.Now)
 }
 
@@ -20,7 +24,7 @@ func (t *Txn) Look(c *record.Cell, key *table.Key) (steady bool) {
 	t.Fetch(c, key)
 	if deadline := c.Deadline(); deadline <= t.store.Clock {
 		c.Value = record.Value{}
-	} else if deadline <= c.Now && c.Exists() {
+	} else if deadline <= c.Now && c.Exists() || c.Owes && t.store.EndsDebt(&c.Value, c.Now) {
 		return false
 	}
 	return true
@@ -35,7 +39,7 @@ func (t *Txn) Open(c *record.Cell, key *table.Key) {
 
 // OpenForWrite also brings the value up to the command's time.
 func (t *Txn) OpenForWrite(c *record.Cell, key *table.Key) {
-	if t.Fetch(c, key); c.KnownEnd <= c.Now || c.Marked || !c.Exists() {
+	if t.Fetch(c, key); c.KnownEnd <= c.Now || c.Marked || c.HadDebt || !c.Exists() {
 		t.passEnds(c)
 		return
 	}
@@ -60,6 +64,23 @@ func (t *Txn) passEnds(c *record.Cell) {
 		t.Clear(c)
 	} else if c.Holds.Any() {
 		t.store.Holds.Lapse(c, c.Now)
+		t.EndDebtIfMadeGood(c)
+	}
+}
+
+// EndDebtIfMadeGood is for a counter that a write has opened. It goes if its expiry has passed meanwhile.
+func (t *Txn) EndDebtIfMadeGood(c *record.Cell) {
+	if c.Owes && t.store.EndsDebt(&c.Value, c.Now) {
+		t.endDebt(c)
+	}
+}
+
+func (t *Txn) endDebt(c *record.Cell) {
+	c.Change()
+	c.Unpark()
+	if c.Deadline() <= c.Now {
+		c.HadFunds = false
+		t.Clear(c)
 	}
 }
 
@@ -74,7 +95,9 @@ func (t *Txn) Clear(c *record.Cell) {
 
 // Peek fetches a value as a write would find it, but changes nothing outside the cell.
 func (t *Txn) Peek(c *record.Cell, key *table.Key) {
-	if t.Fetch(c, key); c.Deadline() <= c.Now {
+	t.Fetch(c, key)
+	t.store.PassDebt(&c.Value, c.Now)
+	if c.Deadline() <= c.Now {
 		c.Value = record.Value{Last: c.Last}
 	}
 	c.Balance = c.Balance.Add(t.store.Deadlines.SumUpTo(c.Holds.Tree, c.Now))

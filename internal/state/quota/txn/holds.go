@@ -18,6 +18,9 @@ func (t *Txn) DropBorrowedHolds(c *record.Cell) {
 	}
 }
 
+// ForfeitHolds is for a counter that lives on, though the credit from which they were taken has expired.
+func (t *Txn) ForfeitHolds(c *record.Cell) { t.dropHolds(c) }
+
 // openedHold points into the command in hand.
 type openedHold struct {
 	Key, Name []byte
