@@ -56,7 +56,7 @@ func mixReleases(r *round) {
 	}
 }
 
-// debtOn overdraws a key that expires. In format 9 it keeps its expiry, and from format 10 on it loses that.
+// debtOn overdraws a key that expires. In format 10 it loses its expiry, and from format 11 on that is parked.
 func debtOn(key string) [][]string {
 	return [][]string{{"SET", key, "0", "PX", "86400000"}, {"TH.SPEND", key, "1", "PLAN", "upgrade"}}
 }
@@ -206,7 +206,8 @@ func (r *round) expectMeaningsOf(inForce int) {
 	for _, words := range debtOn(key) {
 		r.read(words...)
 	}
-	if lifeMs := number(r.read("PTTL", key)[0]); r.going() && (lifeMs == -1) != (inForce >= int(format.Ten)) {
-		r.broken("commands have the meaning of the format in force: in %d, a key in debt has the PTTL %d", inForce, lifeMs)
+	r.read("TH.SPEND", key, "1000000", "PLAN", "upgrade", "REFUND")
+	if lifeMs := number(r.read("PTTL", key)[0]); r.going() && (lifeMs > 0) != (inForce >= int(format.Eleven)) {
+		r.broken("commands have the meaning of the format in force: in %d, a key whose debt was refunded has the PTTL %d", inForce, lifeMs)
 	}
 }

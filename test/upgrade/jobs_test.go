@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -99,15 +100,23 @@ func holds(w *worker) (func(int64), func()) {
 	}
 }
 
-// debts overdraws a key that expires, which then outlasts its expiry.
+// debts overdraws a key that expires, and refunds that. Format 10 leaves the key without its expiry, and format 11 gives that back.
+// So the meaning must change during the activation, and a replica that disagreed would have another digest.
 func debts(w *worker) (func(int64), func()) {
-	w.run("TH.PLAN SET %s OVERDRAFT 1", w.name)
+	w.run("TH.PLAN SET %s OVERDRAFT 1 EVERY %d", w.name, 100*365*24*hourMs)
+	changed := false
 	step := func(n int64) {
+		mustExpire := changed || w.activated.Load()
 		w.run("PSETEX %s:%d %d 0", w.name, n, hourMs)
 		w.expect(is(1), "TH.SPEND %[1]s:%[2]d 1 PLAN %[1]s", w.name, n)
 		w.expect(is(-1), "PTTL %s:%d", w.name, n)
+		w.expect(is(1), "TH.SPEND %[1]s:%[2]d 1 PLAN %[1]s REFUND", w.name, n)
+		changed = !slices.Equal(w.run("PTTL %s:%d", w.name, n), is(-1))
+		if changed && !w.activating.Load() || !changed && mustExpire {
+			w.t.Errorf("%s: key %d has its expiry back: %v; format 11 was in force: %v", w.name, n, changed, mustExpire)
+		}
 	}
-	return step, func() { w.expect(is(-1), "PTTL %s:%d", w.name, w.steps.Load()) }
+	return step, func() { w.expect(is(1), "EXISTS %s:%d", w.name, w.steps.Load()) }
 }
 
 // accounts always has a call open, so that holds cross every restart and the activation. Each end is sent twice.

@@ -50,6 +50,8 @@ type Op struct {
 	Format7 bool
 	// Format8 says the same of format 8 or an earlier one.
 	Format8 bool
+	// Format10 says the same of format 10 or an earlier one.
+	Format10 bool
 }
 
 func (o Op) String() string {

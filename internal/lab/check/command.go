@@ -76,6 +76,8 @@ const (
 	flagJoint
 	// flagFormat8 marks every action of an op with Format8.
 	flagFormat8
+	// flagFormat10 marks every action of a command that is tried by the rules of that format.
+	flagFormat10
 	// flagFirstRoom marks every action of a firstRoom.
 	flagFirstRoom
 )
@@ -104,6 +106,11 @@ const (
 
 // command is an op, parsed.
 type command struct {
+	// inFormat10 is the same command by that format's rules, if they may apply.
+	inFormat10 *command
+	// mayFindOldDebts means that earlier formats may have left debts without marks.
+	mayFindOldDebts bool
+
 	op      *Op
 	keys    []string
 	clauses []clause

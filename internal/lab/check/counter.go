@@ -39,7 +39,7 @@ func (a *action) debit(e entry, now span) (entry, bool) {
 	}
 	charged := e.credit(-a.n)
 	if a.verb == verbReserve {
-		charged = charged.aboutToHold(now.plus(a.ms), now)
+		charged = a.aboutToHold(charged, now.plus(a.ms), now)
 		charged.holds = slices.Insert(slices.Clone(e.holds), at, hold{name: a.hold, amount: a.n, deadline: now.plus(a.ms)})
 	}
 	// Even in a refused TH.ALL, later checks of the key see this one's charge.
@@ -52,7 +52,7 @@ func (a *action) debit(e entry, now span) (entry, bool) {
 func (a *action) settle(e entry, now span) (entry, bool) {
 	at, open := e.findHold(a.hold)
 	if open {
-		e = e.release(e.holds[at]).credit(-a.n).keepingDebt(now)
+		e = a.keepingDebt(e.release(e.holds[at]).credit(-a.n), now)
 	}
 	return e, !open && a.reply.lost() || a.reports(open, e)
 }
@@ -85,9 +85,10 @@ func (a *action) set(e entry, now span) (entry, bool) {
 	if !e.losesHoldsToASet() {
 		next.holds, next.borrowed, next.owes, next.longHold = e.holds, e.borrowed, e.owes, e.longHold
 	}
+	next.owes = next.owes && (a.has(flagFormat10) || next.isInDebt())
 	if a.has(flagExpires) && !next.isInDebt() {
 		next.mortal, next.deadline = true, a.deadline(now)
-	} else if a.has(flagKeepTTL|flagExpires) && e.kind == counter {
+	} else if a.has(flagKeepTTL|flagExpires) && e.kind == counter && e.mortal {
 		next.mortal, next.deadline = e.mortal, e.deadline
 	}
 	return next, ok
@@ -133,7 +134,7 @@ func (a *action) ttl(e entry, now span) bool {
 func (a *action) persist(e entry) (entry, bool) {
 	ok := a.reply.isInt(bit(e.mortal))
 	e.mortal, e.deadline = false, span{}
-	return e, ok
+	return e.withNoneParked(), ok
 }
 
 // rounded is the durations that may be reported as n units, rounding either way.

@@ -49,13 +49,13 @@ func (d *draw) add(a *action, e entry, j *joint, now span) entry {
 func (d *draw) countedIn(e entry) int64 { return d.inWindow * bit(d.window == e.joint) }
 
 // settleCounter takes what was drawn, and is not held any more, to have been paid by an earlier counter.
-func (d *draw) settleCounter(actual int64, e entry, name string, now span) entry {
+func (d *draw) settleCounter(a *action, actual int64, e entry, name string, now span) entry {
 	e, held := e.withoutJoint(name)
 	if due := actual - max(d.amount-held, 0); due > 0 {
 		e = e.credit(-due)
 	}
 	if held > 0 {
-		return e.keepingDebt(now)
+		return a.keepingDebt(e, now)
 	}
 	return e
 }

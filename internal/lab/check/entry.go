@@ -84,9 +84,10 @@ type fields struct {
 	format8 bool
 	// borrowed means that such a hold has taken the counter below zero, and that it has had holds ever since.
 	borrowed bool
-	// owes means that the last SPEND which its balance paid for left it below zero.
-	// longHold means that a hold has been given over a day since it last had none.
+	// owes means that a SPEND has left it below zero.
+	// longHold is only of format 10, and means that a hold has been given over a day since it last had none.
 	owes, longHold bool
+	parked         parked
 	// lent is of books: what SPENDs that ended at their key took of a held allowance, and do not owe yet.
 	lent int64
 	// ofBalance and ofOthers are of books: what their key's balance has paid in the period, and what keys without a plan have.
@@ -134,6 +135,9 @@ func (e entry) aged(now span) (out []entry, complete bool) {
 		return []entry{{closed: e.closed}}, true
 	}
 	out, complete = e.lapsed(now)
+	if e.parked == parkedAhead {
+		out = withParkedAged(out, now)
+	}
 	if e.mortal && now.hi >= e.deadline.lo {
 		out = append(out, entry{closed: e.closed})
 	}

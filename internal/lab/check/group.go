@@ -119,6 +119,7 @@ func newGroup(name string, commands []*command, options Options, report *Report)
 	markMixedRates(commands)
 	markReusedHolds(commands)
 	markFormat8(commands)
+	markFormat10(commands)
 	g := &group{commands: commands, options: options}
 	g.link()
 	return g

@@ -185,7 +185,7 @@ func (c *clause) raise(before state, at standing, now span) (state, bool) {
 			return nil, false
 		}
 		if d.kind == counter {
-			e = e.holdingMore(hold{j.holdName, a.n, end, true}, at.format8, now)
+			e = a.holdingMore(e, hold{j.holdName, a.n, end, true}, at.format8, now)
 		} else if !at.format8 {
 			roundingMs := 1000.0
 			if e.deadline.hi-end.lo > 97*86_400_000 { // from where the store counts hours
@@ -198,7 +198,7 @@ func (c *clause) raise(before state, at standing, now span) (state, bool) {
 	}
 	for _, advances := range j.advances {
 		if advances != 0 {
-			s[advances] = s[advances].holdingMore(hold{j.holdName, 0, end, true}, false, now)
+			s[advances] = c.actions[0].holdingMore(s[advances], hold{j.holdName, 0, end, true}, false, now)
 		}
 	}
 	if c.reply.refused() {
@@ -210,8 +210,8 @@ func (c *clause) raise(before state, at standing, now span) (state, bool) {
 }
 
 // holdingMore adds an amount that has just been debited to the counter's hold of that name.
-func (e entry) holdingMore(more hold, format8 bool, now span) entry {
-	longHold := e.aboutToHold(more.deadline, now).longHold
+func (a *action) holdingMore(e entry, more hold, format8 bool, now span) entry {
+	longHold := a.aboutToHold(e, more.deadline, now).longHold
 	borrowed := e.borrowed || format8 && more.amount > 0 && e.value.hi < 0
 	e, held := e.withoutJoint(more.name)
 	e.borrowed = borrowed
@@ -219,7 +219,7 @@ func (e entry) holdingMore(more hold, format8 bool, now span) entry {
 		at, _ := e.findHold(more.name)
 		e.value, e.holds = e.value.plus(-held), slices.Insert(slices.Clone(e.holds), at, more)
 		e.longHold = longHold
-		e = e.keepingDebt(now)
+		e = a.keepingDebt(e, now)
 	}
 	return e
 }
@@ -243,7 +243,7 @@ func (c *clause) close(before state, at standing, now span) (state, bool) {
 		switch d := c.drawOf(i, before, open); d.kind {
 		case counter:
 			d.amount -= advanced[i]
-			s[a.key] = d.settleCounter(a.n, s[a.key], j.holdName, now)
+			s[a.key] = d.settleCounter(&a, a.n, s[a.key], j.holdName, now)
 		case window:
 			s[a.key] = d.settleWindow(&a, s[a.key], now)
 		case sliding:

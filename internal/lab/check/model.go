@@ -25,19 +25,35 @@ func (c *command) step(before state, now span) (after []state, complete bool) {
 	}
 	starts, complete := c.age(before, now)
 	for _, s := range starts {
-		if c.onceMs > 0 {
-			after = append(after, c.runOnce(s, now)...)
-		} else {
-			after = append(after, c.run(s, now)...)
+		after = append(after, c.runWhole(s.withDebtsReviewed(), now)...)
+	}
+	if c.mayFindOldDebts {
+		after = c.withOldDebtsFound(after)
+	}
+	if c.inFormat10 == nil {
+		return after, complete
+	}
+	for _, s := range starts {
+		for _, old := range c.inFormat10.runWhole(s, now) {
+			if !slices.ContainsFunc(after, old.equal) {
+				after = append(after, old)
+			}
 		}
 	}
 	return after, complete
 }
 
+func (c *command) runWhole(s state, now span) []state {
+	if c.onceMs > 0 {
+		return c.runOnce(s, now)
+	}
+	return c.run(s, now)
+}
+
 func (c *command) age(before state, now span) (states []state, complete bool) {
 	states, complete = []state{before}, true
 	for key, e := range before {
-		if !e.mortal && len(e.holds) == 0 || e.kind == bucket && c.refills(int32(key), e, now) {
+		if !e.mortal && len(e.holds) == 0 && e.parked != parkedAhead || e.kind == bucket && c.refills(int32(key), e, now) {
 			continue
 		}
 		options, all := e.aged(now)
@@ -248,9 +264,9 @@ func (a *action) apply(e entry, now span) (entry, bool) {
 	}
 	switch a.verb {
 	case verbAdd:
-		return e.credit(a.n), a.reply.isText("OK")
+		return a.add(e), a.reply.isText("OK")
 	case verbIncr:
-		e = e.credit(a.n)
+		e = a.add(e)
 		total, fits := e.value.int64()
 		return e, fits && a.reply.isInt(total)
 	case verbDebit, verbReserve:

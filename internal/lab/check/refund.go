@@ -45,7 +45,7 @@ func (a *action) refund(before state, now span) (state, bool) {
 		}
 		shares[i] = min(left, *sp.figure(s, i))
 		if *sp.figure(s, i) -= shares[i]; s[src.key].kind == counter {
-			s[src.key] = s[src.key].credit(shares[i])
+			s[src.key] = a.refunded(s[src.key].credit(shares[i]))
 		}
 		if src.planned {
 			allowance := min(left-shares[i], s[src.books].value.amount())

@@ -182,34 +182,6 @@ func (sp *spend) repay(s state) {
 	}
 }
 
-const dayMs = 24 * 3600 * 1000
-
-func (e entry) isInDebt() bool { return e.owes && e.value.hi < 0 }
-
-// havingPaid is for a key whose balance has just paid for a SPEND.
-func (e entry) havingPaid(format8 bool, now span) entry {
-	e.owes = !format8 && e.value.hi < 0
-	return e.keepingDebt(now)
-}
-
-// keepingDebt takes the expiry off a key that is in debt. If holds of up to a day may yet make that good, it lasts for at least a day instead.
-func (e entry) keepingDebt(now span) entry {
-	switch {
-	case !e.mortal || !e.isInDebt():
-	case e.longHold || e.value.plus(e.held()).hi < 0:
-		e.mortal, e.deadline = false, span{}
-	default:
-		e.deadline = e.deadline.later(now.plus(dayMs))
-	}
-	return e
-}
-
-// aboutToHold comes before a hold on the key is opened or raised.
-func (e entry) aboutToHold(end, now span) entry {
-	e.longHold = e.longHold && len(e.holds) > 0 || end.lo-now.lo > dayMs+0.5
-	return e
-}
-
 // spendNow runs the first action of a SPEND that holds nothing, taking a lost verdict to be a grant.
 func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	sp := a.spend
@@ -230,7 +202,7 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	s := slices.Clone(before)
 	for i, src := range sp.sources {
 		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), format8, now); due > 0 {
-			s[src.key] = s[src.key].credit(-due).havingPaid(format8, now)
+			s[src.key] = a.havingPaid(s[src.key].credit(-due), s[src.key].kind == missing, format8, now)
 			sp.book(s, i, due, now)
 		}
 	}
@@ -288,7 +260,7 @@ func (c *clause) raiseSpend(first int, s state, at standing, end, now span) (dra
 		if n > 0 {
 			s[key] = s[key].credit(-n)
 		}
-		s[key] = s[key].holdingMore(hold{c.joint.holdName, n, end, true}, at.format8, now)
+		s[key] = a.holdingMore(s[key], hold{c.joint.holdName, n, end, true}, at.format8, now)
 	}
 	for i := 0; i < len(more) && a.spend.grants(short) && !a.has(flagUncharged); i++ {
 		src, own := &a.spend.sources[i], more[i]
@@ -333,8 +305,9 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		paid := min(ofBalances.amount-held, max(shares[i]-advanced[i], 0)) // by a balance that has gone
 		payable := min(s[src.key].value.plus(held).amount(), max(shares[i]-paid-advanced[i], 0))
 		due := paid + src.useAllowance(s, shares[i]-paid, payable, at.format8, now)
-		if s[src.key] = ofBalances.settleCounter(due, s[src.key], c.joint.holdName, now); due > 0 {
-			s[src.key] = s[src.key].havingPaid(at.format8, now)
+		wasMissing := s[src.key].kind == missing
+		if s[src.key] = ofBalances.settleCounter(a, due, s[src.key], c.joint.holdName, now); due > 0 {
+			s[src.key] = a.havingPaid(s[src.key], wasMissing, at.format8, now)
 			a.spend.book(s, i, due, now)
 		}
 		unpaid -= shares[i]

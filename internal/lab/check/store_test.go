@@ -113,9 +113,17 @@ func TestModelAcceptsBalancesThatEndOrAreRewrittenUnderHolds(t *testing.T) {
 }
 
 func TestModelAcceptsDebtsOnCreditsThatExpire(t *testing.T) {
-	wantAccepted(t, strings.Split(`SET W N PX T; SET W N PX T; PEXPIRE W T; TH.ADD W N; GET W; PTTL W; TH.INSPECT R; TH.INSPECT W; TH.RESERVE W H N T;
-		TH.SPEND R N PLAN P THEN W; TH.HOLD J T SPEND R N PLAN P THEN W UPTO; TH.CLOSE J SPEND R N PLAN P THEN W; TH.CLOSE J SPEND R 12 PLAN P THEN W`, ";"),
-		"TH.PLAN SET P ALLOWANCE 2 OVERDRAFT 6 EVERY 200")
+	for _, f := range []format.Number{format.Ten, format.Supported.Newest} {
+		wantAcceptedIn(t, f, strings.Split(`SET W N PX T; SET W N PX T; PEXPIRE W T; TH.ADD W N; GET W; PTTL W; TH.INSPECT R; TH.INSPECT W; TH.RESERVE W H N T;
+			TH.SPEND R N PLAN P THEN W; TH.HOLD J T SPEND R N PLAN P THEN W UPTO; TH.CLOSE J SPEND R N PLAN P THEN W; TH.CLOSE J SPEND R 12 PLAN P THEN W`, ";"),
+			"TH.PLAN SET P ALLOWANCE 2 OVERDRAFT 6 EVERY 200")
+	}
+}
+
+func TestModelAcceptsDebtsThatAreMadeGood(t *testing.T) {
+	wantAccepted(t, strings.Split(`TH.ADD W 1; INCRBY W N; SET W N KEEPTTL; PERSIST W; GET W; GET W; PTTL W; EXISTS W; TH.INSPECT W; TH.DEBIT W 1; TH.SETTLE W H N;
+		TH.SPEND R 1 PLAN P THEN W; TH.SPEND R N PLAN P THEN W REFUND; TH.HOLD J T SPEND R N PLAN P THEN W; TH.CLOSE J SPEND R N PLAN P THEN W`, ";"),
+		"TH.PLAN SET P OVERDRAFT 6", "SET W 8 PX 250", "TH.RESERVE W H 3 400", "TH.HOLD J 550 SPEND R 4 PLAN P THEN W", "TH.SPEND R 3 PLAN P THEN W")
 }
 
 func TestModelAcceptsRefundsOfSpends(t *testing.T) {
@@ -170,7 +178,7 @@ func wantAcceptedIn(t *testing.T, f format.Number, templates []string, openings 
 		var ops []check.Op
 		for i := range 16 {
 			at := now.Add(1 + random.Int64N(60e6))
-			op := check.Op{Conn: 1, Call: at, Return: at, Format8: f <= format.Eight, Args: fillTemplate(templates, random, strconv.FormatUint(seed, 10), at)}
+			op := check.Op{Conn: 1, Call: at, Return: at, Format8: f <= format.Eight, Format10: f <= format.Ten, Args: fillTemplate(templates, random, strconv.FormatUint(seed, 10), at)}
 			if i < len(openings) {
 				op.Args = fillTemplate(openings[i:i+1], random, strconv.FormatUint(seed, 10), at)
 			}

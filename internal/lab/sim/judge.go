@@ -41,6 +41,7 @@ func (w *world) judge() {
 		op := check.Op{Conn: r.conn.number, Args: r.args, Call: int64(epoch) + int64(r.sentAt), Return: int64(epoch) + int64(r.answeredAt)}
 		op.Format7 = w.oracle.formatAt(r.sentAt) < format.Eight
 		op.Format8 = w.oracle.formatAt(r.sentAt) < format.Nine
+		op.Format10 = w.oracle.formatAt(r.sentAt) < format.Eleven
 		end := appliedAt
 		if r.ran() {
 			op.Reply, end = respOf(r.reply), r.answeredAt
