@@ -76,7 +76,7 @@ func (c commands) Slide(ctx context.Context, key string, n, limit int64, period 
 // Reserve debits n and remembers it under the name hold, for work whose cost
 // is known only afterwards. If the hold is not settled within ttl, n comes
 // back. Repeating a hold that is open charges nothing more, and is granted unless
-// it asks for more than is held. Give each hold a new name: for ten seconds
+// it asks for more than is held. Give each hold a new name: for 30 seconds
 // after one is settled, its name gets [ErrInvalid].
 func (c commands) Reserve(ctx context.Context, key, hold string, n int64, ttl time.Duration) (Decision, error) {
 	return do(ctx, c, Reserve(key, hold, n, ttl).op(), decodeDecision)

@@ -111,6 +111,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5470: [A judge of accounts, written from the rules](5470-a-judge-of-accounts-written-from-the-rules.md)
 - 7100: [Accounts in the state machine](7100-accounts-in-the-machine.md)
 - 7200: [Accounts at every front](7200-accounts-at-every-front.md)
+- 9000: [Calendars: a record for each length](9000-a-record-for-each-length.md)
 
 ## Scripts
 

@@ -714,6 +714,19 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
 - 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
 - 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
+- 9001: [A held-up TH.HOLD was granted, and held nothing](9001-a-held-up-hold-held-nothing.md)
+- 9002: [The close of an open hold got OOM, and the call was free](9002-a-close-got-oom.md)
+- 9003: [Naming plans in turn gave an allowance again](9003-plans-in-turn-gave-allowances-again.md)
+- 9004: [A slightly longer period cost an allowance](9004-a-slightly-longer-period-cost-an-allowance.md)
+- 9005: [Short periods pushed usage out of the books](9005-short-periods-pushed-usage-out-of-the-books.md)
+- 9006: [A debt of 1 made a promotion last](9006-a-debt-made-a-promotion-last.md)
+- 9007: [The mark of a debt outlived the debt](9007-the-mark-of-a-debt-outlived-it.md)
+- 9008: [A debt that 0.3 made ended with its key](9008-a-debt-of-0-3-ended-with-its-key.md)
+- 9009: [A reader's scripts on held allowances stalled a replica](9009-scripts-on-held-allowances-stalled-a-replica.md)
+- 9010: [A reserve that was held for 12 seconds opened a settled hold](9010-a-late-reserve-opened-a-settled-hold.md)
+- 9011: [TH.INSPECT showed a hold after its lapse](9011-inspect-showed-a-lapsed-hold.md)
+- 9012: [A script passed its limit on holds if its key was busy](9012-a-script-passed-its-limit-on-holds.md)
+- 9013: [A second exhaustion by TH.ADD raised no event](9013-a-second-exhaustion-by-an-add-raised-no-event.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
