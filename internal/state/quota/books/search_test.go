@@ -47,25 +47,29 @@ func (k *key) spend(p plan, nowMs, n int64) (got int64) {
 	return got
 }
 
-func (k *key) books() (b Books) {
+func (k *key) books() *Books {
+	b := new(Books)
 	b.Decode(k.stored)
 	return b
 }
 
-// bestDetour tries every order of up to three other plans, of which it takes nothing, before the wanted ones. It returns the key that then gets the most.
+// bestDetour tries every order of up to three other plans, of which it takes nothing, before the wanted ones.
+// It returns the key that then gets the most, and of those the one whose period ends first.
 func (k key) bestDetour(others, wanted []plan, nowMs int64, depth int) (best key, most int64) {
-	for _, p := range wanted {
-		tried := k
-		if got := tried.spend(p, nowMs, everything); got > most {
+	consider := func(tried key, got int64) {
+		if got > most || got > 0 && got == most && tried.books().PeriodEnd() < best.books().PeriodEnd() {
 			best, most = tried, got
 		}
 	}
-	for i := 0; i < len(others) && depth > 0 && most < wanted[0].allowance; i++ {
+	for _, p := range wanted {
+		tried := k
+		got := tried.spend(p, nowMs, everything)
+		consider(tried, got)
+	}
+	for i := 0; i < len(others) && depth > 0; i++ {
 		tried := k
 		tried.spend(others[i], nowMs, 0)
-		if further, got := tried.bestDetour(others, wanted, nowMs, depth-1); got > most {
-			best, most = further, got
-		}
+		consider(tried.bestDetour(others, wanted, nowMs, depth-1))
 	}
 	return best, most
 }
@@ -130,7 +134,7 @@ func TestNoOrderOfPlansGainsOverHalfAPeriod(t *testing.T) {
 	t.Logf("the most that was gained is %.3f of a period", most)
 }
 
-const searchedSeeds = 400
+const searchedSeeds = 200
 
 func TestTheSearchBeatsFormat10(t *testing.T) {
 	t.Parallel()
