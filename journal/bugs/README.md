@@ -709,11 +709,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 8300: [A few old commands passed for a storm](8300-a-few-old-commands-passed-for-a-storm.md)
 - 8501: [A checkpoint that was asked for crawled again](8501-an-awaited-checkpoint-crawled-again.md)
 - 8850: [`members` showed addresses that `members set` refused](8850-members-showed-addresses-that-it-refused.md)
-- 9101: [A full total made every call free](9101-a-full-total-made-every-call-free.md)
-- 9102: [Calls lapsed before their lease](9102-calls-lapsed-before-their-lease.md)
-- 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
-- 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
-- 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
 - 9001: [A held-up TH.HOLD was granted, and held nothing](9001-a-held-up-hold-held-nothing.md)
 - 9002: [The close of an open hold got OOM, and the call was free](9002-a-close-got-oom.md)
 - 9003: [Naming plans in turn gave an allowance again](9003-plans-in-turn-gave-allowances-again.md)
@@ -727,6 +722,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9011: [TH.INSPECT showed a hold after its lapse](9011-inspect-showed-a-lapsed-hold.md)
 - 9012: [A script passed its limit on holds if its key was busy](9012-a-script-passed-its-limit-on-holds.md)
 - 9013: [A second exhaustion by TH.ADD raised no event](9013-a-second-exhaustion-by-an-add-raised-no-event.md)
+- 9101: [A full total made every call free](9101-a-full-total-made-every-call-free.md)
+- 9102: [Calls lapsed before their lease](9102-calls-lapsed-before-their-lease.md)
+- 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
+- 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
+- 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
