@@ -753,6 +753,12 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9408: [A lost report was logged with a wrong amount, or raised no alert](9408-a-lost-report-was-logged-wrongly-or-raised-no-alert.md)
 - 9409: [Anybody could forge the line that tells an operator to charge](9409-anybody-could-forge-a-line-of-lost-usage.md)
 - 9410: [A reboot, or an emptied /dev/shm, lost the reports that waited](9410-a-reboot-lost-the-ends-that-waited.md)
+- 9412: [The first mend of spreading edits left a race, and ended too soon](9412-the-first-mend-of-spreading-edits-left-gaps.md)
+- 9414: [A count that was carried into a sliding window lasted up to two periods](9414-a-carried-count-lasted-two-periods.md)
+- 9415: [Removing a value's own rule forgot its count](9415-a-removed-rule-forgot-its-count.md)
+- 9416: [An up_to budget that had room was blamed for a refusal](9416-an-up-to-budget-was-blamed-for-a-refusal.md)
+- 9417: [After an edit, the feed told of refusals that did not happen](9417-an-edit-raised-events-of-no-refusal.md)
+- 9418: [Behind Envoy, a look at an account admitted without end](9418-a-look-at-an-account-admitted-without-end.md)
 - 9501: [Two slow replicas held back the majority](9501-two-slow-replicas-held-back-the-majority.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)

@@ -276,6 +276,9 @@ const (
 	// may have written. A rule counts for RuleRecordTrusted after the last success; then its calls wait for another.
 	// A record in use is written again each RuleRecordRenewal, and outlasts its rule's counts by twice that.
 	RuleRecord, RuleRecordTrusted, RuleRecordRenewal = time.Minute, time.Hour, 24 * time.Hour
+	// RuleInUse is how long after the last sign of an edge with another shape of a rule its keys get our hits too. Such a
+	// sign is written and read once in each RuleRecord, and dated by whole ones.
+	RuleInUse = 5 * RuleRecord
 	// EnvoyPort is how long a new edge keeps that closed while it does not know its store, so that Envoy asks another edge.
 	// It is longer than the wait for a group that is down. After it the cause is an outage, whose reports the edge must keep.
 	EnvoyPort = time.Second

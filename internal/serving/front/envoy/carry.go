@@ -1,6 +1,8 @@
 package envoy
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
@@ -9,8 +11,11 @@ import (
 )
 
 // A rate limit whose period or algorithm has been edited counts under new keys. For as long as the old counts can
-// matter, a call first looks at both, and raises the new count to the old. A raise is granted only if the count has not
-// risen since the look, so none is made twice. Other edges may still go by the old count, so the call's hits go there too.
+// matter, a call first looks at both, and raises the new count to the old. A raise is granted only if the count
+// has not risen since the look, so none is made twice. Other edges may still go by the old keys, so the call's hits go there too (mirror.go).
+
+// mostCount leaves room for sums of counts.
+const mostCount = 1 << 60
 
 // carry is a check with the former keys that still matter.
 type carry struct {
@@ -25,24 +30,40 @@ func (c *charging) carryCounts(now time.Time, next func()) {
 		next()
 		return
 	}
-	c.carried = carries
+	c.carryOver(carries, haveRoomForMirrors(c.checks, carries), now, next)
+}
+
+// carryOver looks at a limit's keys in one command, unless that has failed. They can then have no mirrors either.
+func (c *charging) carryOver(carries []carry, atOnce bool, now time.Time, next func()) {
+	if !atOnce {
+		carries = withoutNewer(carries)
+		c.carriedApart = carries
+	}
 	var looks []command.Command
 	for _, one := range carries {
-		looks = one.appendLooks(looks)
+		looks = append(looks, one.looks(atOnce)...)
 	}
 	c.askFirst(looks, func(replies []command.Reply) {
+		if atOnce && slices.ContainsFunc(replies, keysAreApart) {
+			c.carryOver(carries, false, now, next)
+			return
+		}
 		var raised []*check
 		var raises []command.Command
 		for _, one := range carries {
-			writes, err := one.writes(replies, now)
+			counts, rest, err := one.readCounts(replies, atOnce)
+			replies = rest
 			if err != nil {
 				c.withhold(one.check, err)
+				continue
 			}
-			for _, write := range writes {
+			if atOnce {
+				one.setMirrors(counts, now)
+			}
+			for _, write := range one.writes(counts, now) {
 				raised = append(raised, one.check)
 				raises = append(raises, write)
 			}
-			replies = replies[1+len(one.from):]
 		}
 		c.askFirst(raises, func(replies []command.Reply) {
 			for i, reply := range replies {
@@ -55,37 +76,9 @@ func (c *charging) carryCounts(now time.Time, next func()) {
 	})
 }
 
-// chargeFormers follows the call's charges. Nothing hangs on its success, since the new counts have the hits.
-func (c *charging) chargeFormers(next func()) {
-	var charges []command.Command
-	for _, one := range c.carried {
-		if one.wasCharged(refused(c.checks)) {
-			charges = one.appendOnFormers(charges, command.FlagForce)
-		}
-	}
-	c.askAs(c.asEdge(), charges, func([]command.Reply) { next() })
-}
-
-func (c carry) wasCharged(callIsRefused bool) bool {
-	switch {
-	case c.err != nil || c.looking || c.refund || c.hits == 0:
-		return false
-	case c.Rule.Charge == rules.Always:
-		return true
-	case c.waitsForOthers():
-		return !callIsRefused
-	}
-	return !c.over
-}
-
-// appendOnFormers charges or refunds the check's hits under each former key.
-func (c carry) appendOnFormers(commands []command.Command, flags command.Flags) []command.Command {
-	for _, former := range c.from {
-		op := wideOp(former.Before, former.Key, c.hits)
-		op.Flags = flags
-		commands = append(commands, op.Append(nil))
-	}
-	return commands
+// keysAreApart takes the reply to a TH.ALL of looks.
+func keysAreApart(reply command.Reply) bool {
+	return reply.Code() == command.CodeWrongType || crossesSlots(ask.Failure(reply))
 }
 
 // askFirst is a trip that comes before the call's charges.
@@ -103,7 +96,7 @@ func (c *charging) carries(now time.Time) (carries []carry) {
 	for _, candidate := range c.checks {
 		one := carry{check: candidate}
 		for _, former := range one.Formers {
-			if one.limited() && one.err == nil && now.Before(former.Until) {
+			if one.limited() && one.err == nil && former.Matters(now) {
 				one.from = append(one.from, former)
 			}
 		}
@@ -114,55 +107,90 @@ func (c *charging) carries(now time.Time) (carries []carry) {
 	return carries
 }
 
-// appendLooks begins with the new key.
-func (c carry) appendLooks(looks []command.Command) []command.Command {
-	looks = append(looks, wideOp(c.Rule, c.Key, 0).Append(nil))
+// looks begin with the new key.
+func (c carry) looks(atOnce bool) (looks []command.Command) {
+	ops := []command.Op{unboundedOp(c.Rule, c.Key, 0)}
 	for _, former := range c.from {
-		looks = append(looks, wideOp(former.Before, former.Key, 0).Append(nil))
+		ops = append(ops, unboundedOp(former.Before, former.Key, 0))
+	}
+	if atOnce {
+		return []command.Command{allOf(ops...)}
+	}
+	for _, op := range ops {
+		looks = append(looks, op.Append(nil))
 	}
 	return looks
 }
 
-// writes takes the replies to the looks. A refund goes to the former keys first, or the next raise would take it back.
-func (c carry) writes(replies []command.Reply, now time.Time) (writes []command.Command, err error) {
-	raise, err := c.raise(replies, now)
-	if err != nil {
-		return nil, err
+// readCounts takes the replies to the looks off the front of some.
+func (c carry) readCounts(replies []command.Reply, atOnce bool) (counts []int64, rest []command.Reply, err error) {
+	counts = make([]int64, 1+len(c.from))
+	var looks []command.Reply
+	if atOnce {
+		rest = replies[1:]
+		_, looks, err = ask.ReadAll(replies[0], len(counts))
+	} else {
+		looks, rest = replies[:len(counts)], replies[len(counts):]
 	}
-	if raise != nil {
-		writes = append(writes, raise)
+	for i := 0; i < len(counts) && err == nil; i++ {
+		rule := c.Rule
+		if i > 0 {
+			rule = c.from[i-1].Before
+		}
+		counts[i], err = usedOf(rule, looks[i])
 	}
-	if c.refund && c.hits > 0 {
-		writes = c.appendOnFormers(writes, command.FlagRefund)
-	}
-	return writes, nil
+	return counts, rest, err
 }
 
-// raise takes the replies to the looks. It returns nil if the new count is high enough.
-func (c carry) raise(replies []command.Reply, now time.Time) (command.Command, error) {
-	most := c.Rule.Capacity()
-	if c.Rule.Charge == rules.Always { // it can be overdrawn, and only then refuses a look
-		most = wideCapacity(c.Rule)
+// writes must come before the check's own op.
+func (c carry) writes(counts []int64, now time.Time) (writes []command.Command) {
+	if raise := c.raise(counts, now); raise != nil {
+		writes = append(writes, raise)
 	}
+	if c.mirrors == nil && c.refund && c.hits > 0 {
+		writes = append(writes, c.onFormers(command.FlagRefund)...)
+	}
+	return writes
+}
+
+// raise returns nil if the new count is high enough.
+func (c carry) raise(counts []int64, now time.Time) command.Command {
 	var due int64
 	for i, former := range c.from {
-		used, err := usedOf(former.Before, replies[1+i])
-		if err != nil {
-			return nil, err
+		if c.mirrors == nil || !c.wouldLastTooLong(former, now) {
+			due = max(due, c.dueFrom(former, counts[1+i], now))
 		}
-		due = max(due, min(used, most)-c.refilledIn(now.Sub(former.At)))
 	}
-	used, err := usedOf(c.Rule, replies[0])
-	if err != nil || used >= due {
-		return nil, err
+	if counts[0] >= due {
+		return nil
 	}
-	raise := plainOp(c.Rule, c.Key, due-used)
-	if c.Rule.Algorithm == rules.Bucket {
-		raise.Burst = due
-	} else {
-		raise.Limit = due
+	// It is the look that refuses a second raise, since that raises no event.
+	return allOf(unboundedOp(c.Rule, c.Key, due-counts[0]), lookWithin(c.Rule, c.Key, due))
+}
+
+// wouldLastTooLong is true once a sliding window would date old hits over a step after the edit. The mirror then stands for them.
+func (c carry) wouldLastTooLong(former rules.Former, now time.Time) bool {
+	return c.Rule.Algorithm == rules.Sliding && now.Sub(former.At) > c.Rule.Period/command.SlidingSteps
+}
+
+// dueFrom is what a former count comes to under the new rule.
+func (c carry) dueFrom(former rules.Former, used int64, now time.Time) int64 {
+	if !now.Before(former.Until) {
+		return 0
 	}
-	return raise.Append(nil), nil
+	return c.carried(former, used) - c.refilledIn(now.Sub(former.At))
+}
+
+// carried is the part of a former count that is carried. A small bucket could take years over what a large limit has allowed, and so gets only its fill and the overdraft.
+func (c carry) carried(former rules.Former, used int64) int64 {
+	if c.Rule.Algorithm != rules.Bucket {
+		return used
+	}
+	most := c.Rule.Capacity()
+	if c.Rule.Charge == rules.Always {
+		most += max(used-former.Before.Capacity(), 0)
+	}
+	return min(used, most, mostCapacity(c.Rule))
 }
 
 // refilledIn is what a bucket would have regained, had it been raised at the edit.
@@ -173,31 +201,47 @@ func (c carry) refilledIn(sinceEdit time.Duration) int64 {
 	return int64(max(sinceEdit, 0).Seconds() * float64(c.Rule.Limit) / c.Rule.Period.Seconds())
 }
 
-// wideOp has about the largest capacity that the store takes. So it is not refused, and its reply shows a use beyond the rule's own.
-func wideOp(rule *rules.Rule, key []byte, hits int64) command.Op {
-	op := plainOp(rule, key, hits)
-	if rule.Algorithm == rules.Bucket {
-		op.Burst = wideCapacity(rule)
-	} else {
-		op.Limit = wideCapacity(rule)
-	}
-	return op
-}
-
-func wideCapacity(rule *rules.Rule) int64 {
-	const widest = command.NumberLimit / 2
-	if rule.Algorithm != rules.Bucket {
-		return widest
-	}
-	periods := command.MaxPeriodMs / rule.Period.Milliseconds() // a bucket must fill within that time
-	return max(min(periods, widest/int64(rule.Limit))*int64(rule.Limit), rule.Capacity())
-}
-
-// usedOf takes the reply to a wide look. A key of another type has no count.
+// usedOf takes the reply to an unbounded look. A key of another type has no count.
 func usedOf(rule *rules.Rule, look command.Reply) (int64, error) {
 	if look.Code() == command.CodeWrongType {
 		return 0, nil
 	}
 	verdict, err := ask.ReadVerdict(look)
-	return wideCapacity(rule) - verdict.Left, err
+	return min(mostCapacity(rule)-verdict.Left, mostCount), err
+}
+
+// mostCapacity is the largest that the store takes for a rate limit with the same rate.
+func mostCapacity(rule *rules.Rule) int64 {
+	if rule.Algorithm != rules.Bucket {
+		return math.MaxInt64
+	}
+	periods := min(command.MaxPeriodMs/rule.Period.Milliseconds(), mostCount/int64(rule.Limit))
+	return max(periods*int64(rule.Limit), rule.Capacity())
+}
+
+func withCapacity(op command.Op, capacity int64) command.Op {
+	if op.Kind == command.KindTake {
+		op.Burst = max(capacity, 1) // zero would ask for the default
+	} else {
+		op.Limit = max(capacity, 0)
+	}
+	return op
+}
+
+// unboundedOp always has room, and so tells of a count that is beyond the rule's limit too.
+func unboundedOp(rule *rules.Rule, key []byte, hits int64) command.Op {
+	return withCapacity(plainOp(rule, key, hits), mostCapacity(rule))
+}
+
+// lookWithin is refused if the count is above a bound.
+func lookWithin(rule *rules.Rule, key []byte, bound int64) command.Op {
+	return withCapacity(plainOp(rule, key, 0), min(bound, mostCapacity(rule)))
+}
+
+func allOf(ops ...command.Op) command.Command {
+	all := command.AppendGroup(nil, command.KindAll, len(ops))
+	for _, op := range ops {
+		all = op.Append(all)
+	}
+	return all
 }

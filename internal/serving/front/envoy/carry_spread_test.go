@@ -72,12 +72,7 @@ func TestACountThatIsCarriedIntoASlidingWindowLastsOnePeriod(t *testing.T) {
 	e.clock.Add(int64(50 * time.Second))
 	e.expect("within the minute", 0)
 	e.clock.Add(int64(20 * time.Second))
-	knownbug.Expect(t, "K110", "^0 are admitted", func() error {
-		if admitted := e.admits(20); admitted != 10 {
-			return fmt.Errorf("%d are admitted 70 s after the last hit", admitted)
-		}
-		return nil
-	})
+	e.expect("70 s after the last hit", 10)
 }
 
 func TestACountOutlastsTheRemovalOfItsOwnRule(t *testing.T) {
@@ -87,12 +82,7 @@ func TestACountOutlastsTheRemovalOfItsOwnRule(t *testing.T) {
 	e := startEdited(t, start(t, "{domain: shop, descriptors: ["+everybody+", "+own+"]}", Config{}))
 	e.admits(5)
 	e.load("{domain: shop, descriptors: [" + everybody + "]}")
-	knownbug.Expect(t, "K111", "^5 more", func() error {
-		if admitted := e.admits(20); admitted != 0 {
-			return fmt.Errorf("%d more are admitted", admitted)
-		}
-		return nil
-	})
+	e.expect("under the wider rule", 0)
 }
 
 func TestARuleThatCannotRefuseRaisesNoRefusal(t *testing.T) {

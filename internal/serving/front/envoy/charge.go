@@ -33,21 +33,15 @@ type charging struct {
 	checks  []*check
 	done    func(error)
 
-	carried         []carry
-	countedAsFailed bool // see countWithheld
+	carriedApart    []carry // see mirror_apart.go
+	countedAsFailed bool    // see countWithheld
 }
 
 // start fills in the checks' outcomes, and then calls done, perhaps before it
 // returns. An error means that the user may not make the call, and that nothing was charged.
 func (c *charging) start() {
-	if finish := c.done; c.carried != nil {
-		c.done = func(err error) {
-			if err != nil {
-				finish(err)
-				return
-			}
-			c.chargeFormers(func() { finish(nil) })
-		}
+	if c.carriedApart != nil {
+		c.done = c.chargeFormersAfter(c.done)
 	}
 	all := plan(c.checks)
 	if len(all.together) == 0 {
@@ -106,7 +100,7 @@ func (c *charging) ask(r round, done func(error)) {
 	answered := func(replies []command.Reply, err error) {
 		c.caller = c.caller.FromNow()
 		if err == nil {
-			r.record(replies)
+			r.record(replies, c.server.config.Now())
 			c.blame(r.apart)
 			c.blame(r.together)
 		}
@@ -293,7 +287,7 @@ func (c *check) waitsForOthers() bool {
 func (r round) commands() []command.Command {
 	commands := make([]command.Command, 0, len(r.apart)+1)
 	for _, c := range r.apart {
-		commands = append(commands, appendAlone(make([]byte, 0, len(c.Key)+opBytes), c.op(), c.Sources))
+		commands = append(commands, c.alone(c.op()))
 	}
 	if len(r.together) == 0 {
 		return commands
@@ -301,21 +295,30 @@ func (r round) commands() []command.Command {
 	all := command.AppendGroup(nil, command.KindAll, countOps(r.together))
 	for _, c := range r.together {
 		all = appendInAll(all, c.op(), c.Sources)
+		for _, op := range c.mirrorsOf(c.op()) {
+			all = op.Append(all)
+		}
 	}
 	return append(commands, all)
 }
 
-func (r round) record(replies []command.Reply) {
+func (r round) record(replies []command.Reply, now time.Time) {
 	for i, c := range r.apart {
-		c.record(replies[i])
+		c.recordAlone(replies[i], now)
 	}
 	if len(r.together) == 0 {
 		return
 	}
-	_, parts, err := ask.ReadAll(replies[len(r.apart)], len(r.together))
-	for i, c := range r.together {
+	count := 0
+	for _, c := range r.together {
+		count += c.countReplies()
+	}
+	_, parts, err := ask.ReadAll(replies[len(r.apart)], count)
+	for _, c := range r.together {
 		if c.err = err; err == nil {
-			c.record(parts[i])
+			own := parts[:c.countReplies()]
+			parts = parts[len(own):]
+			c.record(own[0], own[1:], now)
 		}
 	}
 }

@@ -34,6 +34,7 @@ type check struct {
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 	step        *step       // for an account only
+	mirrors     []mirror    // for a while after an edit
 
 	// The outcome, once the check has been charged.
 	verdict ask.Verdict
@@ -278,16 +279,27 @@ func (c *check) readProbe(reply command.Reply) error {
 	return ask.Failure(reply)
 }
 
-func (c *check) record(reply command.Reply) {
+// record takes the replies to the check's own op, and to those of its mirrors.
+func (c *check) record(reply command.Reply, mirrored []command.Reply, now time.Time) {
 	c.verdict, c.err = readVerdict(reply, c.Sources)
+	if c.err == nil && len(mirrored) > 0 {
+		c.heedMirrors(mirrored, now)
+	}
 	c.noteShortRefund(reply)
 	// An empty budget has room for a debit of nothing. But whoever looks is
 	// about to spend, and an account that never paid must not get a free call.
-	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= c.owed) && !(c.looking && c.verdict.Left < c.hits)
+	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= c.owed) && !(c.looking && c.verdict.Left < c.leastToAdmit())
 	c.over = c.err == nil && !c.refund && !hadRoom
 	if c.err == nil && c.looksAtBan() {
 		c.over = true
 	}
+}
+
+func (c *check) leastToAdmit() int64 {
+	if c.Rule.UpTo {
+		return 1
+	}
+	return c.hits
 }
 
 // refuses reports whether the check, taken alone, is against the request.

@@ -191,7 +191,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.finish(call, response, err)
 	}
 	if domain != nil && domain.HasAccounts {
-		c.takeSteps(domain, call)
+		c.lookAhead(func() { c.takeSteps(domain, call) })
 	} else {
 		c.prepare(now, c.start)
 	}
@@ -327,7 +327,7 @@ func (h *handler) read(call *rpc.Call, message []byte, now time.Time) (*rules.Do
 // bytesOf is what a call holds once its request is forgotten.
 func bytesOf(checks []*check) (bytes int) {
 	for _, c := range checks {
-		bytes += (1 + len(c.Formers)) * (checkBytes + keyCopies*len(c.Key))
+		bytes += (1 + opsOfMirror*len(c.Formers)) * (checkBytes + keyCopies*len(c.Key))
 		bytes += c.StemBytes()
 	}
 	return bytes

@@ -93,7 +93,7 @@ func TestAReportThatIsLeftIsChargedOnceByTheOperatorAndTheNextEdge(t *testing.T)
 func usedBy(f *fixture, account string) int64 {
 	checks, _ := makeChecks(f.server.config.Rules.Rules().Domain("shop"), requestFor(account, 0))
 	look := checks[0]
-	if look.record(f.backend.Do(inOneSlot(new(slot.Store), appendAlone(nil, look.op(), look.Sources)))); look.Sources != nil {
+	if look.record(f.backend.Do(inOneSlot(new(slot.Store), appendAlone(nil, look.op(), look.Sources))), nil, time.Time{}); look.Sources != nil {
 		return 10 - look.verdict.Left
 	}
 	return -look.verdict.Left

@@ -74,9 +74,5 @@ func writeRecord(name string, stored, due rules.Record, life time.Duration) comm
 	if ops == nil {
 		return nil
 	}
-	all := command.AppendGroup(nil, command.KindAll, len(ops))
-	for _, op := range ops {
-		all = op.Append(all)
-	}
-	return all
+	return allOf(ops...)
 }

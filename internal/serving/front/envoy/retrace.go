@@ -23,8 +23,8 @@ const (
 )
 
 // retrace takes the steps that a call takes before its charge. Unless one fails, it
-// gives done the limit that is to get the sum's hits, or nil if that is still their own.
-func (s *sender) retrace(caller ask.Caller, one *sum, done func(present *rules.Match, err error)) {
+// gives done the limit that is to get the sum's hits, or nil if their own command will do.
+func (s *sender) retrace(caller ask.Caller, one *sum, done func(present *check, err error)) {
 	r := s.reports
 	domain := r.config.Rules.Rules().Domain(one.Domain)
 	if domain == nil || !one.Op.Kind.IsLimit() || one.ID.Origin == originCall {
@@ -42,8 +42,8 @@ func (s *sender) retrace(caller ask.Caller, one *sum, done func(present *rules.M
 	}
 	c := &charging{server: r.server, line: s.line, progress: &s.progress, caller: caller, arrived: caller.Arrived, checks: []*check{limit}}
 	c.prepare(now, func() {
-		if limit.err == nil && one.movesTo(limit.Match, r.now()) {
-			done(&limit.Match, nil)
+		if limit.err == nil && (limit.mirrors != nil && bytes.Equal(limit.Key, one.Op.Key) || one.movesTo(limit.Match, r.now())) {
+			done(limit, nil)
 		} else {
 			done(nil, limit.err)
 		}
@@ -60,11 +60,11 @@ func (s *sum) movesTo(present rules.Match, now time.Time) bool {
 }
 
 // commandUnder takes what retrace gave.
-func (s *sum) commandUnder(present *rules.Match) command.Command {
+func (s *sum) commandUnder(present *check) command.Command {
 	if present == nil {
 		return s.command()
 	}
 	op := plainOp(present.Rule, present.Key, s.Op.N)
 	op.Flags = command.FlagForce
-	return op.Append(nil)
+	return present.alone(op)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
-	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -154,7 +153,7 @@ func (s *sender) charge(caller ask.Caller, one *sum, done func()) {
 		s.charged = s.charged || err == nil
 		done()
 	}
-	s.retrace(caller, one, func(present *rules.Match, err error) {
+	s.retrace(caller, one, func(present *check, err error) {
 		switch {
 		case err != nil:
 			settle(err)

@@ -78,6 +78,9 @@ func rehearsal(sources []command.Source) command.Command {
 func countOps(checks []*check) (parts int) {
 	for _, c := range checks {
 		parts += max(len(c.Sources), 1)
+		if c.mirrors != nil {
+			parts += len(c.mirrorsOf(c.op()))
+		}
 	}
 	return parts
 }

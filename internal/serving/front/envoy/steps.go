@@ -126,7 +126,7 @@ func (c *charging) takeSteps(domain *rules.Domain, call *rpc.Call) {
 	var commands []command.Command
 	for _, one := range c.checks {
 		switch s := one.step; {
-		case s == nil || one.barred:
+		case s == nil || one.barred || one.over || one.err != nil:
 			continue
 		case s.Op == account.OpEnd:
 			if !r.announce(domain, c.caller.User, call, one) {

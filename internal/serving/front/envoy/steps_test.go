@@ -251,3 +251,22 @@ func TestAStepNeedsTheRightToItsPath(t *testing.T) {
 		t.Errorf("%d ends are counted as lost", s.lost(lostRefused))
 	}
 }
+
+func TestAStepWithNoHitsIsRefusedOnceNothingIsLeft(t *testing.T) {
+	for settings, want := range map[string]string{
+		"acme allowance 100":        `{"level":1,"refused_by":"money"}`,
+		"acme tokens/day 50":        `{"level":1,"refused_by":"tokens/day"}`,
+		"acme/ann tokens/minute 50": `{"level":2,"refused_by":"tokens/minute"}`,
+		"acme/ann units/day 0":      "OK",
+	} {
+		s := startSelling(t, Config{})
+		s.onAccount(t, "TH.ACCOUNT SET "+settings)
+		if got := s.take("begin", "a", "0"); !strings.HasPrefix(got, "OK") {
+			t.Errorf("with %s the first look got %s", settings, got)
+		}
+		s.take("end", "a", "60")
+		if got := s.take("begin", "b", "0"); !strings.Contains(got, want) {
+			t.Errorf("with %s the second look got %s", settings, got)
+		}
+	}
+}

@@ -29,6 +29,7 @@ type Use struct {
 	Shape
 	SinceMs int64
 	// RenewedMs is the day on which an edge last went by it, so that the store's copy is written anew each day.
+	// While edges differ it is the minute, so that each knows whether the other still counts.
 	RenewedMs int64
 }
 
@@ -40,17 +41,26 @@ type Former struct {
 	Before *Rule
 	// From Until on, no hit that was counted before At has a bearing on the edited rule.
 	At, Until time.Time
-	Key       []byte
+	// InUseUntil is for how long other edges may count there.
+	InUseUntil time.Time
+	// IsNewer means that it is this edge which lacks an edit.
+	IsNewer bool
+	Key     []byte
 }
+
+// Matters reports whether its count is still carried, or must still get the new hits.
+func (f Former) Matters(now time.Time) bool { return now.Before(f.Until) || now.Before(f.InUseUntil) }
 
 // History is what an edge has learnt of one rate limit's edits. It is safe for concurrent use.
 type History struct {
 	// Names are those of the rule's record, and then of the records of wider rules, under which its descriptors may have come.
 	Names []string
 
-	rule    *Rule
-	formers atomic.Pointer[[]Former] // without keys
-	sinceMs atomic.Int64             // when the rule got its present shape
+	rule *Rule
+	// handovers never change once the rules are loaded.
+	handovers []handover
+	formers   atomic.Pointer[[]Former] // without keys
+	sinceMs   atomic.Int64             // when the rule got its present shape
 	// confirmed is when the record was last known to be up to date, and asked when an edge last set out to see.
 	confirmed, asked atomic.Pointer[time.Time]
 }
@@ -97,25 +107,45 @@ func (h *History) Learn(record Record, now time.Time) Record {
 		sinceMs = max(now.UnixMilli(), newestMs+1)
 	}
 	record[place] = Use{shape, sinceMs, now.Truncate(timeouts.RuleRecordRenewal).UnixMilli()}
-	h.sinceMs.Store(sinceMs)
-	h.formers.Store(new(h.formersIn(record, sinceMs, now)))
+	if h.confirmed.Load() == nil {
+		h.enterHandovers(&record, place, now)
+	}
+	own := &record[place]
+	formers := h.formersIn(record, own.SinceMs, now)
+	if own.SinceMs < newestMs || slices.ContainsFunc(formers, func(f Former) bool { return now.Before(f.InUseUntil) }) {
+		own.RenewedMs = now.Truncate(timeouts.RuleRecord).UnixMilli()
+	}
+	h.sinceMs.Store(own.SinceMs)
+	h.formers.Store(&formers)
 	return record
 }
 
-// formersIn takes an older use to have ended when the next began. Edges that go by a newer one charge this one's keys too.
+// formersIn takes an older use to have ended when the next began. A newer one is that of edges which have other rules.
 func (h *History) formersIn(record Record, sinceMs int64, now time.Time) (formers []Former) {
 	slices.SortFunc(record[:], byAge)
 	for i, use := range record {
-		if !use.isValid() || use.sharesKeys(h.rule.shape()) || use.SinceMs >= sinceMs {
+		if !use.isValid() || use.sharesKeys(h.rule.shape()) {
 			continue
 		}
-		before := use.rule()
-		at := time.UnixMilli(min(record[i+1].SinceMs, now.UnixMilli()))
-		if until := slices.MinFunc([]time.Time{before.forgetsAt(at), h.rule.forgetsAt(at)}, time.Time.Compare); until.After(now) {
-			formers = append(formers, Former{Before: before, At: at, Until: until})
+		at := time.UnixMilli(use.SinceMs)
+		if use.SinceMs < sinceMs {
+			at = time.UnixMilli(min(record[i+1].SinceMs, now.UnixMilli()))
+		}
+		former := h.former(use, at)
+		former.IsNewer = use.SinceMs >= sinceMs
+		if former.Matters(now) {
+			formers = append(formers, former)
 		}
 	}
 	return formers
+}
+
+// former takes a use that ended at some time, unless it has been renewed since.
+func (h *History) former(use Use, at time.Time) Former {
+	before := use.rule()
+	until := slices.MinFunc([]time.Time{before.forgetsAt(at), h.rule.forgetsAt(at)}, time.Time.Compare)
+	lastSeen := time.UnixMilli(max(at.UnixMilli(), use.RenewedMs))
+	return Former{Before: before, At: at, Until: until, InUseUntil: lastSeen.Add(timeouts.RuleInUse)}
 }
 
 // placeFor returns the place of a shape's keys, or else a free one, or else the oldest.

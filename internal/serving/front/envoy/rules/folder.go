@@ -1,6 +1,9 @@
 package rules
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Folder keeps the rules of a folder current.
 //
@@ -51,6 +54,9 @@ func (f *Folder) judge() error {
 		return err
 	}
 	set.Warnings = append(set.Warnings, f.seen.skipped...)
+	if before := f.set.Load(); before != nil {
+		set.noteHandovers(before, time.Now())
+	}
 	f.set.Store(set)
 	return nil
 }
