@@ -742,6 +742,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9312: [A Go client could not name a store at its edges](9312-a-go-client-could-not-name-a-store-at-its-edges.md)
 - 9313: [The Go client's errors had wrong kinds](9313-the-go-clients-errors-had-wrong-kinds.md)
 - 9314: [A Go client with a new user was denied half of its calls](9314-a-go-client-with-a-new-user-was-denied.md)
+- 9315: [One address of a group was not enough to start on](9315-one-address-of-a-group-was-not-enough.md)
 - 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
 - 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)

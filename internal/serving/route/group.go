@@ -43,6 +43,8 @@ type Group struct {
 	client    *session.Client
 	index     int
 	addresses []string
+	// store is the Router's.
+	store string
 	// said is the last word of each replica, and claim that of the cluster which the client uses.
 	said  []word
 	claim slot.Claim

@@ -68,6 +68,7 @@ func New(groups []*Group, store string) *Router {
 	r := &Router{groups: groups, store: store, places: places{}, inUse: groups, view: &View{Stage: Learning}}
 	for i, g := range groups {
 		g.index, r.view.InUse = i, append(r.view.InUse, i)
+		g.store = store
 	}
 	return r
 }

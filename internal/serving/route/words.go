@@ -41,7 +41,17 @@ func (g *Group) vet(now time.Duration, replica int, pong session.Pong, o *slot.O
 	if o != nil {
 		pong.Skews.Store = &o.Store
 	}
+	pong.Vouched = g.isSurelyMeant(pong, o)
 	return pong
+}
+
+// isSurelyMeant lets one address do for a group: it is the very child that its parent has named, or a group of the store
+// that was named and no restored copy, which would bear that name too.
+func (g *Group) isSurelyMeant(pong session.Pong, o *slot.Ownership) bool {
+	if g.parent != nil {
+		return pong.Cluster == g.firstName
+	}
+	return pong.Original && o != nil && g.store != "" && o.Name == g.store
 }
 
 // isTorn reports a parent's name with its child's slots, which a replica of release 0.2 may say as it goes from one to the other.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
@@ -236,4 +237,33 @@ func TestANewRouterServesTheOneGroupThatAnswers(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// withThreeAddresses gives a group two more, at which nobody answers.
+func withThreeAddresses(g *fakeGroup) *Group {
+	g.Group = NewGroup(g.claim.Who, session.Config{Replicas: 3, Seed: [32]byte{2: 1}})
+	return g.Group
+}
+
+func TestOneAddressOfAChildIsEnough(t *testing.T) {
+	s := newSplit(t)
+	s.restart(s.parent)
+	withThreeAddresses(s.child)
+	s.connect(0).connect(1).expect(s.incr(2), "1")
+}
+
+func TestOneAddressIsEnoughOnlyForAnOriginalGroupOfTheNamedStore(t *testing.T) {
+	for _, c := range []struct {
+		store      string
+		restoredAs uint64
+		want       string
+	}{{"ours", 0, "1"}, {"", 0, "TRYAGAIN"}, {"ours", 99, "TRYAGAIN"}} {
+		w := newWorld(t, "")
+		g := w.groups[1]
+		g.format = format.Eleven
+		g.name = c.restoredAs
+		w.router = New([]*Group{w.groups[0].Group, withThreeAddresses(g), w.groups[2].Group}, c.store)
+		w.connect(0, 1, 2).run(untilDown)
+		w.expect(w.incr(1), c.want)
+	}
 }

@@ -13,7 +13,7 @@ import (
 // to answer. A link that is down still counts for the cluster that it last led to.
 //
 // Half will not do. With two addresses, one down and one wrong looks just like one down and one
-// right. A client that must start then has to be told its cluster's name.
+// right. A client that must start then has to be told its cluster's name, or have its owner vouch for one.
 
 // cluster chooses the one to use.
 type cluster struct {
@@ -27,7 +27,9 @@ type cluster struct {
 	// name is that of the one in use, and heardName means that some link has named one.
 	name      uint64
 	heardName bool
-	copies    []*storeCopy
+	// vouched is the last that was vouched for while it was ready.
+	vouched uint64
+	copies  []*storeCopy
 	// succeededAt is when another last took the place of the first.
 	first       uint64
 	succeededAt time.Duration
@@ -71,7 +73,11 @@ func (c *cluster) hear(now time.Duration, l *link, pong Pong) {
 	if l.said, l.saidAt = pong, now; pong.Cluster == 0 && before != 0 {
 		l.said.Cluster, l.said.Ready = before, false
 	}
-	if l.said.Cluster != before {
+	isNewlyVouched := pong.Vouched && pong.Ready && pong.Cluster != c.vouched
+	if isNewlyVouched {
+		c.vouched = pong.Cluster
+	}
+	if l.said.Cluster != before || isNewlyVouched {
 		c.heardName = true
 		c.choose(now)
 	}
@@ -81,6 +87,9 @@ func (c *cluster) choose(now time.Duration) {
 	chosen := c.commonName()
 	if given := c.config.Cluster; given != 0 && !c.isCopyOf(chosen, given) {
 		chosen = c.byNameAlone(given)
+	}
+	if chosen == 0 && c.isUnrivalled(c.vouched) {
+		chosen = c.vouched
 	}
 	if chosen == c.name {
 		return
@@ -97,6 +106,16 @@ func (c *cluster) choose(now time.Duration) {
 			c.believe(now, l)
 		}
 	}
+}
+
+// isUnrivalled reports that no link has led to another cluster.
+func (c *cluster) isUnrivalled(name uint64) bool {
+	for i := range c.links.all {
+		if theirs := c.links.all[i].said.Cluster; theirs != 0 && theirs != name {
+			return false
+		}
+	}
+	return true
 }
 
 // commonName returns the name that more than half of the listed links hold.
