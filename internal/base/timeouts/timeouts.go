@@ -26,6 +26,9 @@ const (
 	LateReserve = 5 * time.Second
 	// SocketDoubt is twice the time since a waiting socket was last seen empty, unless its process is paused or busy.
 	SocketDoubt = 50 * time.Millisecond
+	// ReaderStalled is how long input must have waited unread for its client to be suspected of holding more, and
+	// how long that then has to arrive. It is many round trips, and too long for a process that is only busy.
+	ReaderStalled = time.Second
 	// GiveUp is how long a proposed command may be without an outcome before its answer is
 	// UNKNOWN. That answer helps nobody, so it allows for several elections and a slow sync.
 	GiveUp = 3 * time.Second

@@ -188,7 +188,7 @@ func (c *Conn) PeekArrival() Arrival { return c.arrival() }
 func (c *Conn) Need(a Arrival) Arrival { return c.need(a) }
 
 // IsStamped reports that the kernel has dated the last read, and that the peer has neither closed its side
-// nor sent an urgent byte, which would have renewed that date. It takes two system calls.
+// nor sent an urgent byte, which would have renewed that date, nor can have held those bytes back. It takes two system calls.
 func (c *Conn) IsStamped() bool { return c.isStamped() }
 
 func (c *Conn) Read(p []byte) (int, error) {

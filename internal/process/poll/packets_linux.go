@@ -44,7 +44,7 @@ func (s *socket) arrival(notBefore time.Duration) Arrival {
 	if wasUnwatched(a) {
 		a.Latest = a.Earliest
 	}
-	if isOnePacket {
+	if isOnePacket && !s.heldBack.isActive {
 		a.Earliest = a.Latest
 	}
 	return a

@@ -24,6 +24,7 @@ type socket struct {
 	}
 	packets    packets
 	backdating backdating
+	heldBack   heldBack
 }
 
 // askForDates has the kernel date what a socket receives. A listener passes that on to its connections.

@@ -19,6 +19,8 @@ func (s *socket) arrival(notBefore time.Duration) Arrival {
 	return Arrival{Earliest: epoch.Add(notBefore), Latest: time.Now()}
 }
 
+func (*socket) sentAfter(notBefore, _ time.Duration, _, _ int) time.Duration { return notBefore }
+
 // contactOf leaves it to the kernel's keepalive, which ends only idle connections.
 func contactOf(int) contact { return contact{} }
 

@@ -318,7 +318,8 @@ func (t *task) receiveDated(p []byte) (int, error) {
 		n, err = t.passUrgentByte(p, n, err)
 	}
 	if n > 0 {
-		if t.readAfter = t.emptyAt; t.datesReads {
+		t.readAfter = t.sentAfter(t.emptyAt, at, n, len(p))
+		if t.datesReads {
 			t.arrived = t.socket.arrival(t.readAfter)
 		}
 	}
@@ -377,6 +378,9 @@ func (t *task) ages() (oldest, newest time.Duration) {
 }
 
 func (t *task) isStamped() bool {
+	if t.heldBack.isActive {
+		return false
+	}
 	info, known := t.info()
 	age := t.ageAt(time.Now())
 	return age > 0 && known && agrees(&info, age) && info.State == unix.BPF_TCP_ESTABLISHED && !hasUrgentByte(t.fd)

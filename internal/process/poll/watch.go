@@ -139,7 +139,7 @@ func (w *Watched) Read(p []byte) (n int, err error) {
 		if n > 0 && w.listener.agesOnly {
 			w.arrived = Arrival{epoch.Add(time.Duration(emptyAt)), epoch.Add(at)}
 		} else if n > 0 {
-			w.arrived = w.socket.arrival(time.Duration(emptyAt))
+			w.arrived = w.socket.arrival(w.socket.sentAfter(time.Duration(emptyAt), at, n, len(p)))
 		}
 		w.emptyAt.Store(int64(w.backlog.afterRead(int(fd), time.Duration(emptyAt), at, n, len(p))))
 		return err != unix.EAGAIN
