@@ -60,7 +60,7 @@ func (c *customer) request(o order) any {
 		holds[meter] = max(open.holds[meter], o.amounts[meter])
 		asked[meter] = holds[meter] - open.holds[meter]
 	}
-	refusal, held := c.obstacle(o.path, asked), c.held(c.name)
+	refusal, held := c.obstacle(o.path, asked, open.holds), c.held(c.name)
 	if refusal == nil && o.verb == "BEGIN" && slices.ContainsFunc(meters, func(m string) bool { return held[m]+asked[m] > maxSum }) {
 		refusal = &obstacle{"calls", 1, behindHolds}
 	}
@@ -141,14 +141,14 @@ func (c *customer) lastLapse(level string) (end int64) {
 	return end
 }
 
-// obstacle returns nil if all that is asked for fits.
-func (c *customer) obstacle(path string, asked amounts) *obstacle {
+// obstacle returns nil if all that is asked for fits. No wait frees what the call itself holds already.
+func (c *customer) obstacle(path string, asked, own amounts) *obstacle {
 	if slices.Max(slices.Collect(maps.Values(asked))) == 0 {
 		return nil
 	}
 	var all []obstacle
 	judge := func(l limit, fitsWithoutHolds bool) {
-		switch n := asked[l.meter]; {
+		switch n := asked[l.meter] + own[l.meter]; {
 		case fitsWithoutHolds:
 			all = append(all, obstacle{l.name, l.level, behindHolds})
 		case n > l.size:
@@ -163,13 +163,13 @@ func (c *customer) obstacle(path string, asked amounts) *obstacle {
 		}
 		for _, l := range c.limits(level) {
 			if n := asked[l.meter]; n > 0 && n > l.left() {
-				judge(l, n <= l.left()+l.held)
+				judge(l, n+own[l.meter] <= l.left()+l.held)
 			}
 		}
 	}
 	if asked["cost"] > c.available() {
 		money := limit{name: "money", meter: "cost", level: 1, size: c.term("allowance", 0), endsIn: c.wallet.end - c.now}
-		judge(money, asked["cost"] <= c.funds())
+		judge(money, asked["cost"]+own["cost"] <= c.funds())
 	}
 	if len(all) == 0 {
 		return nil

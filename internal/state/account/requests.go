@@ -102,7 +102,7 @@ func (m *Machine) charge(c *Command) (refusal, error) {
 	}
 	amounts := c.Amounts
 	amounts[Requests], m.outcome = 1, Granted
-	if r := m.chain.judge(&amounts, false); r.refuses() {
+	if r := m.chain.judge(&amounts, Amounts{}, false); r.refuses() {
 		return r, nil
 	}
 	return refusal{}, m.chargeWithReceipt(&amounts, c.ID)
@@ -131,7 +131,7 @@ func (m *Machine) begin(c *Command) (refusal, error) {
 		if c.Again {
 			asked[Requests] = 0
 		}
-		if r := ch.judge(&asked, state == callUnknown); r.refuses() {
+		if r := ch.judge(&asked, k.held, state == callUnknown); r.refuses() {
 			return r, nil
 		}
 		if !ch.customer.holdsHaveRoom(&more) && !ch.customer.inFormat10 {

@@ -25,7 +25,11 @@ func (r *refusal) consider(other refusal) {
 }
 
 // judge says whether some amounts fit beside what is held, and whether one more call does if it opens one.
-func (ch *chain) judge(amounts *Amounts, opens bool) (r refusal) {
+// A raise waits for its whole amount, since what it is raised from stays held meanwhile.
+func (ch *chain) judge(amounts *Amounts, raisedFrom Amounts, opens bool) (r refusal) {
+	if ch.customer.inFormat10 {
+		raisedFrom = Amounts{}
+	}
 	for i, l := range ch.levels {
 		if l.own.has(optionSuspended) {
 			return refusal{optionSuspended, uint8(i + 1), waitForever}
@@ -33,13 +37,13 @@ func (ch *chain) judge(amounts *Amounts, opens bool) (r refusal) {
 	}
 	cu := &ch.customer
 	if cost := amounts[Cost]; cost > 0 && cost > cu.available() {
-		r.consider(refusal{reasonMoney, 1, cu.waitForMoney(cost)})
+		r.consider(refusal{reasonMoney, 1, cu.waitForMoney(raisedFrom[Cost] + cost)})
 	}
 	for i, l := range ch.levels {
 		for left := l.inForce & meterLimits; left != 0; left = left.withoutFirst() {
 			limit := left.first()
 			if n := amounts[limit.meter()]; n > 0 && n > l.left(limit) {
-				r.consider(refusal{limit, uint8(i + 1), l.waitFor(limit, n, cu.periodEnd)})
+				r.consider(refusal{limit, uint8(i + 1), l.waitFor(limit, raisedFrom[limit.meter()]+n, cu.periodEnd)})
 			}
 		}
 		if opens && l.inForce.has(optionCalls) && l.holds.calls() >= l.number(optionCalls) {
