@@ -12,7 +12,7 @@ It runs 200 seeds in about ten seconds. A test demands that format 10 gains over
 | Look at the periods aside whenever the length changes, and keep a gain with each | *On paper.* A record's length still drifts: 15 turns under 9, and 9 under 5, and 15 is forgotten while it matters. |
 | Fixed classes of lengths | *On paper.* Two lengths that differ by 1% can lie in two classes, which is 9004 again. |
 | A leaky bucket over all plans | *Sketched.* It gains at most half a period in all, and is the simplest. But it bounds only the total, so one plan gave 1,497 of 1,000 in a period, which P150 forbids. |
-| **A record for each exact length** | The most that the search gains is 0.495 of a period. |
+| **A record for each exact length** | The most that the search gains in 4,000 seeds is 0.496 of a period. |
 
 With the last, the bound for one length rests on that length's record alone, whatever else is named. "Alike" only chooses what a key finds when it has no such record, so its not being transitive does no harm.
 

@@ -18,6 +18,6 @@ Three things made this hard:
 
 **Cost.** An add to a key in debt takes a second round. `DBSIZE` counts a key that a lapse has ended until its last hold ends, or a write meets it.
 
-**What is left.** A refund cannot tell which counter paid, so one that follows a top-up still gives an expired credit back: K66. To mend that, books would need to know of every `SET`, `DEL` and expiry of each key that has paid, and a key without a plan does not know its books.
+**What is left.** A refund cannot tell which counter paid, so one that follows a top-up still gives an expired credit back: K66. Two mends were worked out on paper only. Books could hear of each `SET`, `DEL` and expiry, but a key without a plan does not know its books. Or they could note the expiry of what pays. That takes 30 bytes that their price lacks, has no room for two promotions, and denies a refund if the expiry is later put off.
 
 **Tests.** `TestNoDebtMakesACreditLast`, `TestWhatPaysADebtLasts` and `TestDebtsEndAlikeHoweverAMachineIsSweptLoadedOrDrafted`. The checker has the new rules: `TestModelAcceptsDebtsThatAreMadeGood`, and `sim.TestDebtsBesideHolds`.

@@ -722,6 +722,8 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9011: [TH.INSPECT showed a hold after its lapse](9011-inspect-showed-a-lapsed-hold.md)
 - 9012: [A script passed its limit on holds if its key was busy](9012-a-script-passed-its-limit-on-holds.md)
 - 9013: [A second exhaustion by TH.ADD raised no event](9013-a-second-exhaustion-by-an-add-raised-no-event.md)
+- 9014: [A raise that could never fit was told to wait](9014-a-raise-that-could-never-fit-was-told-to-wait.md)
+- 9015: [GETEX of a long string failed only through an edge](9015-getex-of-a-long-string-failed-through-an-edge.md)
 - 9101: [A full total made every call free](9101-a-full-total-made-every-call-free.md)
 - 9102: [Calls lapsed before their lease](9102-calls-lapsed-before-their-lease.md)
 - 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)

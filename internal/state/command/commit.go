@@ -25,6 +25,26 @@ type CommitHead struct {
 	// Lead is by how much the time that its first script was told comes before Stamp.
 	Lead  Time
 	Reply Reply
+	// Echoes means that the reply is the value which the first key had, and that Reply is only the length of that.
+	// A commit has no room for two long values. It needs format 11.
+	Echoes bool
+}
+
+// echoesBit follows Timeless and Lives in their byte.
+const echoesBit = 1 << 3
+
+// EchoedBytes is for one that Echoes.
+func (h *CommitHead) EchoedBytes() int {
+	n, _, _ := h.Reply.CutInt()
+	return int(min(max(n, 0), MaxCommandBytes))
+}
+
+// ReplyBytes bounds what the commit answers if it runs.
+func (h CommitHead) ReplyBytes() int {
+	if h.Echoes {
+		return 1 + binary.MaxVarintLen32 + h.EchoedBytes()
+	}
+	return len(h.Reply)
 }
 
 // Lives says what a commit that used the time does about the lives that it begins, if it is held up. It needs format 9.
@@ -71,6 +91,9 @@ func AppendCommit(dst []byte, h CommitHead, parts int) Command {
 	if h.Timeless {
 		timing = 1
 	}
+	if h.Echoes {
+		timing |= echoesBit
+	}
 	dst = binary.AppendUvarint(append(dst, timing, byte(h.Insists)), uint64(h.Lead))
 	return binary.AppendUvarint(AppendBytes(dst, h.Reply), uint64(parts))
 }
@@ -79,7 +102,7 @@ func AppendCommit(dst []byte, h CommitHead, parts int) Command {
 func (r *Reader) CommitHead() CommitHead {
 	const longestLead = uint64(MaxOps * Microsecond)
 	identity, stamp, timing := r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte()
-	return CommitHead{identity, stamp, timing&1 != 0, Lives(timing >> 1), Insistence(r.Byte()), Time(min(r.Uvarint(), longestLead)), r.Bytes()}
+	return CommitHead{identity, stamp, timing&1 != 0, Lives(timing &^ echoesBit >> 1), Insistence(r.Byte()), Time(min(r.Uvarint(), longestLead)), r.Bytes(), timing&echoesBit != 0}
 }
 
 // IsCommit reports whether the command is a commit, numbered or not.

@@ -3,6 +3,7 @@ package draft
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 )
@@ -44,13 +45,25 @@ const (
 // appendCommit pools the facts if there is no room to spell them out. So whether
 // reads are too many, which no commit could check, does not depend on a draft that may be old.
 func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads eval.Reads, writes []write) (commit command.Command, ok bool) {
-	if commit, ok = d.appendParts(dst, c, reply, reads, writes); ok {
+	if commit, ok = d.appendParts(dst, c, reply, false, reads, writes); ok {
 		return commit, true
 	}
-	return d.appendParts(dst, c, reply, reads.Pooled(), writes)
+	if length, echoes := d.echoOf(reply, reads); echoes {
+		return d.appendParts(dst, c, length, true, reads.Pooled(), writes)
+	}
+	return d.appendParts(dst, c, reply, false, reads.Pooled(), writes)
 }
 
-func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, reads eval.Reads, writes []write) (commit command.Command, ok bool) {
+// echoOf returns what stands for a reply that is the old value of the first key, as that of GETEX or GETSET is.
+func (d *Draft) echoOf(reply command.Reply, reads eval.Reads) (length command.Reply, echoes bool) {
+	v, _, _ := reply.Next()
+	if d.M.Store.Format < format.Eleven || v.Type != command.TypeBulk || len(reads) == 0 || !eval.ExpectsValue(&reads[0], v.Bytes) {
+		return nil, false
+	}
+	return command.AppendInt(nil, int64(len(v.Bytes))), true
+}
+
+func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, echoes bool, reads eval.Reads, writes []write) (commit command.Command, ok bool) {
 	head := command.CommitHead{Stamp: d.M.Txn.Stamp, Timeless: !d.usedTime, Insists: d.insists, Reply: command.AppendOK(nil)}
 	if d.usedTime {
 		head.Lead = d.lead
@@ -60,6 +73,7 @@ func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, 
 	}
 	if n, inner, numbered := c.Numbering(); numbered {
 		head.Identity, head.Reply = d.Identity(inner), reply
+		head.Echoes = echoes
 		dst = n.Append(dst)
 	}
 	reads = append(slices.Clip(reads), d.watched...)

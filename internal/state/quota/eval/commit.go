@@ -32,12 +32,23 @@ func (cm *Committer) Commit(parts command.Parts) {
 	if cm.txn.Stamp = cm.txn.TimeOf(parts, txn.DraftStep+h.Lead); (cm.txn.Stamp == h.Stamp || h.Timeless) && cm.meets(parts) {
 		cm.endContests(&h, parts)
 		cm.showGlance(whole, h.Lead)
+		cm.appendReply(&h, parts)
 		cm.commitParts(parts)
-		cm.txn.Out = append(cm.txn.Out, h.Reply...)
 	} else {
 		cm.beginContests(&h, parts)
 		cm.txn.Out = command.AppendNeedsRunner(cm.txn.Out)
 	}
+}
+
+// appendReply comes before the writes, which may replace the value that it echoes.
+func (cm *Committer) appendReply(h *command.CommitHead, parts command.Parts) {
+	if !h.Echoes || cm.store.Format < format.Eleven || parts[1].Kind != command.KindExpectKey {
+		cm.txn.Out = append(cm.txn.Out, h.Reply...)
+		return
+	}
+	var c record.Cell
+	cm.txn.Peek(&c, cm.store.Lookahead.KeyOf(&parts[1].Op))
+	cm.txn.Out = command.AppendBulk(cm.txn.Out, c.Data[:min(len(c.Data), h.EchoedBytes())])
 }
 
 // IsTooLate reports whether a command without a number is a commit that is sure to fail, at that agreed clock.

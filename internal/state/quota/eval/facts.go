@@ -115,9 +115,15 @@ func spellNumbers(dst []byte, numbers ...int64) []byte {
 	return dst
 }
 
+// ExpectsValue reports whether an expectation with facts is met only by a key that has those bytes, which are long.
+func ExpectsValue(op *command.Op, value []byte) bool {
+	return op.Kind == command.KindExpectKey && len(value) >= hashBytes && bytes.HasSuffix(op.Facts, spellBytes(nil, value))
+}
+
+const hashBytes = 24
+
 // spellBytes must come last. A commit has no room for long values twice, so SHA-256 stands for those.
 func spellBytes(dst, b []byte) []byte {
-	const hashBytes = 24
 	if len(b) < hashBytes {
 		return append(dst, b...)
 	}

@@ -128,7 +128,7 @@ func MaxReplyBytes(p command.Parts) int {
 			return accountReplyBytes(op)
 		}
 	case command.KindCommit:
-		return len(record.CommitHead(p[0].Bytes).Reply)
+		return record.CommitHead(p[0].Bytes).ReplyBytes()
 	}
 	return maxOutcomeBytes(p)
 }
