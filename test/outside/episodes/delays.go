@@ -92,7 +92,11 @@ func tombstones(s *Stage) {
 	if s.load.Insist(everybody, "SET", key, "100") != "OK" || s.load.Insist(everybody, reserve...) != "[ 1 60 ]" {
 		return
 	}
-	closedUntil := ledger.Now() + 30*time.Second - min(s.load.Tolerance, time.Second)
+	closedFor := 30 * time.Second
+	if s.load.InFormat10() {
+		closedFor = 10 * time.Second
+	}
+	closedUntil := ledger.Now() + closedFor - min(s.load.Tolerance, time.Second)
 	if !talk.Answered(s.load.Insist(everybody, "TH.SETTLE", key, "h", "10")) {
 		return
 	}
@@ -100,7 +104,7 @@ func tombstones(s *Stage) {
 	s.Wipe(s.r[0])
 	s.Heal()
 	reply := ""
-	cluster.Eventually(30*time.Second+s.Patience, func() bool {
+	cluster.Eventually(closedFor+s.Patience, func() bool {
 		reply = s.load.Insist(everybody, reserve...)
 		if ledger.Now() < closedUntil {
 			s.ledger.Of(20).Expect(reply == "-ERR" || !talk.Answered(reply), "a reserve of a hold that was just settled got %s", reply)
