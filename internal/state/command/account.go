@@ -50,7 +50,7 @@ const (
 	maxAccountArgumentBytes = 640
 )
 
-// NeedsFormat10 is a proposer's refusal of an account or a tier.
+// NeedsFormat10 stands for the refusal of an account or a tier by an edge of 0.3, or by a replica of 0.4 in format 9.
 var NeedsFormat10 = AppendError(nil, CodeErr, "accounts and tiers need format 10: upgrade every replica and edge, and activate it")
 
 // WindowNeedsFormat11 is a proposer's refusal of a try that says when it may run.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
@@ -226,16 +225,6 @@ func TestAFullStoreOrShareServesTheAccountsThatItHas(t *testing.T) {
 			if got := refusal("%s", line); got != 0 || !l.m.store.Accounts.Footprint.Within(before) {
 				t.Errorf("%q gets %v, and takes %+v", line, got, l.m.store.Accounts.Footprint.Minus(before))
 			}
-		}
-	}
-}
-
-func TestAccountsAndTiersNeedFormat10(t *testing.T) {
-	l := newLanes(smallConfig)
-	l.m.SetFormat(format.Nine)
-	for _, line := range []string{"th.charge a", "th.account get a", "th.tier set t", "th.tier list"} {
-		if d := l.offer(0, onAccount("%s", line)); !bytes.Equal(d.Refusal, command.NeedsFormat10) || d.Propose != nil {
-			t.Errorf("%q: %+v", line, d)
 		}
 	}
 }

@@ -3,9 +3,6 @@ package quota
 import (
 	"strings"
 	"testing"
-
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
 func TestARefundGoesBackToWhatPaid(t *testing.T) {
@@ -31,18 +28,6 @@ func TestARefundGoesBackToWhatPaid(t *testing.T) {
 		}
 		if err := errUnlessReplyBegins(m, lines[len(lines)-1], now, want); err != nil {
 			t.Errorf("after %s: %v", story, err)
-		}
-	}
-}
-
-func TestARefundIsNotAdmittedBeforeFormat10(t *testing.T) {
-	for _, f := range []format.Number{format.Nine, format.Ten} {
-		m := NewMachine(worldConfig)
-		m.SetFormat(f)
-		for _, line := range []string{"spend 5 m=p refund", "multi get k; spend 5 m=p refund"} {
-			if d := decide(m.NewAdmission(0, 1), m, parse(line), new(room.Allotment), epoch); (d.Refusal != nil) != (f == format.Nine) {
-				t.Errorf("in format %d, %s gets %v", f, line, d.Refusal)
-			}
 		}
 	}
 }

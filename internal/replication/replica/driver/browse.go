@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -202,13 +201,10 @@ func (s *Server) Scan(ctx context.Context, cursor uint64, count int) (next uint6
 // List implements submit.Browser.
 func (s *Server) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
 	l.Count = min(l.Count, mostAtOnce)
-	var tooOld error
 	err = s.page(ctx, l.Cursor, func(m *quota.Machine, stamp command.Time) {
-		if next, items = m.Browser.List(l, stamp); l.Of.IsOfAccounts() && m.Store().Format < format.Ten {
-			tooOld = command.ErrFormat10
-		}
+		next, items = m.Browser.List(l, stamp)
 	})
-	return next, items, cmp.Or(err, tooOld)
+	return next, items, err
 }
 
 // Events implements submit.Browser. Commands run between its steps.

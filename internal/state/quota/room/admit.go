@@ -216,9 +216,6 @@ func (a *Admission) AdmitFound(c *command.Decoded, f Finding, t Ticket) Decision
 }
 
 func (a *Admission) decide(c *command.Decoded, reserved bool) Decision {
-	if a.summary.Format < format.Ten && c.Parts[0].NeedsFormat10() {
-		return Decision{Refusal: command.NeedsFormat10}
-	}
 	if a.summary.Format < format.Eleven && hasWindow(c) {
 		return Decision{Refusal: command.WindowNeedsFormat11}
 	}
@@ -251,8 +248,6 @@ func (a *Admission) find(c command.Parts) bool {
 	return a.found
 }
 
-var replyRefundInOldFormat = command.AppendError(nil, command.CodeErr, "the refund of a SPEND needs format 10; activate it")
-
 func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 	c, n, inner, r := decoded.Command, &decoded.Numbering, decoded.Parts, command.NewReader(decoded.Body())
 	if acknowledges := n.Acked > 0 && string(decoded.Body()) == command.DoNothing && !n.Chained; !acknowledges && r.IsRead() {
@@ -262,9 +257,6 @@ func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 		return Decision{Propose: decoded.Body()} // without a number, so that it stores nothing
 	}
 	if kind := decoded.Kind(); !kind.IsOp() || kind == command.KindReserve {
-		if inner.RefundsSpend() && store.RulesOf(a.summary.Format).RefundsNoSpends {
-			return Decision{Refusal: replyRefundInOldFormat}
-		}
 		if refusal := checkLimits(&a.config, inner); refusal != nil {
 			if !a.find(inner) {
 				return Decision{Unsure: true, NeedsFinding: true}
