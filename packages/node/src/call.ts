@@ -1,15 +1,11 @@
 import { randomUUID } from "node:crypto";
 
-import type { Doubt, Edges } from "./edges.js";
-import type { End, Ends } from "./ends.js";
-import { type Amounts, type Exact, Grant, TallyhouseError, Unavailable, amountWords, checked, combine, grantOf } from "./values.js";
-
-/** What the calls of one client share. */
-export interface Shared {
-  edges: Edges;
-  ends: Ends;
-  open: Set<Call>;
-}
+import type { End } from "./ends.js";
+import type { Keeper } from "./keeper.js";
+import { Hold } from "./renewals.js";
+import { Tries } from "./tries.js";
+import { type Amounts, type Exact, Grant, Rejected, TallyhouseError, Unavailable } from "./values.js";
+import { amountWords, checked, combine, grantOf, requireRequest } from "./values.js";
 
 const higher = (a: bigint, b: bigint) => (a > b ? a : b);
 
@@ -18,106 +14,126 @@ export class Call {
   readonly id: string = randomUUID();
   grant = new Grant();
 
-  readonly #shared: Shared;
+  readonly #keeper: Keeper;
   readonly #admits: boolean;
-  #held: Exact = {};
+  readonly #hold: Hold;
   #used: Exact = {};
-  #heldAt = -Infinity;
-  #renewal?: NodeJS.Timeout;
-  #ended?: { amounts: Exact; sent: Promise<void> };
+  /** It is set once the call has ended. */
+  #charged?: Exact;
+  #sent = Promise.resolve();
 
   private constructor(
     readonly path: string,
-    shared: Shared,
+    keeper: Keeper,
     admits: boolean,
   ) {
-    this.#shared = shared;
+    this.#keeper = keeper;
     this.#admits = admits;
+    this.#hold = new Hold(path, this.id);
   }
 
   /** @internal */
-  static async begin(shared: Shared, path: string, amounts: Amounts, admits: boolean): Promise<Call> {
-    const call = new Call(path, shared, admits);
-    const doubt: Doubt = {};
+  static async begin(keeper: Keeper, path: string, amounts: Amounts, admits: boolean): Promise<Call> {
+    const call = new Call(path, keeper, admits);
+    const exact = checked(amounts);
+    requireRequest(path, call.id);
+    const tries = call.#beginTries(exact);
     try {
-      await call.#hold(checked(amounts), doubt);
+      await call.#raise(exact, tries);
+      keeper.edges.requireOpen();
     } catch (error) {
       // This releases a hold that nobody knows of, and shuts a late try out.
-      if (doubt.since !== undefined) shared.ends.keep(call.#endWith({}));
+      if (tries.mayHaveRun || call.#hold.heldAt !== -Infinity) keeper.ends.keep(keeper.ends.add(path, call.id, {}));
       throw error;
     }
-    shared.open.add(call);
-    call.#renewal = setInterval(() => void call.#renew(), shared.edges.settings.leaseMs / 3).unref();
+    keeper.open.add(call);
+    keeper.renewals.add(call.#hold);
     return call;
   }
 
   /** Raises the hold to these amounts, or throws Refused and keeps it as it was. */
   async extend(amounts: Amounts): Promise<void> {
-    if (this.#ended) throw new TallyhouseError("the call has ended");
-    await this.#hold(combine(this.#held, checked(amounts), higher), {});
+    if (this.#charged) throw new TallyhouseError("the call has ended");
+    this.#hold.heardAt = performance.now();
+    const raised = combine(this.#hold.amounts, checked(amounts), higher);
+    await this.#raise(raised, this.#beginTries(raised));
   }
 
-  /** Says what the call has used so far. A meter that is never named is charged as it was held. After the end, any excess goes to onLost. */
+  /**
+   * Says what the call has used in all so far. A meter that is never named is charged as it was held.
+   *
+   * After the call has ended, only what is more than was charged counts.
+   */
   used(amounts: Amounts): void {
     this.#used = { ...this.#used, ...checked(amounts) };
-    if (!this.#ended) return;
-    const excess = combine(this.#used, this.#ended.amounts, (used, counted) => higher(used - counted, 0n));
-    this.#ended.amounts = combine(this.#used, this.#ended.amounts, higher);
-    this.#shared.ends.lose(this.#endWith(excess), "it was reported after its call had ended");
+    this.#hold.heardAt = performance.now();
+    if (this.#charged) this.#chargeLate(checked(amounts), this.#charged);
+  }
+
+  #chargeLate(used: Exact, charged: Exact): void {
+    const more = combine({ ...charged, ...used }, charged, (now, before) => now - before);
+    if (Object.values(more).some((n) => n < 0n)) {
+      console.warn("tallyhouse: a call of", JSON.stringify(this.path), "reported", used, "after it had been charged", charged);
+    }
+    if (!Object.values(more).some((n) => n > 0n)) return;
+    this.#charged = combine(used, charged, higher);
+    const { ends } = this.#keeper;
+    ends.keep(ends.add(this.path, randomUUID(), combine(more, {}, higher)));
   }
 
   /** Charges nothing, unless used() says otherwise. */
   waive(): void {
-    this.#used = combine(this.#held, this.#used, (_, used) => used);
+    this.#used = combine(this.#hold.amounts, this.#used, (_, used) => used);
   }
 
   get hasReported(): boolean {
     return Object.keys(this.#used).length > 0;
   }
 
+  /** @internal If so, to end the call now charges no estimate. */
+  get hasReportedAll(): boolean {
+    return this.hasReported && Object.entries(this.#hold.amounts).every(([meter, n]) => n === 0n || meter in this.#used);
+  }
+
   /** It never fails, and charges once however often it is called. What the store does not take now is sent later. */
   end(): Promise<void> {
-    if (!this.#ended) {
-      clearInterval(this.#renewal);
-      this.#shared.open.delete(this);
-      const amounts = { ...this.#held, ...this.#used };
-      this.#ended = { amounts, sent: this.#shared.ends.send(this.#endWith(amounts)) };
-    }
-    return this.#ended.sent;
+    if (!this.#charged) this.#sent = this.#keeper.ends.send(this.#finish());
+    return this.#sent;
+  }
+
+  /** @internal */
+  endLater(): void {
+    if (!this.#charged) this.#keeper.ends.keep(this.#finish());
   }
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.end();
   }
 
-  #endWith(amounts: Exact): End {
-    return { path: this.path, id: this.id, amounts, doubt: {}, openUntil: this.#heldAt + this.#shared.edges.settings.leaseMs };
+  #finish(): End {
+    const { edges, ends, open, renewals } = this.#keeper;
+    open.delete(this);
+    renewals.delete(this.#hold);
+    this.#charged = { ...this.#hold.amounts, ...this.#used };
+    return ends.add(this.path, this.id, this.#charged, { openUntil: this.#hold.heldAt + edges.settings.leaseMs });
   }
 
-  #beginWords(amounts: Exact): string[] {
-    return ["TH.BEGIN", this.path, this.id, ...amountWords(amounts), "LEFT"];
+  #beginTries(amounts: Exact): Tries {
+    return new Tries(this.#keeper.edges.store, "begin", ["TH.BEGIN", this.path, this.id, ...amountWords(amounts), "LEFT"]);
   }
 
-  async #hold(amounts: Exact, doubt: Doubt): Promise<void> {
-    if (!this.#admits) await this.#shared.ends.awaitDebts(this.path);
+  async #raise(amounts: Exact, tries: Tries): Promise<void> {
     const sentAt = performance.now();
-    try {
-      this.grant = grantOf(await this.#shared.edges.ask(this.#beginWords(amounts), doubt));
-      this.#heldAt = sentAt;
-    } catch (error) {
-      if (!(error instanceof Unavailable && this.#admits)) throw error;
+    const grant = await this.#keeper.request(this.path, tries, this.#admits).catch((error: unknown) => {
+      if (!(error instanceof Unavailable) || tries.unsure === undefined) throw error;
+      // A late try could only hold, and the call's end releases that. So the refusal stands.
+      if (tries.unsure instanceof Rejected) throw tries.unsure;
+      return grantOf(tries.unsure);
+    });
+    if (grant) {
+      this.grant = grant;
+      this.#hold.granted(sentAt, this.#keeper.edges.settings.leaseMs);
     }
-    this.#held = combine(this.#held, amounts, higher);
-  }
-
-  /** It names the amounts each time, so that a call which has lapsed in an outage is held again. */
-  async #renew(): Promise<void> {
-    const sentAt = performance.now();
-    try {
-      grantOf(await this.#shared.edges.try(this.#beginWords(this.#held)));
-      this.#heldAt = sentAt;
-    } catch {
-      // Its end is charged all the same.
-    }
+    this.#hold.amounts = combine(this.#hold.amounts, amounts, higher);
   }
 }

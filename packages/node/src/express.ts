@@ -1,6 +1,7 @@
 // Middleware for Express. It needs only Node's own types.
 
 import type { IncomingMessage, ServerResponse } from "node:http";
+import type { Socket } from "node:net";
 
 import type { Call } from "./call.js";
 import type { Tallyhouse } from "./client.js";
@@ -14,7 +15,7 @@ type Response = ServerResponse & { locals: Record<string, unknown> };
 /**
  * Makes each request a call, which handlers find in res.locals.call. estimate returns undefined for a request that is free.
  *
- * The call ends with the response. If the caller hangs up, the handler has graceMs to end the response or the call.
+ * The call ends with the response. If the caller hangs up, the handler has graceMs to report.
  */
 export function metered<Request extends IncomingMessage>(
   th: Tallyhouse,
@@ -59,22 +60,76 @@ function whenClosed(res: Response, then: () => void): void {
   res.once("close", closed);
 }
 
+/** With no usage reported, a call is free unless it has served something, or its caller hung up first. */
 function endWithResponse(call: Call, res: Response, graceMs: number): void {
-  const endSoon = () => setImmediate(() => void call.end()); // a handler may report just after it has ended the response
-  whenClosed(res, () => {
-    if (res.writableEnded) {
-      if (res.statusCode >= 400 && !call.hasReported) call.waive();
-      endSoon();
-      return;
-    }
-    // No event says that a handler has ended a response whose caller is gone.
-    const deadline = performance.now() + graceMs;
-    const watch = setInterval(() => {
-      if (!res.writableEnded && performance.now() < deadline) return;
-      clearInterval(watch);
-      void call.end();
-    }, 50).unref();
+  const { socket } = res.req;
+  let hasBody = false;
+  let isClosed = false;
+  runBefore(res, "write", (chunk) => {
+    hasBody ||= (chunk as { length?: number } | undefined)?.length !== 0;
   });
+  runBefore(res, "end", () => {
+    // The caller's next request may follow the last byte at once, and must not find this call open.
+    if (!isClosed && !res.writableEnded && call.hasReportedAll && res.req.httpVersionMajor === 1 && res.socket) holdBack(res.socket, call.end());
+  });
+  whenClosed(res, () => {
+    isClosed = true;
+    const hasCallerLeft = !res.errored && (socket.readableEnded || Boolean(socket.errored));
+    const isFree = res.writableEnded ? servesNothing(res) : !hasBody && !hasCallerLeft;
+    if (isFree && !call.hasReported) call.waive();
+    if (res.writableEnded || isFree) setImmediate(() => void call.end()); // a handler may report just after it has ended the response
+    else endAfterGrace(call, res, graceMs);
+  });
+}
+
+function servesNothing(res: Response): boolean {
+  const listsMethods = res.hasHeader("allow") || res.hasHeader("access-control-allow-methods");
+  // A handler has run for a 304.
+  return (res.statusCode >= 300 && res.statusCode !== 304) || (res.req.method === "OPTIONS" && listsMethods);
+}
+
+/** No event says that a handler has ended a response whose caller is gone. */
+function endAfterGrace(call: Call, res: Response, graceMs: number): void {
+  const deadline = performance.now() + graceMs;
+  const watch = setInterval(() => {
+    if (!(res.writableEnded && call.hasReportedAll) && performance.now() < deadline) return;
+    clearInterval(watch);
+    void call.end();
+  }, 50).unref();
+}
+
+function runBefore(res: Response, method: "write" | "end", first: (chunk: unknown) => void): void {
+  const then = res[method] as (...args: unknown[]) => never;
+  res[method] = (...args: unknown[]) => {
+    first(args[0]);
+    return then.apply(res, args);
+  };
+}
+
+/** What each socket waits for. A request can pass several of these middlewares. */
+const heldBack = new WeakMap<Socket, Promise<void>[]>();
+
+/** Keeps what is written from now on in the socket's buffer. To delay res.end itself would make the response look unfinished. */
+function holdBack(socket: Socket, until: Promise<void>): void {
+  const known = heldBack.get(socket);
+  if (known) return void known.push(until);
+  const awaited = [until];
+  const { uncork, destroy } = socket;
+  const release = () => {
+    if (heldBack.get(socket) !== awaited) return;
+    heldBack.delete(socket);
+    socket.uncork = uncork;
+    socket.destroy = destroy;
+    for (let corks = socket.writableCorked; corks > 0; corks--) socket.uncork();
+  };
+  heldBack.set(socket, awaited);
+  socket.cork();
+  socket.uncork = () => {};
+  socket.destroy = (error) => {
+    release();
+    return socket.destroy(error);
+  };
+  void until.then(() => Promise.all(awaited)).then(release);
 }
 
 function setHeaders(res: Response, headers: Record<string, string>): void {

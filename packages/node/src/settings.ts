@@ -10,6 +10,7 @@ export interface Settings {
   timeoutMs?: number;
   leaseMs?: number;
   keepMs?: number;
+  idleMs?: number;
   onLost?: (lost: Lost) => void;
   redis?: Pick<RedisClientOptions, "socket" | "username" | "password" | "name">;
 }
@@ -19,6 +20,7 @@ const defaults: Required<Settings> = {
   timeoutMs: 2000,
   leaseMs: 60_000,
   keepMs: 30_000,
+  idleMs: 3_600_000,
   onLost: (lost) => console.error("tallyhouse: usage is lost:", lost),
   redis: {},
 };
@@ -29,8 +31,8 @@ export function withDefaults(settings: Settings): Required<Settings> {
   if (unknown) throw new TypeError(`unknown setting: ${unknown[0]}`);
   const all: Required<Settings> = { ...defaults, ...Object.fromEntries(given) };
   admits(all.onOutage);
-  if (!(all.timeoutMs > 0 && all.leaseMs >= 1000 && all.keepMs >= 30_000)) {
-    throw new RangeError("timeoutMs must be above 0, leaseMs at least 1000, and keepMs at least 30000");
+  if (!(all.timeoutMs > 0 && all.idleMs > 0 && all.leaseMs >= 1000 && all.keepMs >= 30_000)) {
+    throw new RangeError("timeoutMs and idleMs must be above 0, leaseMs at least 1000, and keepMs at least 30000");
   }
   return all;
 }

@@ -2,6 +2,11 @@
 
 const meters = ["cost", "tokens", "units"] as const;
 const maxAmount = 10n ** 15n;
+const maxLevels = 4;
+const maxLevelBytes = 64;
+const maxIdBytes = 128;
+/** Far more than any sound command needs, and far less than makes an edge close the connection that all calls share. */
+const maxCommandBytes = 16_384;
 
 /** A number must be a safe integer. */
 export type Whole = number | bigint;
@@ -96,6 +101,9 @@ export class Refused extends TallyhouseError {
 
 /** The store gave no answer in time. */
 export class Unavailable extends TallyhouseError {
+  /** A charge that may have run can be repeated with this. */
+  id?: string;
+
   constructor(
     message: string,
     readonly mayHaveRun: boolean,
@@ -127,6 +135,29 @@ export function whole(name: string, n: unknown): bigint {
   if (typeof n === "bigint") return n;
   if (typeof n === "number" && Number.isSafeInteger(n)) return BigInt(n);
   throw new TypeError(`${name} must be a safe integer or a bigint, not ${String(n)}`);
+}
+
+/** All lone surrogates are sent as the same bytes, so two ids could pass for one. */
+function bytesOf(word: unknown): number {
+  if (typeof word !== "string" || /\p{Surrogate}/u.test(word)) throw new TypeError("a path, a name and an id must be well-formed strings");
+  return Buffer.byteLength(word);
+}
+
+export function sendable(words: string[]): string[] {
+  if (words.reduce((sum, word) => sum + bytesOf(word), 0) > maxCommandBytes) {
+    throw new Rejected("ERR", "ERR a path, a name, an id or an option is too long");
+  }
+  return words;
+}
+
+/** Throws what the store would, so that no outage admits a request which could never be charged. */
+export function requireRequest(path: string, id: string): void {
+  sendable([path, id]);
+  const levels = path.split("/");
+  if (levels.length > maxLevels || !levels.every((level) => level !== "" && bytesOf(level) <= maxLevelBytes)) {
+    throw new Rejected("ERR", `ERR a path has 1 to ${maxLevels} levels, of 1 to ${maxLevelBytes} bytes each`);
+  }
+  if (id === "" || bytesOf(id) > maxIdBytes) throw new Rejected("ERR", `ERR an id has 1 to ${maxIdBytes} bytes`);
 }
 
 /** Throws now what the store would say only when the call ends. */

@@ -1,7 +1,7 @@
 """Meters calls against the accounts of a Tallyhouse store."""
 
 from ._async import AsyncCall, AsyncTallyhouse
-from ._flows import Settings
+from ._settings import Settings
 from ._sync import Call, Tallyhouse
 from ._values import (
     Account,

@@ -3,29 +3,33 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import closing
-from typing import Any, Self, TypeVar, Unpack, cast
+from typing import Self, TypeVar, Unpack, cast
 
-import redis.asyncio
-
-from ._flows import BaseCall, Core, Flow, Miss, OnOutage, Send, Settings, failure_of
-from ._values import Account, Amounts, Grant, Options, Rejected
+from ._call import BaseCall
+from ._connections import Pool
+from ._exit import CLOSE_TIMEOUT
+from ._flows import Core, Flow, Send
+from ._loops import Loops
+from ._settings import Config, OnOutage, Settings
+from ._values import Account, Amounts, Grant, Options
 
 T = TypeVar("T")
 
+# These options of redis-py take other values for asyncio than for the thread in the background.
+_ONLY_FOR_ASYNCIO = ("connection_class", "encoder_class", "parser_class", "redis_connect_func", "retry")
+
 
 class AsyncTallyhouse:
-    """Takes the URLs of edges, and belongs to one event loop. Close it before that ends."""
+    """Takes the URLs of edges. It can be used in any event loop."""
 
     def __init__(self, *urls: str, **settings: Unpack[Settings]) -> None:
-        self._core = Core(urls, settings, self._spawn)
-        # With a timeout of its own, redis-py writes inside asyncio.wait_for, which in Python 3.11 can swallow a cancellation.
-        self._try_timeout = self._core.redis_options["socket_timeout"]
-        options = self._core.redis_options | {"socket_timeout": None}
-        self._pools = [redis.asyncio.BlockingConnectionPool.from_url(url, **options) for url in self._core.urls]
-        self._tasks: set[asyncio.Task[None]] = set()
+        config = Config(urls, settings)
+        options = {name: value for name, value in config.redis.items() if name not in _ONLY_FOR_ASYNCIO}
+        self._loops = Loops(config)
+        self._core = Core(config, [Pool(url, options, 1) for url in config.urls], self._loops.post)
 
     def call(self, path: str, *, on_outage: OnOutage | None = None, **amounts: Unpack[Amounts]) -> "AsyncCall":
-        return AsyncCall(self, path, amounts, self._core.policy(on_outage))
+        return AsyncCall(self, path, amounts, self._core.config.policy(on_outage))
 
     async def charge(
         self, path: str, *, id: str | None = None, on_outage: OnOutage | None = None, **amounts: Unpack[Amounts]
@@ -45,7 +49,7 @@ class AsyncTallyhouse:
         return await self._run(self._core.account(path))
 
     async def delete_account(self, path: str) -> None:
-        await self._run(self._core.ask("TH.ACCOUNT", "DEL", path))
+        await self._run(self._core.delete_account(path))
 
     async def accounts(
         self, prefix: str = "", *, customers: bool = False, spent: int | None = None, below: int | None = None
@@ -67,17 +71,11 @@ class AsyncTallyhouse:
 
     @property
     def waiting(self) -> int:
-        return self._core.waiting
+        return self._core.keeper.ends.waiting
 
-    async def close(self, timeout: float = 10.0) -> None:
-        self._core.shut()
-        for task in self._tasks:
-            if task.get_name() == "tallyhouse":
-                task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
-        await self._run(self._core.drain(timeout))
-        for pool in self._pools:
-            await pool.disconnect()
+    async def close(self, timeout: float = CLOSE_TIMEOUT) -> None:
+        await self._run(self._core.close(timeout))
+        await self._loops.disconnect()
 
     async def __aenter__(self) -> Self:
         return self
@@ -90,50 +88,9 @@ class AsyncTallyhouse:
             try:
                 step = next(flow)
                 while True:
-                    try:
-                        reply = await (self._send(step) if isinstance(step, Send) else asyncio.sleep(step))
-                    except (Miss, Rejected) as failure:
-                        step = flow.throw(failure)
-                    else:
-                        step = flow.send(reply)
+                    step = flow.send(await (self._loops.send(step) if isinstance(step, Send) else asyncio.sleep(step)))
             except StopIteration as stop:
                 return cast(T, stop.value)
-
-    async def _send(self, send: Send) -> Any:
-        pool = self._pools[send.edge]
-        connection: Any = None
-        try:
-            async with asyncio.timeout(self._try_timeout):
-                connection = await pool.get_connection()  # type: ignore[no-untyped-call]
-                send.require_in_time()
-                await connection.send_command(*send.words)
-                return await connection.read_response()
-        except BaseException as error:
-            if connection is not None and not isinstance(error, redis.ResponseError):
-                # A task of its own does this, since a cancelled one may be cancelled again at each await.
-                self._keep_task(asyncio.create_task(self._discard(send.edge, connection)))
-                connection, was_sent = None, True
-            else:
-                was_sent = connection is not None
-            if isinstance(error, (redis.RedisError, OSError)):
-                raise failure_of(error, was_sent) from error
-            raise
-        finally:
-            if connection is not None:
-                await pool.release(connection)
-
-    async def _discard(self, edge: int, connection: Any) -> None:
-        try:
-            await connection.disconnect(nowait=True)  # or the next command would get this one's reply
-        finally:
-            await self._pools[edge].release(connection)
-
-    def _spawn(self, flow: Flow[None]) -> None:
-        self._keep_task(asyncio.create_task(self._run(flow), name="tallyhouse"))
-
-    def _keep_task(self, task: asyncio.Task[None]) -> None:
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
 
 class AsyncCall(BaseCall):
@@ -144,12 +101,15 @@ class AsyncCall(BaseCall):
     async def extend(self, **amounts: Unpack[Amounts]) -> None:
         await self._client._run(self._client._core.extend(self, amounts))
 
+    async def _end(self) -> None:
+        await self._client._run(self._client._core.end(self))
+
     async def __aenter__(self) -> Self:
         await self._client._run(self._client._core.begin(self))
         return self
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is None or issubclass(kind, Exception):
-            await self._client._run(self._client._core.end(self))
+            await self._end()
         else:  # a task that is cancelled must not wait
             self._client._core.end_later(self)

@@ -1,17 +1,16 @@
 """The client for threads."""
 
-import atexit
-import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing
-from typing import Any, Self, TypeVar, Unpack, cast
-from weakref import WeakSet
+from typing import Self, TypeVar, Unpack, cast
 
-import redis
-
-from ._flows import BaseCall, Core, Flow, Miss, OnOutage, Send, Settings, failure_of
-from ._values import Account, Amounts, Grant, Options, Rejected
+from ._call import BaseCall
+from ._connections import Pool
+from ._exit import CLOSE_TIMEOUT
+from ._flows import Core, Flow, Send
+from ._settings import Config, OnOutage, Settings
+from ._values import Account, Amounts, Grant, Options
 
 T = TypeVar("T")
 
@@ -20,15 +19,13 @@ class Tallyhouse:
     """Takes the URLs of edges. It is safe for threads, and after a fork."""
 
     def __init__(self, *urls: str, **settings: Unpack[Settings]) -> None:
-        self._core = Core(urls, settings, self._spawn)
-        self._pools = [redis.BlockingConnectionPool.from_url(url, **self._core.redis_options) for url in self._core.urls]
-        self._stopped = threading.Event()
-        self._threads: WeakSet[threading.Thread] = WeakSet()
-        atexit.register(self.close)
+        config = Config(urls, settings)
+        self._pools = [Pool(url, config.redis, config.max_connections) for url in config.urls]
+        self._core = Core(config, [Pool(url, config.redis, 1) for url in config.urls], post=lambda _: False)
 
     def call(self, path: str, *, on_outage: OnOutage | None = None, **amounts: Unpack[Amounts]) -> "Call":
         """Its with block holds the amounts, or raises Refused. It is charged however the block ends."""
-        return Call(self, path, amounts, self._core.policy(on_outage))
+        return Call(self, path, amounts, self._core.config.policy(on_outage))
 
     def charge(
         self, path: str, *, id: str | None = None, on_outage: OnOutage | None = None, **amounts: Unpack[Amounts]
@@ -50,7 +47,7 @@ class Tallyhouse:
         return self._run(self._core.account(path))
 
     def delete_account(self, path: str) -> None:
-        self._run(self._core.ask("TH.ACCOUNT", "DEL", path))
+        self._run(self._core.delete_account(path))
 
     def accounts(
         self, prefix: str = "", *, customers: bool = False, spent: int | None = None, below: int | None = None
@@ -72,16 +69,11 @@ class Tallyhouse:
     @property
     def waiting(self) -> int:
         """The ends that the store has yet to take."""
-        return self._core.waiting
+        return self._core.keeper.ends.waiting
 
-    def close(self, timeout: float = 10.0) -> None:
+    def close(self, timeout: float = CLOSE_TIMEOUT) -> None:
         """Ends the open calls, and gives on_lost what the store does not take in time."""
-        atexit.unregister(self.close)
-        self._core.shut()
-        self._stopped.set()
-        for thread in list(self._threads):
-            thread.join()
-        self._run(self._core.drain(timeout))
+        self._run(self._core.close(timeout))
         for pool in self._pools:
             pool.disconnect()
 
@@ -91,45 +83,18 @@ class Tallyhouse:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _run(self, flow: Flow[T], in_background: bool = False) -> T:
-        pause = self._stopped.wait if in_background else time.sleep
+    def _run(self, flow: Flow[T]) -> T:
         with closing(flow):
             try:
                 step = next(flow)
-                while not (in_background and self._stopped.is_set()):
-                    try:
-                        reply = self._send(step) if isinstance(step, Send) else pause(step)
-                    except (Miss, Rejected) as failure:
-                        step = flow.throw(failure)
+                while True:
+                    if isinstance(step, Send):
+                        step = flow.send(self._pools[step.edge].exchange([step.tries], step.seconds)[0])
                     else:
-                        step = flow.send(reply)
+                        time.sleep(step)
+                        step = next(flow)
             except StopIteration as stop:
                 return cast(T, stop.value)
-        return cast(T, None)
-
-    def _send(self, send: Send) -> Any:
-        """It goes below redis.Redis, which would not tell whether a command that failed was sent."""
-        pool: Any = self._pools[send.edge]
-        connection: Any = None
-        try:
-            connection = pool.get_connection()
-            send.require_in_time()
-            connection.send_command(*send.words)
-            return connection.read_response()
-        except BaseException as error:
-            if connection is not None and not isinstance(error, redis.ResponseError):
-                connection.disconnect()  # or the next command would get this one's reply
-            if isinstance(error, (redis.RedisError, OSError)):
-                raise failure_of(error, was_sent=connection is not None) from error
-            raise
-        finally:
-            if connection is not None:
-                pool.release(connection)
-
-    def _spawn(self, flow: Flow[None]) -> None:
-        thread = threading.Thread(target=self._run, args=(flow, True), name="tallyhouse", daemon=True)
-        thread.start()
-        self._threads.add(thread)
 
 
 class Call(BaseCall):
@@ -145,5 +110,8 @@ class Call(BaseCall):
         self._client._run(self._client._core.begin(self))
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self._client._run(self._client._core.end(self))
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind is GeneratorExit:  # the collector may have called, in any thread
+            self._client._core.end_later(self)
+        else:
+            self._client._run(self._client._core.end(self))

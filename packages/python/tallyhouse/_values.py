@@ -7,6 +7,11 @@ from typing import Any, NamedTuple, NotRequired, TypedDict
 
 METERS = ("cost", "tokens", "units")
 MAX_AMOUNT = 10**15
+MAX_LEVELS = 4
+MAX_LEVEL_BYTES = 64
+MAX_ID_BYTES = 128
+# Far more than any sound command needs, and far less than makes an edge close the connection.
+MAX_COMMAND_BYTES = 16_384
 
 Words = tuple[str | int, ...]
 
@@ -112,11 +117,12 @@ class Refused(TallyhouseError):
 
 
 class Unavailable(TallyhouseError):
-    """The store gave no answer in time."""
+    """The store gave no answer in time. A charge that may have run can be repeated with the error's id."""
 
     def __init__(self, message: str, may_have_run: bool = False) -> None:
         super().__init__(message)
         self.may_have_run = may_have_run
+        self.id: str | None = None
 
 
 class Rejected(TallyhouseError):
@@ -149,8 +155,30 @@ def text(name: str, value: str) -> str:
     """Raises now what would pass for an outage, or would stop the sender of ends."""
     if not isinstance(value, str):
         raise TypeError(f"{name} must be a str, not {value!r}")
-    value.encode(errors="surrogateescape")
+    # Surrogates may stand for bytes that are no UTF-8, as in a listing. They must not spell other text.
+    if not value.isascii() and _bytes(value).decode(errors="surrogateescape") != value:
+        raise ValueError(f"{name} has lone surrogates")
     return value
+
+
+def _bytes(value: str) -> bytes:
+    return value.encode(errors="surrogateescape")
+
+
+def sendable(words: Words) -> Words:
+    size = sum(len(_bytes(text("a path, a name or an id", word))) for word in words if not isinstance(word, int))
+    if size > MAX_COMMAND_BYTES:
+        raise Rejected("ERR", "a path, a name, an id or an option is too long")
+    return words
+
+
+def require_request(path: str, id: str) -> None:
+    """Raises what the store would, so that no outage admits a request which could never be charged."""
+    levels = _bytes(text("path", path)).split(b"/", MAX_LEVELS)
+    if len(levels) > MAX_LEVELS or not all(0 < len(level) <= MAX_LEVEL_BYTES for level in levels):
+        raise Rejected("ERR", f"a path has 1 to {MAX_LEVELS} levels, of 1 to {MAX_LEVEL_BYTES} bytes each")
+    if not 0 < len(_bytes(text("id", id))) <= MAX_ID_BYTES:
+        raise Rejected("ERR", f"an id has 1 to {MAX_ID_BYTES} bytes")
 
 
 def checked(amounts: Mapping[str, Any]) -> dict[str, int]:
