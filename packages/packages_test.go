@@ -24,7 +24,7 @@ import (
 
 func TestPython(t *testing.T) {
 	t.Parallel()
-	p := newPython(t)
+	p := newPython(t, newWorkshop(t))
 	p.test(p.installWheel(), "-m", "unittest", "discover", "-s", ".")
 	fromGit := p.install("git+file://" + p.repository + "#subdirectory=packages/python")
 	p.test(fromGit, "-m", "unittest", "-k", "stays_exact", "test_plain")
@@ -32,7 +32,7 @@ func TestPython(t *testing.T) {
 
 func TestNode(t *testing.T) {
 	t.Parallel()
-	n := newNode(t)
+	n := newNode(t, newWorkshop(t))
 	n.run(n.install(n.pack()), n.env, "node", "--test", "--test-concurrency=1", "dist/client.test.js", "dist/express.test.mjs", "dist/readme.test.mjs")
 	n.run(n.install("git+file://"+n.repository), n.env, "node", "--test", "--test-name-pattern=stays exact", "dist/client.test.js")
 }
@@ -40,12 +40,12 @@ func TestNode(t *testing.T) {
 // These time one call after another, by turns through the package and through its Redis client alone.
 
 func BenchmarkPython(b *testing.B) {
-	p := newPython(b)
+	p := newPython(b, newWorkshop(b))
 	report(b, p.test(p.installWheel(), "timing.py"))
 }
 
 func BenchmarkNode(b *testing.B) {
-	n := newNode(b)
+	n := newNode(b, newWorkshop(b))
 	report(b, n.run(n.install(n.pack()), n.env, "node", "dist/timing.mjs"))
 }
 
@@ -66,7 +66,8 @@ type workshop struct {
 	env        []string
 }
 
-func newWorkshop(t testing.TB) workshop {
+// newRepository starts no cluster.
+func newRepository(t testing.TB) workshop {
 	longtest.Need(t, "git", "apt-get install git")
 	w := workshop{t: t, repository: t.TempDir()}
 	for _, name := range []string{"package.json", ".gitignore", "LICENSE"} {
@@ -77,7 +78,11 @@ func newWorkshop(t testing.TB) workshop {
 	w.run(w.repository, nil, "git", "init", "--quiet")
 	w.run(w.repository, nil, "git", "add", ".")
 	w.run(w.repository, nil, "git", "-c", "user.name=test", "-c", "user.email=test@example.com", "-c", "commit.gpgsign=false", "commit", "--quiet", "-m", "test")
+	return w
+}
 
+func newWorkshop(t testing.TB) workshop {
+	w := newRepository(t)
 	cluster := localtest.Start(t, local.Config{Replicas: 3, Edges: 1})
 	outage := httptest.NewServer(outageSwitch(t, cluster))
 	t.Cleanup(outage.Close)
@@ -91,7 +96,7 @@ func startGuarded(t testing.TB) (env []string) {
 	dir, certificate := t.TempDir(), authtest.NewCertificate(t)
 	users := filepath.Join(dir, "users.yaml")
 	must(t, errors.Join(
-		os.WriteFile(filepath.Join(dir, "secret"), []byte("the-secret-of-these-tests"), 0o600),
+		os.WriteFile(filepath.Join(dir, "secret"), []byte("the/secret+of/these+tests"), 0o600),
 		os.WriteFile(users, []byte("users: [{name: ops, role: admin, secret_file: secret}, {name: gateway, role: spend, secret_file: secret, prefixes: ['acme']}]"), 0o600)))
 	cluster := localtest.New(t, local.Config{Replicas: 1, Edges: 1, EdgeFlags: []string{"--users", users, "--tls-cert", certificate.Cert, "--tls-key", certificate.Key}})
 	cluster.Edges[0].Client = status.NewClient(certificate.Client)
@@ -145,9 +150,9 @@ type python struct {
 	program string
 }
 
-func newPython(t testing.TB) python {
+func newPython(t testing.TB, w workshop) python {
 	program := longtest.Need(t, "../.tools/package-python/bin/python", "make tools")
-	return python{newWorkshop(t), program}
+	return python{w, program}
 }
 
 func (p python) pip(verb string, args ...string) {
@@ -178,10 +183,10 @@ type node struct {
 	tools string
 }
 
-func newNode(t testing.TB) node {
+func newNode(t testing.TB, w workshop) node {
 	longtest.Need(t, "npm", "install Node.js 20 or later")
 	tools := longtest.Need(t, "../.tools/package-node/node_modules", "make tools")
-	return node{newWorkshop(t), tools}
+	return node{w, tools}
 }
 
 func (n node) pack() string {

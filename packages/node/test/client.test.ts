@@ -8,7 +8,7 @@ import { Refused, Tallyhouse, Unavailable, path } from "tallyhouse";
 import { inOutage, setUp, until, url } from "./harness.js";
 
 test("a call is held, raised, and charged what it used", async (t) => {
-  const { th, acme, account, lost } = await setUp(t, { "requests/day": 5 });
+  const { th, acme, account, lost, expect } = await setUp(t, { "requests/day": 5 });
   const ended = await th.call(path(acme, "a/b"), { cost: 100, tokens: 50n }, async (call) => {
     assert.equal(call.grant.available, 900n);
     assert.equal(call.grant.headers()["RateLimit-Remaining"], "4");
@@ -21,7 +21,8 @@ test("a call is held, raised, and charged what it used", async (t) => {
   await ended.end();
   assert.deepEqual((await account(`${acme}/a%2Fb`)).used, { cost: 70n, tokens: 50n, units: 0n, requests: 1n });
   ended.used({ cost: 75 });
-  assert.deepEqual(lost.map((one) => one.amounts.cost), [5n]);
+  await expect(75);
+  assert.deepEqual(lost, []);
 });
 
 test("an exception pays the estimate, unless it is waived", async (t) => {
@@ -107,6 +108,7 @@ test("money that only looks free is not spent again", async (t) => {
 
 test("a repeat that has waited for its connection is not sent", async (t) => {
   const { client, acme, proxy } = await setUp(t);
+  proxy.hasWindows = false;
   const th = client({ keepMs: 30_000 });
   await th.account(acme);
   proxy.faults.set("TH.CHARGE", "lose reply").set("HELLO", "delay");
@@ -118,7 +120,7 @@ test("a spender calls over TLS, and a denial is no outage", async (t) => {
   const { client } = await setUp(t);
   const socket = { tls: true as const, ca: readFileSync(process.env.TALLYHOUSE_CA!) };
   const guarded = (credential: string) => client({ onOutage: "admit", redis: { socket } }, [`rediss://${credential}@${process.env.TALLYHOUSE_GUARDED_EDGE}`]);
-  const [ops, gateway] = [guarded("ops:the-secret-of-these-tests"), guarded("gateway:the-secret-of-these-tests")];
+  const [ops, gateway] = [guarded("ops:the/secret+of/these+tests"), guarded("gateway:the/secret+of/these+tests")];
   await ops.setAccount("acme", { allowance: 10 });
   await gateway.call("acme/ann", { cost: 3 }, () => {});
   assert.equal((await gateway.charge("acme")).available, 7n);
@@ -140,13 +142,14 @@ test("lost replies charge once", async (t) => {
 test("an end in doubt is not repeated once its receipt may be gone", async (t) => {
   const endInDoubt = async (leaseMs: number, losses: boolean[]) => {
     const { client, acme, proxy, lost, spent } = await setUp(t);
+    proxy.hasWindows = false;
     const th = client({ keepMs: 30_000, leaseMs });
     await th.call(acme, { cost: 100 }, () => proxy.faults.set("TH.END", "lose reply and close"));
     await until(() => proxy.isClosed);
     await sleep(3100);
     proxy.isClosed = false;
     await until(() => th.waiting === 0);
-    assert.deepEqual(proxy.seen.filter((sent) => sent.includes("TH.END")).map((sent) => sent.includes("IFOPEN")), [false, true]);
+    assert.deepEqual(proxy.seen.filter((sent) => sent.includes("TH.END") && sent.includes("cost")).map((sent) => sent.includes("IFOPEN")), [false, true]);
     assert.deepEqual([await spent(), lost.map((one) => one.mayHaveRun)], [[100, 0], losses]);
   };
   await Promise.all([endInDoubt(600_000, []), endInDoubt(3000, [true])]);

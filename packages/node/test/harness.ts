@@ -29,13 +29,16 @@ export async function inOutage(work: () => Promise<void>): Promise<void> {
 }
 
 type Fault = "lose reply" | "lose reply and close" | "hold" | "delay";
+/** A try that ends so only asks for the time. */
+const probe = "WITHIN\r\n$1\r\n0\r\n$1\r\n1\r\n";
 
-/** Stands before the edge. A fault strikes the next command that has its word. */
+/** Stands before the edge. A fault strikes the next command that has its word, and can run. */
 export class Proxy {
   readonly faults = new Map<string, Fault>();
   readonly seen: string[] = [];
   isClosed = false;
   isFull = false;
+  hasWindows = true;
   /** Sends the command that is held, and waits for its reply. */
   deliver?: () => Promise<unknown>;
   readonly #server = createServer((near) => this.#carry(near)).unref();
@@ -53,9 +56,10 @@ export class Proxy {
     near.on("close", () => fault === "hold" || far.destroy());
     near.on("data", (request: Buffer) => {
       if (this.isClosed) return void near.destroy();
+      if (!this.hasWindows && request.includes("WITHIN")) return void near.write("-ERR WITHIN needs format 11\r\n");
       this.seen.push(request.toString());
       if (this.isFull) return void near.end("-ERR max number of clients reached\r\n");
-      const word = Array.from(this.faults.keys()).find((one) => request.includes(one));
+      const word = Array.from(this.faults.keys()).find((one) => request.includes(one) && !request.includes(probe));
       if (word) {
         fault = this.faults.get(word);
         this.faults.delete(word);

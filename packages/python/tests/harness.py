@@ -72,12 +72,15 @@ async def serving(app: App) -> AsyncIterator[tuple[str, int]]:
 
 
 Fault = Literal["lose reply", "lose reply and close", "hold", "delay"]
+# A try that ends so only asks for the time.
+PROBE = b"WITHIN\r\n$1\r\n0\r\n$1\r\n1\r\n"
 
 
 class Proxy:
-    """Stands before the edge. A fault strikes the next command that has its word."""
+    """Stands before the edge. A fault strikes the next command that has its word, and can run."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_windows: bool = True) -> None:
+        self.has_windows = has_windows
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"redis://127.0.0.1:{self.listener.getsockname()[1]}"
         self.faults: dict[bytes, Fault] = {}
@@ -107,12 +110,16 @@ class Proxy:
             replies = threading.Thread(target=carry_replies, daemon=True)
             replies.start()
             while fault is None and not self.is_closed and (request := near.recv(65536)) and not self.is_closed:
+                if b"WITHIN" in request and not self.has_windows:
+                    near.sendall(b"-ERR WITHIN needs format 11\r\n")
+                    continue
                 self.seen.append(request)
                 if self.is_full:
                     near.sendall(b"-ERR max number of clients reached for this user\r\n")
                     near.shutdown(socket.SHUT_WR)
                     break
-                fault = next((self.faults.pop(word) for word in list(self.faults) if word in request), None)
+                words = [] if request.endswith(PROBE) else list(self.faults)
+                fault = next((self.faults.pop(word) for word in words if word in request), None)
                 if fault == "delay":  # for longer than the shortest receipt can be relied on
                     time.sleep(3.1)
                     fault = None

@@ -29,7 +29,7 @@ class Plain(unittest.TestCase):
             self.assertEqual((refusal.exception.limit, account(acme)["held"]), ("money", 300))
             call.used(cost=70)
         self.assertEqual(account(acme + "/a%2Fb")["used"], {"cost": 70, "tokens": 50, "units": 0, "requests": 1})
-        self.assertRaises(TallyhouseError, call.used, cost=1)
+        self.assertRaises(TallyhouseError, call.extend, cost=1)
         self.assertRaises(TallyhouseError, call.__enter__)
 
     def test_an_exception_pays_the_estimate_unless_it_is_waived(self) -> None:
@@ -115,7 +115,7 @@ class Plain(unittest.TestCase):
         self.assertEqual(spent(acme), (1000, 0))
 
     def test_a_repeat_that_has_waited_for_its_connection_is_not_sent(self) -> None:
-        proxy, acme = Proxy(), customer()
+        proxy, acme = Proxy(has_windows=False), customer()
         th = self.client(proxy.url, keep=30)
         th.account(acme)
         proxy.faults = {b"TH.CHARGE": "lose reply", b"HELLO": "delay"}
@@ -127,7 +127,7 @@ class Plain(unittest.TestCase):
             url = f"rediss://{credential}@{os.environ['TALLYHOUSE_GUARDED_EDGE']}"
             return self.client(url, on_outage="admit", redis={"ssl_ca_certs": os.environ["TALLYHOUSE_CA"]})
 
-        ops, gateway = guarded("ops:the-secret-of-these-tests"), guarded("gateway:the-secret-of-these-tests")
+        ops, gateway = guarded("ops:the/secret+of/these+tests"), guarded("gateway:the/secret+of/these+tests")
         ops.set_account("acme", {"allowance": 10})
         with gateway.call("acme/ann", cost=3):
             pass
@@ -151,7 +151,7 @@ class Plain(unittest.TestCase):
         self.assertEqual((proxy.faults, self.lost), ({}, []))
 
     def test_an_end_in_doubt_is_not_repeated_once_its_receipt_may_be_gone(self) -> None:
-        proxy, acme = Proxy(), customer()
+        proxy, acme = Proxy(has_windows=False), customer()
         sure, unsure = self.client(proxy.url, keep=30), self.client(proxy.url, keep=30, lease=3)
         for th in sure, unsure:
             with th.call(acme, cost=100):
@@ -160,7 +160,7 @@ class Plain(unittest.TestCase):
             time.sleep(3.1)
             proxy.is_closed = False
             until(lambda: sure.waiting + unsure.waiting == 0)
-        self.assertEqual([b"IFOPEN" in sent for sent in proxy.seen if b"TH.END" in sent], [False, True, False, True])
+        self.assertEqual([b"IFOPEN" in sent for sent in proxy.seen if b"TH.END" in sent and b"cost" in sent], [False, True, False, True])
         self.assertEqual(spent(acme), (200, 0))
         self.assertEqual([(lost.amounts, lost.may_have_run) for lost in self.lost], [({"cost": 100}, True)])
 
