@@ -262,6 +262,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7300: [A waiting report follows its rule](7300-a-waiting-report-follows-its-rule.md)
 - 7301: [Accounts behind Envoy](7301-accounts-behind-envoy.md)
 - 7302: [Packages for Python and Node](7302-packages-for-python-and-node.md)
+- 9230: [One set of rules for the packages](9230-one-set-of-rules-for-the-packages.md)
 
 ## Overload
 

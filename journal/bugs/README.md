@@ -730,6 +730,26 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
 - 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
+- 9201: [A package's earlier try ran after its retry](9201-a-packages-earlier-try-ran-after-its-retry.md)
+- 9202: [Admitted charges were given up in a short outage](9202-admitted-charges-were-given-up-in-a-short-outage.md)
+- 9203: [Holds lapsed under running calls](9203-holds-lapsed-under-running-calls.md)
+- 9204: [One waiting end held up those behind it](9204-one-waiting-end-held-up-those-behind-it.md)
+- 9205: [Usage was dropped as a process ended](9205-usage-was-dropped-as-a-process-ended.md)
+- 9206: [A forked child ended its parent's call](9206-a-forked-child-ended-its-parents-call.md)
+- 9207: [In Node, one long name failed other customers' calls](9207-in-node-one-long-name-failed-other-customers-calls.md)
+- 9208: [In Python, lone surrogates named another customer](9208-in-python-lone-surrogates-named-another-customer.md)
+- 9209: [A redirect, or a stream that failed at once, cost a whole estimate](9209-a-redirect-or-a-stream-that-failed-at-once-cost-a-whole-estimate.md)
+- 9210: [What a handler reported after a hang-up was ignored](9210-what-a-handler-reported-after-a-hang-up-was-ignored.md)
+- 9211: [On a server that shares ASGI's state, a customer paid for another](9211-on-a-server-that-shares-asgis-state-a-customer-paid-for-another.md)
+- 9212: [On a second or a busy event loop, a charge was paid and raised](9212-on-a-second-or-a-busy-event-loop-a-charge-was-paid-and-raised.md)
+- 9213: [A gateway that could not reach the store admitted everybody in silence](9213-a-gateway-that-could-not-reach-the-store-admitted-everybody-in-silence.md)
+- 9214: [A dropped stream was renewed without end](9214-a-dropped-stream-was-renewed-without-end.md)
+- 9215: [Node never exited after close, and a dropped Python client kept its socket](9215-node-never-exited-after-close-and-a-dropped-python-client-kept-its-socket.md)
+- 9216: [A renewal after an outage counted a second request](9216-a-renewal-after-an-outage-counted-a-second-request.md)
+- 9217: [A customer's request was refused by the one before](9217-a-customers-request-was-refused-by-the-one-before.md)
+- 9218: [A secret with a slash broke the packages' URL](9218-a-secret-with-a-slash-broke-the-packages-url.md)
+- 9219: [With redis-py 8.0 or 8.1, the async client froze over TLS](9219-with-redis-py-8-0-or-8-1-the-async-client-froze-over-tls.md)
+- 9220: [A command outlasted its timeout, and a WebSocket got 403 for an outage](9220-a-command-outlasted-its-timeout-and-a-websocket-got-403-for-an-outage.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
 - 9302: [A crossing command let a write overtake](9302-a-crossing-command-let-a-write-overtake.md)
