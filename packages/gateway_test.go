@@ -156,7 +156,7 @@ func (g *gateway) want(outcome string, words ...any) []string {
 	got := g.do(words...)
 	matched := regexp.MustCompile("^" + outcome + "$").FindStringSubmatch(got)
 	if matched == nil {
-		g.Fatalf("%.200s gave %q, and not %q", fmt.Sprint(words), got, outcome)
+		g.Fatalf("%.200s gave %q, and not %q", fmt.Sprintln(words...), got, outcome)
 	}
 	return matched
 }
