@@ -112,6 +112,11 @@ func (s *Source) Overloaded(view *View, within time.Duration) bool {
 	return true
 }
 
+// OverloadedAnywhere is Overloaded in at least one group.
+func (s *Source) OverloadedAnywhere(view *View, within time.Duration) bool {
+	return slices.ContainsFunc(view.InUse, func(group int) bool { return s.isOverloadedIn(group, within) })
+}
+
 // OverloadedFor is Overloaded for the group of one command.
 func (s *Source) OverloadedFor(view *View, cmd command.Command, within time.Duration) bool {
 	group := view.ownerOf(cmd)

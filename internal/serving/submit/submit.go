@@ -48,7 +48,7 @@ type Source interface {
 	Submit(commands Pack, terms Terms)
 
 	// Overloaded reports whether the backend is refusing some of the commands of the source's
-	// user, or was within so long. The caller may then refuse some itself, which costs far less.
+	// user, or was within the time in which the caller's unread input came. The caller may then refuse some itself, which costs far less.
 	Overloaded(within time.Duration) bool
 
 	// Close abandons the replies that are still due. Commands that have been

@@ -79,8 +79,14 @@ func (s *source) refuse(commands submit.Pack) {
 	}
 }
 
+// Overloaded goes by one group if the caller's input has gathered for long. Its thread then has no time to
+// tell one group's commands from another's, and all of them would wait in the sockets, for ever longer.
 func (s *source) Overloaded(within time.Duration) bool {
-	return s.queue.Overloaded(s.uplink.view.Load(), within)
+	view := s.uplink.view.Load()
+	if within > timeouts.LoopBehind {
+		return s.queue.OverloadedAnywhere(view, within)
+	}
+	return s.queue.Overloaded(view, within)
 }
 
 func (s *source) Queued() time.Duration { return s.queue.Queued(s.uplink.view.Load()) }
