@@ -15,6 +15,7 @@
 | **Doubt only a group that may lack an acknowledged change** | It needs a word from the group. |
 
 **The mend.** A change is acknowledged only once every group has it, so only a restored or promoted group can lack one. A group can tell that from its name, which is a hash of the state that it began with (`offline.IsOriginal`), and from format 11 on it says so in its pongs. A stall is no reason for doubt.
+A group that `init` has founded anew, in place of a lost one, says so too. So the word does not count from a group that has no plans at all, or where the router has known another cluster.
 
 For a doubted group, `route/held.go` holds only its own commands that name a plan, and later ones on their keys. They are refused at their deadlines, and go as soon as the hashes agree. The router asks for those at once. The copy of a tier now needs only the room of a renewal.
 

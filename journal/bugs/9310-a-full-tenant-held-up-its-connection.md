@@ -19,6 +19,8 @@
 
 My first rule for "long" was a quarter of the deadline. The queue behind it then stood at 250 ms, the user counted as overloaded, and the other key was refused after all. So with 256 commands behind it, a command now gets eight round trips.
 
+**Elsewhere.** An `OOM` that did not stand was still kept as the last refusal, and given if time ran out. That is now `TRYAGAIN`.
+
 **The result.** None of either tenant's debits is refused, and the other's median wait goes from 4 to 9 ms.
 
 **The cost.** A pipelined command on an account, with an id, hashes that id once at the edge. A void command's `OOM` takes no notice of a `DEL` that is just ahead of it on its key.

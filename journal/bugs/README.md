@@ -761,6 +761,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9308: [A slow group was taken for down again and again](9308-a-slow-group-was-taken-for-down-again-and-again.md)
 - 9309: [A group that was down, and spelt otherwise, hid its sibling](9309-a-group-spelt-otherwise-hid-its-sibling.md)
 - 9310: [A full tenant held up its connection](9310-a-full-tenant-held-up-its-connection.md)
+- 9311: [With groups, an overloaded edge kept commands for 20 s](9311-an-overloaded-edge-kept-commands.md)
 - 9312: [A Go client could not name a store at its edges](9312-a-go-client-could-not-name-a-store-at-its-edges.md)
 - 9313: [The Go client's errors had wrong kinds](9313-the-go-clients-errors-had-wrong-kinds.md)
 - 9314: [A Go client with a new user was denied half of its calls](9314-a-go-client-with-a-new-user-was-denied.md)

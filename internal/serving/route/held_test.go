@@ -70,6 +70,7 @@ func TestANewRouterHoldsNothingForOriginalGroupsWhosePlansDiffer(t *testing.T) {
 	w := newWorld(t, "")
 	for _, g := range w.groups {
 		g.format = format.Eleven
+		g.plansHash = 5
 		g.refuses = refusingCopies(command.CodeOOM, false)
 		g.store.Do(w.translate("TH.TIER SET pro"))
 	}
@@ -81,4 +82,16 @@ func TestANewRouterHoldsNothingForOriginalGroupsWhosePlansDiffer(t *testing.T) {
 	if shuns := w.shunsByGroup(); len(shuns) != 3 || shuns[0] || shuns[1] || shuns[2] {
 		t.Errorf("scripts may use no plan in %v", shuns)
 	}
+}
+
+func TestAGroupThatWasFoundedAnewGetsAPlanBeforeItIsUsed(t *testing.T) {
+	w := newWorld(t, "")
+	for i, g := range w.groups {
+		g.format = format.Eleven
+		if i != 1 {
+			g.plansHash = 5
+			g.store.Do(allow(5))
+		}
+	}
+	w.connect(0, 1, 2).await(w.say("TH.SPEND c 50 PLAN pro"), "[0 5 ")
 }

@@ -76,8 +76,9 @@ func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 	}
 	g.weighWords() // any pong may have made a majority for a cluster
 	if pong.Ready && g.claim.Heard && pong.Cluster == g.claim.Cluster {
+		// One that has been founded anew, in place of a lost one, is original too. It has no plans, and a Router may have known the other.
+		g.plans.sound = g.plans.sound || !g.plans.told && pong.Original && pong.Plans != 0 && g.successions <= 1
 		g.plans.hash, g.plans.told, g.plans.fresh = pong.Plans, true, true
-		g.plans.sound = g.plans.sound || pong.Original
 		g.plans.format, g.election = max(g.plans.format, pong.Format), pong.Election
 	}
 }

@@ -128,3 +128,13 @@ func TestRefusalsWithoutIDsCostTheirKeyNoRoundTripEach(t *testing.T) {
 		return nil
 	})
 }
+
+func TestARefusalThatDidNotStandIsNotGivenWhenTimeRunsOut(t *testing.T) {
+	s := newOrderedScript(t)
+	last := s.submitOrdered(onCall(metering.OpBegin, "call"), onCall(metering.OpEnd, "call"))
+	sent := s.take()
+	s.reply(sent[1], failure(command.CodeOOM))
+	s.now += 2 * time.Second
+	s.reply(sent[0], ok)
+	s.wantAnswer(last, command.CodeTryAgain)
+}

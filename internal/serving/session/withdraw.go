@@ -67,6 +67,9 @@ func (st *settler) passVerdict(now time.Duration, cmd *stray, from *link, verdic
 		return
 	}
 	cmd.dropNumber()
+	if verdict.Code() == command.CodeOOM { // which must not be its answer if its time runs out
+		verdict = command.ChainBroken
+	}
 	cmd.refusal, cmd.asked = bytes.Clone(verdict), 0
 	st.retrier.reroute(now, cmd, from)
 }
