@@ -48,7 +48,7 @@ const (
 // command, at which the model gives every reply. A command that was answered before another was sent comes first.
 //
 // The store does not say when it ran a command. So some things are not judged: the dates at which periods start,
-// the spells of refusals, and all about a bucket but that it grants no more than it can have had.
+// the spells of refusals, whether an outage has really postponed a lapse, and all about a bucket but that it grants no more than it can have had.
 func Judge(history []Op, options Options) Finding {
 	s, err := newSearch(history, options)
 	if err != nil {
@@ -57,11 +57,13 @@ func Judge(history []Op, options Options) Finding {
 	ahead, blind := foresightOf(s.answered), foresight{}
 	for _, cuts := range []shortCuts{
 		// Nearly every history needs few lost commands in a row, and the long runs are where the time goes.
-		{1, true, ahead}, {2, true, ahead}, {math.MaxInt, true, ahead},
+		{1, true, ahead, 0}, {2, true, ahead, 0},
+		// Few outages meet an open call that is about to lapse.
+		{1, true, ahead, 1}, {2, true, ahead, 4}, {math.MaxInt, true, ahead, 0}, {math.MaxInt, true, ahead, 4},
 		// A bound makes the search turn back sooner, which helps if it went wrong long before it got stuck.
-		{4, true, ahead},
+		{4, true, ahead, 0}, {4, true, ahead, math.MaxInt},
 		// Foresight is misled by a lost command that has deleted the customer.
-		{2, true, blind}, {math.MaxInt, false, blind},
+		{2, true, blind, 0}, {2, true, blind, math.MaxInt}, {math.MaxInt, false, blind, 0}, {math.MaxInt, false, blind, math.MaxInt},
 	} {
 		if s.run(cuts) {
 			return Finding{Verdict: Held}
@@ -94,6 +96,8 @@ type shortCuts struct {
 	skipIdleTime bool
 	// ahead leaves out what later reads rule out, and names idle periods that are tried all the same.
 	ahead foresight
+	// outages is before how many steps an order may suppose one.
+	outages int
 }
 
 // A search goes depth first, and remembers where it has failed.
@@ -173,6 +177,7 @@ type position struct {
 	explained int
 	set       uint64
 	lostRun   int
+	outages   int
 }
 
 func (s *search) state() *Model { return s.states[len(s.states)-1] }
@@ -275,12 +280,39 @@ func (s *search) tryEach(candidates []*step, at position) bool {
 		}
 		outcomes, skipped := s.outcomes(s.state(), st, within)
 		s.leftOut = s.leftOut || skipped
-		for i, next := range outcomes {
-			if outcomes[i] = nil; s.ahead.rulesOut(next.customers[s.customer], due) {
-				s.leftOut = true // a lost command may delete the customer, and dates are not judged
-			} else if !s.gaveUp && s.place(st, next, at) {
-				return true
-			}
+		if s.tryOutcomes(st, outcomes, at) {
+			return true
+		}
+	}
+	return s.tryAfterOutage(candidates, within, at)
+}
+
+func (s *search) tryOutcomes(st *step, outcomes []*Model, at position) bool {
+	due := dueOf(at.rest)
+	for i, next := range outcomes {
+		if outcomes[i] = nil; s.ahead.rulesOut(next.customers[s.customer], due) {
+			s.leftOut = true // a lost command may delete the customer, and dates are not judged
+		} else if !s.gaveUp && s.place(st, next, at) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *search) tryAfterOutage(candidates []*step, within window, at position) bool {
+	at.outages++
+	for _, st := range candidates {
+		if s.givesUp() {
+			break
+		}
+		if at.outages > s.outages || st.Reply == Lost && at.lostRun >= s.lostInARow {
+			s.leftOut = s.leftOut || len(s.delays(s.state(), st, within)) > 0
+			continue
+		}
+		outcomes, skipped := s.outcomesAfterOutage(s.state(), st, within)
+		s.leftOut = s.leftOut || skipped
+		if s.tryOutcomes(st, outcomes, at) {
+			return true
 		}
 	}
 	return false

@@ -109,3 +109,18 @@ func TestTotalsStartAgainAfterADeletion(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageExplainsALateLapseAndNoEarlyOne(t *testing.T) {
+	for movedBy, want := range map[int64]bool{7 * second: true, -second: false} {
+		d := record{model: NewModel()}
+		d.note(0, 0, "TH.ACCOUNT SET acme allowance 500 lease 1000 every 60000")
+		d.note(10, 10, "TH.BEGIN acme abandoned cost 9")
+		d.model = d.model.postponed("acme", movedBy)
+		for _, at := range []int64{1500, 8500, 9500} {
+			d.note(at, at, "TH.ACCOUNT GET acme")
+		}
+		if f := Judge(d.ops, Options{Patience: 1000}); (f.Verdict == Held) != want || f.Verdict == Undecided {
+			t.Errorf("a lapse that has moved by %d ms is %s: %s", movedBy, f.Verdict, f.Why)
+		}
+	}
+}

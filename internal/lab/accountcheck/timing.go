@@ -86,6 +86,13 @@ type window struct {
 	stops            []int64 // are not skipped
 }
 
+func (w window) latestFor(st *step) int64 {
+	if st.Copy != nil {
+		return st.latest
+	}
+	return w.latest
+}
+
 // skipFrom returns the next time that is tried, if now is idle.
 func (w window) skipFrom(now int64) int64 {
 	if i, _ := slices.BinarySearch(w.stops, now); i < len(w.stops) {
@@ -103,10 +110,7 @@ func (t *timing) outcomes(m *Model, st *step, within window) (states []*Model, s
 	if strings.HasPrefix(st.verb, "TIER") {
 		return t.outcomesOfTier(m, st), false
 	}
-	first, latest, unchangedUntil := st.earliest, within.latest, int64(math.MaxInt64)
-	if st.Copy != nil {
-		latest = st.latest
-	}
+	first, latest, unchangedUntil := st.earliest, within.latestFor(st), int64(math.MaxInt64)
 	if c := m.customers[t.customer]; c != nil {
 		first, unchangedUntil = max(first, c.now), c.nextChange()
 	}

@@ -94,7 +94,7 @@ func (ch *chain) forgetCustomer() error {
 	if ch.customer.setLevels > 0 {
 		return errHasLevels
 	}
-	ch.customer.forget()
+	ch.customer.forget(ch.service.Idle)
 	ch.closed = nil
 	ch.saveCustomer()
 	for _, kind := range [...]Kind{KindStatements, KindRefusals} {

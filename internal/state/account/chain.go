@@ -10,17 +10,18 @@ var errOverflow = errors.New("a sum would pass 10^18")
 // chain is a copy of the levels along one path, brought up to the customer's time. A command
 // changes the copy and then saves it, so one that ends in an error has changed nothing.
 type chain struct {
-	store *store
-	tiers *Tiers
-	names *names
+	store   *store
+	tiers   *Tiers
+	names   *names
+	service Service
 
 	customer customerRecord
 	// levels begins with the customer's.
 	levels []*level
 	// closed is the statement of a period that has just ended.
 	closed *statement
-	// dayEnd is that of the customer's time.
-	dayEnd int64
+	// dayEnd is that of the customer's time, and served is that time as the service counts it.
+	dayEnd, served int64
 	// hasSaved is set whenever the customer's time is saved.
 	hasSaved bool
 
@@ -56,7 +57,9 @@ func (ch *chain) load(now int64) (known bool, err error) {
 	} else {
 		cu.clear()
 	}
-	if now = max(now, cu.at); !cu.isSet() {
+	now = max(now, cu.at)
+	ch.served = ch.service.at(now)
+	if !cu.isSet() {
 		cu.at = now
 		cu.putUnder(noTier)
 		return false, nil
@@ -64,9 +67,10 @@ func (ch *chain) load(now int64) (known bool, err error) {
 	cu.putUnder(ch.tierOf(&cu.level, nil, &err))
 	ch.dayEnd = endOfDay(now)
 	ch.closed = cu.advance(now, ch.dayEnd)
+	cu.holds.lapse(ch.served)
 	for i := 1; i < ch.names.depth; i++ {
 		l, parent := &ch.lower[i-1], ch.last()
-		if value := ch.store.Get(Place(i), ch.names.level(i)); value != nil && End(value) > now {
+		if value := ch.store.Get(Place(i), ch.names.level(i)); value != nil && End(value) > ch.served {
 			l.decode(value)
 		} else {
 			l.clear()
@@ -78,6 +82,7 @@ func (ch *chain) load(now int64) (known bool, err error) {
 		}
 		ch.levels = ch.all[:i+1]
 		l.advance(now, cu.period, ch.dayEnd)
+		l.holds.follow(&cu.holds)
 	}
 	return true, err
 }
@@ -130,6 +135,30 @@ func (ch *chain) charge(amounts Amounts) {
 	}
 }
 
+// endOfCall is for one that is granted now. It fails if the agreed clock must move before the call can be sure of its lease.
+func (ch *chain) endOfCall() (int64, error) {
+	cu := &ch.customer
+	lease := cu.number(optionLease)
+	if cu.inFormat10 {
+		return cu.holds.endInFormat10(ch.served, lease), nil
+	}
+	end := cu.holds.endFor(ch.served, lease, ch.service.Idle)
+	if doubt := ch.service.doubt(cu.at); doubt > 0 && end-ch.served <= lease+doubt {
+		return 0, errHeldUp
+	}
+	return end, nil
+}
+
+// isOpen takes a call's record that is no receipt. That can outlast its hold by a moment, when the time of service has gone back.
+func (ch *chain) isOpen(k *call) bool {
+	for _, l := range ch.levels {
+		if !l.holds.has(k) {
+			return false
+		}
+	}
+	return true
+}
+
 func (ch *chain) hold(k *call) {
 	for _, l := range ch.levels {
 		l.holds.add(k)
@@ -178,7 +207,7 @@ func (ch *chain) saveCustomer() {
 
 func (ch *chain) saveLevel(i int) {
 	l := ch.levels[i]
-	l.outlastUsage(ch.customer.periodEnd, ch.dayEnd)
+	l.outlastUsage(ch.customer.periodEnd, ch.dayEnd, ch.service.Idle)
 	ch.store.Put(Place(i), KindLevel, ch.names.level(i), l.encoded())
 }
 

@@ -19,10 +19,10 @@ func (cu *customerRecord) clear() {
 }
 
 // forget leaves only the time and the identity of the period.
-func (cu *customerRecord) forget() {
+func (cu *customerRecord) forget(idle int64) {
 	at, period := cu.at, cu.period
 	cu.clear()
-	cu.at, cu.period, cu.end = at, period, max(at, period)+1
+	cu.at, cu.period, cu.end = at, period, max(at, period)+1-idle
 }
 
 func (cu *customerRecord) schedule() schedule {
@@ -78,14 +78,6 @@ func (cu *customerRecord) pay(amounts *Amounts) {
 	cu.wallet.count(totalRequests, amounts[Requests])
 	cu.wallet.count(totalTokens, amounts[Tokens])
 	cu.wallet.count(totalUnits, amounts[Units])
-}
-
-// endOfCall is for one that is granted now.
-func (cu *customerRecord) endOfCall() int64 {
-	if cu.inFormat10 {
-		return cu.holds.endInFormat10(cu.at, cu.number(optionLease))
-	}
-	return cu.holds.endFor(cu.at, cu.number(optionLease))
 }
 
 // overflows also stands for the levels below. None holds more than the customer, or uses more in a period than its totals.

@@ -17,4 +17,5 @@
 // There are no timers. Each customer has a time that never goes back, and a command first brings what it
 // touches up to that time: buckets refill, calls lapse, promotions expire and periods turn. A record that
 // has reached its [End] means nothing any more, so whoever keeps the records may free it when they like.
+// Ends count only the time in which the group has served: see [Service].
 package account

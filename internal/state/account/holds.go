@@ -24,6 +24,26 @@ func (h *holds) lapse(now int64) {
 	}
 }
 
+// follow is lapse for a lower level, which keeps only the ends that its customer still has.
+func (h *holds) follow(customer *holds) {
+	for i := range h {
+		if end := h[i].end; end != 0 && end != customer[0].end && end != customer[1].end {
+			h[i].end, h[i].sum = 0, Amounts{}
+		}
+	}
+}
+
+// has reports whether one of the sums can be said to include a call.
+func (h *holds) has(k *call) bool {
+	s := &h[0]
+	if s.end != k.end {
+		s = &h[1]
+	}
+	rest := s.sum
+	rest.subtract(&k.held)
+	return s.end == k.end && rest.bits() >= 0
+}
+
 func (h *holds) calls() int64 { return h[0].sum[Requests] + h[1].sum[Requests] }
 
 // of is what is held of a meter. A call's request has been charged, and is not held.
@@ -39,9 +59,9 @@ func (h *holds) lastEnd() int64 { return max(h[0].end, h[1].end) }
 // endFor is for a customer's holds. It returns the end of a call that is granted now.
 //
 // It keeps the two ends at least a lease apart. So when both sums are in use, the later end is over a lease away.
-// Ends are multiples of the lease, unless a change of lease or a restore has left one that is not.
-func (h *holds) endFor(now, lease int64) int64 {
-	multiple := (now/lease + 2) * lease
+// In the cluster's time they are multiples of the lease, unless a change of lease, an outage or a restore has left one that is not.
+func (h *holds) endFor(now, lease, idle int64) int64 {
+	multiple := ((now+idle)/lease+2)*lease - idle
 	first, last := min(h[0].end, h[1].end), h.lastEnd()
 	switch {
 	case first > now+lease:
@@ -80,6 +100,6 @@ func (h *holds) add(k *call) {
 func (h *holds) release(k *call) {
 	s := &h[h.sumFor(k.end)]
 	if s.sum.subtract(&k.held); s.sum[Requests] == 0 {
-		s.end = 0
+		s.end, s.sum = 0, Amounts{}
 	}
 }

@@ -9,14 +9,17 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 )
 
-// A leaseRun abandons calls while the lease changes and the store is restored. It knows only what the reference
+// A leaseRun abandons calls while the lease changes, the store is restored and the group is out. It knows only what the reference
 // promises of their lives, and nothing of how ends are chosen.
 type leaseRun struct {
 	*testing.T
 	*rand.Rand
 	store *accounttest.Store
-	// now is the store's time, and lived the time that counts against a lease.
-	now, lived int64
+	// now is the store's time. Between livedAtLeast and livedAtMost of it has counted against a lease.
+	now, livedAtLeast, livedAtMost int64
+	barrierAt                      int64
+	// slack is for a call that shares its end with one that an outage has postponed.
+	slack int64
 	// leases are all that have been set since the customer last had no calls. The last is in force.
 	leases []int64
 	open   []leasedCall
@@ -48,34 +51,75 @@ func (r *leaseRun) changeLease() {
 
 func (r *leaseRun) restore() {
 	by := r.Int64N(20_000) - 10_000
+	restored := accounttest.New()
 	for name, value := range r.store.Records {
-		r.store.Records[name] = account.Shifted([]byte(name), value, by)
+		value = account.InClusterTime([]byte(name), value, r.store.Service.Idle)
+		restored.Records[name] = account.Shifted([]byte(name), value, by)
 	}
+	r.store = restored
 	r.now += by
+	r.barrier()
+}
+
+func (r *leaseRun) barrier() {
+	r.barrierAt = r.now
+	r.store.Barrier(r.now)
+	r.store.Sweep(r.now)
+}
+
+func (r *leaseRun) serve(ms int64) {
+	r.now += ms
+	r.livedAtLeast += ms
+	r.livedAtMost += ms
+	if r.now-r.barrierAt >= 800 {
+		r.barrier()
+	}
+}
+
+// outage may end with commands that run before any barrier, and with a barrier that was proposed in it.
+func (r *leaseRun) outage() {
+	const mostUsedUp, mostGivenBack = 4000, 2000
+	began, length := r.now, r.Int64N([]int64{3000, 60_000, 3_600_000}[r.IntN(3)])
+	r.now += length
+	r.livedAtMost += min(length, mostUsedUp)
+	if r.IntN(2) == 0 {
+		r.begin()
+		r.check()
+	}
+	if r.IntN(2) == 0 {
+		r.store.Barrier(began + r.Int64N(length+1))
+	}
+	r.barrier()
+	r.livedAtLeast -= mostGivenBack
+	r.slack = mostGivenBack
 }
 
 func (r *leaseRun) begin() {
 	r.begun++
 	path := fmt.Sprint("acme/", r.begun)
-	if v, _ := account.VerdictOf(do(r.store, r.now, "th.begin "+path+" id cost 1")); !v.Granted {
-		r.Fatalf("%s is not granted", path)
+	reply := do(r.store, r.now, "th.begin "+path+" id cost 1")
+	if reply.IsHeldUp() && r.now-r.barrierAt > 2000 {
+		return
+	}
+	if v, _ := account.VerdictOf(reply); !v.Granted {
+		r.Fatalf("%s gets %v", path, reply)
 	}
 	shortest, longest := r.leases[0], r.leases[0]
 	for _, lease := range r.leases {
 		shortest = min(shortest, lease)
 		longest = max(longest, lease)
 	}
-	r.open = append(r.open, leasedCall{path, r.lived + shortest, r.lived + 2*longest})
+	r.open = append(r.open, leasedCall{path, r.livedAtMost + shortest, r.livedAtLeast + 2*longest + r.slack})
 }
 
 func (r *leaseRun) check() {
 	var still []leasedCall
 	for _, k := range r.open {
 		switch isOpen := r.number(k.path, "calls") == 1; {
-		case !isOpen && r.lived <= k.safeUntil:
-			r.Fatalf("%s has lapsed %d ms early, under the leases %v", k.path, k.safeUntil-r.lived, r.leases)
-		case isOpen && r.lived >= k.overBy:
-			r.Fatalf("%s is open %d ms too long, under the leases %v", k.path, r.lived-k.overBy, r.leases)
+		case !isOpen && r.livedAtMost <= k.safeUntil:
+			r.Fatalf("%s has lapsed %d ms early, under the leases %v", k.path, k.safeUntil-r.livedAtMost, r.leases)
+		case isOpen && r.livedAtLeast >= k.overBy:
+			r.Fatalf("%s is open %d ms too long, under the leases %v", k.path, r.livedAtLeast-k.overBy, r.leases)
 		case isOpen:
 			still = append(still, k)
 		}
@@ -86,6 +130,7 @@ func (r *leaseRun) check() {
 	}
 	if len(still) == 0 {
 		r.leases = r.leases[len(r.leases)-1:]
+		r.slack = 0
 	}
 }
 
@@ -93,6 +138,7 @@ func TestACallLastsItsLease(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := &leaseRun{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), store: accounttest.New(), now: 1_800_000_000_000}
+			r.barrier()
 			r.changeLease()
 			for range 400 {
 				switch n := r.IntN(100); {
@@ -100,12 +146,12 @@ func TestACallLastsItsLease(t *testing.T) {
 					r.changeLease()
 				case n < 6:
 					r.restore()
+				case n < 9 && seed%3 > 0:
+					r.outage()
 				case n < 30:
 					r.begin()
 				default:
-					step := r.Int64N(1200)
-					r.now += step
-					r.lived += step
+					r.serve(r.Int64N(1200))
 				}
 				r.check()
 			}

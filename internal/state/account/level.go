@@ -60,7 +60,7 @@ func (l *level) advance(now, period, dayEnd int64) {
 		l.inPeriod = Amounts{}
 	}
 	l.at, l.period = now, period
-	if l.holds.lapse(now); l.hasBuckets != l.inForce&bucketLimits {
+	if l.hasBuckets != l.inForce&bucketLimits {
 		l.changeBuckets()
 	}
 	for i, left := 0, l.hasBuckets; left != 0; i, left = i+1, left.withoutFirst() {
@@ -118,8 +118,8 @@ func endOfDay(at int64) int64 { return int64(uint64(at)/day+1) * day }
 
 // outlastUsage sets the end of an unset level. By then it is like one without a record, whatever
 // its tier becomes: a bucket lacks at most twice its size, so the slowest is full in two hours.
-func (l *level) outlastUsage(periodEnd, dayEnd int64) {
-	l.end = max(l.end, periodEnd, dayEnd, l.at+2*hour, l.holds.lastEnd())
+func (l *level) outlastUsage(periodEnd, dayEnd, idle int64) {
+	l.end = max(l.end, max(periodEnd, dayEnd, l.at+2*hour)-idle, l.holds.lastEnd())
 }
 
 // overflows is for the sums that the customer's do not bound: a day's usage outlives a customer that is deleted and set again.

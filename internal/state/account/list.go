@@ -18,8 +18,9 @@ const (
 
 // Listed returns what a listing of accounts shows of a record: a path, or for a purge its name. That is nil if it does not
 // show the record. It writes nothing, and all that it reads is Elsewhere to a Request.
-func (m *Machine) Listed(l *command.Listing, name, value []byte, now int64) []byte {
-	if End(value) <= now || !bytes.HasPrefix(name, l.Prefix) {
+func (m *Machine) Listed(l *command.Listing, name, value []byte, at Moment) []byte {
+	m.chain.service = at.Service
+	if End(value) <= at.Service.at(at.Now) || !bytes.HasPrefix(name, l.Prefix) {
 		return nil
 	}
 	var n names
@@ -30,7 +31,7 @@ func (m *Machine) Listed(l *command.Listing, name, value []byte, now int64) []by
 		l.Of == command.AccountLevels && kind == KindLevel,
 		l.Of == command.AccountCustomers && kind == KindCustomer && IsSet(value):
 		return name
-	case l.Of < command.AccountIDs && (kind == KindCustomer || kind == KindLevel && l.Of == command.Accounts) && m.chain.isListed(l, now):
+	case l.Of < command.AccountIDs && (kind == KindCustomer || kind == KindLevel && l.Of == command.Accounts) && m.chain.isListed(l, at.Now):
 		return name[:len(name)-1]
 	}
 	return nil
@@ -64,7 +65,7 @@ func (m *Machine) purge(kind Kind, now int64) bool {
 	}
 	value := m.store.Get(at, name)
 	switch {
-	case value == nil || End(value) <= ch.now() || kind == KindStatements || kind == KindRefusals:
+	case value == nil || End(value) <= ch.served || kind == KindStatements || kind == KindRefusals:
 		return false
 	case kind == KindCustomer:
 		return known && ch.customer.holds.calls() == 0 && ch.forgetCustomer() == nil
@@ -74,7 +75,7 @@ func (m *Machine) purge(kind Kind, now int64) bool {
 	case kind == KindLevel:
 		ch.deleteLowerLevel()
 		return true
-	case kind == KindCall && m.call.decode(value) && !m.call.receipt:
+	case kind == KindCall && m.call.decode(value) && !m.call.receipt && ch.isOpen(&m.call):
 		ch.release(&m.call)
 		ch.saveAll()
 	default:

@@ -28,10 +28,11 @@ func NewMachine(records Records, tiers *Tiers) *Machine {
 
 // Moment says when a request runs, in Unix milliseconds.
 type Moment struct {
-	// Now may go back, but never to before the End of a record that has been freed.
+	// Now may go back, but its time of Service never to before the End of a record that has been freed.
 	Now int64
 	// Agreed is the agreed clock. No later request has an earlier Now.
-	Agreed int64
+	Agreed  int64
+	Service Service
 	// Its id is judged as of its arrival, which lies between these, and less than command.Grace before Now. Zero means none.
 	Earliest, Latest int64
 }
@@ -54,6 +55,7 @@ var errHeldUp, errTierMissing = errors.New("held up"), errors.New(command.TextTi
 // Run appends a request's reply. One that gets an error has changed nothing.
 func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome) {
 	m.moment, m.outcome, m.chain.names = at, NoVerdict, &r.names
+	m.chain.service = at.Service
 	m.chain.customer.inFormat10 = r.format < format.Eleven
 	reply, err := m.run(dst, r)
 	switch {

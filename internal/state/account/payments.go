@@ -38,8 +38,8 @@ func (m *Machine) pay(dst []byte, c *Command, now int64) (command.Reply, error) 
 	if err := ch.loadKnown(now); err != nil {
 		return nil, err
 	}
-	p := payment{ch.now() + paymentLife, paymentTerms{c.Op == OpRefund, c.Promotion, c.N, c.Expires}}
-	if first := new(payment); m.store.read(PlaceOfID, ch.names.bytes, first) && first.end > ch.now() {
+	p := payment{ch.served + ch.service.doubt(ch.now()) + paymentLife, paymentTerms{c.Op == OpRefund, c.Promotion, c.N, c.Expires}}
+	if first := new(payment); m.store.read(PlaceOfID, ch.names.bytes, first) && first.end > ch.served {
 		if first.paymentTerms != p.paymentTerms {
 			return nil, errOtherPayment
 		}

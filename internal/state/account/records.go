@@ -26,7 +26,7 @@ type Records interface {
 
 var le = binary.LittleEndian
 
-// End is the time from which a record may be freed, if no later command is given an earlier time.
+// End is the time of Service from which a record may be freed, if no later command is given an earlier time.
 // Every value begins with it.
 func End(value []byte) int64 { return int64(le.Uint64(value)) }
 

@@ -31,14 +31,16 @@ func (m *Machine) findCall(id []byte) callState {
 	if value == nil {
 		return callUnknown
 	}
-	switch k.decode(value); {
-	case k.end > ch.now() && !k.receipt:
+	k.decode(value)
+	receiptEnd := k.end + m.moment.Now - ch.service.at(m.moment.Now) // in the cluster's time, as an arrival is
+	switch {
+	case !k.receipt && ch.isOpen(k):
 		return callOpen
 	case !k.receipt:
-	case k.end > ch.now():
+	case k.end > ch.served:
 		return callCharged
-	case m.moment.Earliest == 0 || k.end <= m.moment.Earliest:
-	case k.end > m.moment.Latest:
+	case m.moment.Earliest == 0 || receiptEnd <= m.moment.Earliest:
+	case receiptEnd > m.moment.Latest:
 		return callCharged
 	default:
 		return callInDoubt
@@ -59,7 +61,7 @@ func (m *Machine) saveWithCall(id []byte) error {
 func (m *Machine) chargeWithReceipt(amounts *Amounts, id []byte) error {
 	ch := &m.chain
 	ch.charge(*amounts)
-	m.call = call{end: ch.now() + ch.customer.number(optionKeep), receipt: true}
+	m.call = call{end: ch.served + ch.service.doubt(ch.now()) + ch.customer.number(optionKeep), receipt: true}
 	return m.saveWithCall(id)
 }
 
@@ -144,7 +146,11 @@ func (m *Machine) begin(c *Command) (refusal, error) {
 		ch.charge(Amounts{Requests: 1})
 	}
 	k.held.add(&more)
-	k.end = ch.customer.endOfCall()
+	end, err := ch.endOfCall()
+	if err != nil {
+		return refusal{}, err
+	}
+	k.end = end
 	ch.hold(k)
 	return refusal{}, m.saveWithCall(c.ID)
 }

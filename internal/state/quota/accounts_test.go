@@ -99,8 +99,10 @@ func (h *accountHistory) checkCommand(c command.Command, now int64) {
 	for _, f := range found {
 		unpaid -= int64(f.PaidBytes)
 	}
+	arrived := h.pure.MomentAt(now)
+	arrived.Earliest, arrived.Latest = now, now
 	before, changedBefore := h.store.RecordsFootprint(), h.ChangedBytes()
-	want, got, loaded := h.pure.Apply(c, account.Moment{Now: now, Earliest: now, Latest: now}), apply(h.Machine, c, stamp), apply(twin, c, stamp)
+	want, got, loaded := h.pure.Apply(c, arrived), apply(h.Machine, c, stamp), apply(twin, c, stamp)
 	switch grown := h.store.RecordsFootprint().Minus(before); {
 	case !bytes.Equal(got, want) || !bytes.Equal(loaded, want):
 		h.Fatalf("%v gives %v, after a load %v, and by itself %v", c, got, loaded, want)
@@ -145,6 +147,7 @@ func TestAccountsAnswerAlikeWhateverIsSweptOrLoaded(t *testing.T) {
 				}
 				if i%3 == 0 {
 					h.Barrier(command.Time(now-accountcheck.Lag) * command.Millisecond)
+					h.pure.Barrier(now - accountcheck.Lag)
 					h.Sweep()
 				}
 				if i%10 == 0 {
@@ -309,11 +312,14 @@ func TestARewoundAccountGoesOnAndReopensNoPeriod(t *testing.T) {
 		})
 	}
 	saved.at.Clock += shift.By
-	tellAccounts(t, restore(t, config, saved), `
+	m = restore(t, config, saved)
+	tellAccounts(t, m, `
 		0 th.charge a id x cost 4 => [1 "" 0 0 0]
 		0 th.charge a tokens 5 => [0 "tokens/second" 1 1000 0]
 		2000 th.end a/b y ifopen => 0
-		2000 th.charge a cost 6 tokens 5 => [1 "" 0 0 0]
+		2000 th.charge a cost 6 tokens 5 => [1 "" 0 0 0]`)
+	serve(m, 2000, 40_000)
+	tellAccounts(t, m, `
 		3600000 th.charge a cost 1 => [0 "money" 1 7200000 0]
 		3600000 th.begin a x => [1
 		10800000 th.charge a cost 1 => [1 "" 0 0 9]`)

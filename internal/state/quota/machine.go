@@ -78,6 +78,7 @@ func (m *Machine) Barrier(stamp command.Time) {
 	m.checkVitals()
 	clock := max(m.store.Clock, min(stamp, command.LatestStamp))
 	m.closeEvents(clock)
+	m.store.Accounts.BeforeBarrier(clock)
 	m.store.Clock = clock
 	m.sessions.Era++
 	m.spareVitals.moment = m.Moment()

@@ -79,7 +79,7 @@ func (m *Machine) SavedBytes() store.SavedBytes {
 
 // Moment is where the machine stands.
 func (m *Machine) Moment() entry.Moment {
-	return entry.Moment{Clock: m.store.Clock, Era: m.sessions.Era, Kept: m.store.Place.Kept.Encoded}
+	return entry.Moment{Clock: m.store.Clock, Era: m.sessions.Era, Idle: m.store.Accounts.Idle, Kept: m.store.Place.Kept.Encoded}
 }
 
 // SetSecrets must precede any Apply or Load. Only Commands may be given later, before any Apply.

@@ -146,6 +146,7 @@ func (b *opened) read(progress Progress, each visitor) (cut checkpoint.Cut, s Su
 	return cut, s, err
 }
 
+// readChunks shows the ends of accounts' records in the cluster's time, so no tool need know for how long the group was idle.
 func readChunks(r io.Reader, progress Progress, begin func(checkpoint.Cut), each func(*entry.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
 	done, total := 0, 0
 	digest, err = checkpoint.ReadBackup(r, func(c checkpoint.Cut, chunks int) error {
@@ -159,8 +160,12 @@ func readChunks(r io.Reader, progress Progress, begin func(checkpoint.Cut), each
 	}, func(entries []byte) error {
 		done++
 		defer progress(done, total)
-		return entry.Read(entries, each)
+		return entry.Read(entries, func(e *entry.Entry) error {
+			e.InClusterTime(cut.Idle)
+			return each(e)
+		})
 	})
+	cut.Idle = 0
 	return cut, digest, err
 }
 

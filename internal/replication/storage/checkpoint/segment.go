@@ -32,7 +32,7 @@ type Cut struct {
 }
 
 // The flags that end a cut. Backups of format 5 have only the first.
-const cutIsCheckpoint, cutHasKey, cutHasKept = 1, 2, 4
+const cutIsCheckpoint, cutHasKey, cutHasKept, cutHasIdle = 1, 2, 4, 8
 
 func (c *Cut) write(w *wire.Writer) {
 	w.Uint(c.ID)
@@ -51,11 +51,17 @@ func (c *Cut) write(w *wire.Writer) {
 	if c.Kept != "" {
 		flags |= cutHasKept
 	}
+	if c.Idle != 0 {
+		flags |= cutHasIdle
+	}
 	if w.Byte(flags); flags&cutHasKey != 0 {
 		c.Digester.Key.Write(w)
 	}
 	if c.Kept != "" {
 		w.Bytes([]byte(c.Kept))
+	}
+	if c.Idle != 0 {
+		w.Uint(uint64(c.Idle / command.Second))
 	}
 }
 
@@ -70,6 +76,9 @@ func readCut(r *wire.Reader) Cut {
 	}
 	if flags&cutHasKept != 0 {
 		c.Kept = string(r.Bytes())
+	}
+	if flags&cutHasIdle != 0 {
+		c.Idle = command.Time(r.Below(int(max(c.Clock, 0)/command.Second)+1)) * command.Second
 	}
 	return c
 }

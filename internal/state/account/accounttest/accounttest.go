@@ -41,7 +41,9 @@ type Store struct {
 	// Format is the one in force.
 	Format format.Number
 	// agreed is the agreed clock.
-	agreed  int64
+	agreed int64
+	// Service stays zero, so that all time counts, unless Barrier is called.
+	Service account.Service
 	decoded account.Tiers
 	machine *account.Machine
 }
@@ -72,7 +74,18 @@ func (s *Store) Do(now int64, args ...string) command.Reply {
 	case c.Op == account.OpList:
 		return s.list(c.Listing(), now)
 	}
-	return s.Apply(c.Append(nil), account.Moment{Now: now, Agreed: s.agreed})
+	return s.Apply(c.Append(nil), s.MomentAt(now))
+}
+
+// MomentAt is for a command without an arrival.
+func (s *Store) MomentAt(now int64) account.Moment {
+	return account.Moment{Now: max(now, s.agreed), Agreed: s.agreed, Service: s.Service}
+}
+
+// Barrier moves the agreed clock, of which only so much counts as service.
+func (s *Store) Barrier(now int64) {
+	s.agreed = max(s.agreed, now)
+	s.Service = s.Service.MovedTo(s.agreed)
 }
 
 // Apply takes a valid command on an account or on tiers.
@@ -108,7 +121,7 @@ func (s *Store) list(l command.Listing, now int64) command.Reply {
 		if hash.Write([]byte(name)); uint64(hash.Sum32()%pages) != l.Cursor {
 			continue
 		}
-		if path := s.machine.Listed(&l, []byte(name), s.Records[name], now); path != nil {
+		if path := s.machine.Listed(&l, []byte(name), s.Records[name], s.MomentAt(now)); path != nil {
 			paths, count = command.AppendBulk(paths, path), count+1
 		}
 	}
@@ -119,7 +132,7 @@ func (s *Store) list(l command.Listing, now int64) command.Reply {
 // Sweep moves the agreed clock, and frees the records that have ended. No later command may be given an earlier time.
 func (s *Store) Sweep(now int64) {
 	s.agreed = now
-	maps.DeleteFunc(s.Records, func(_ string, value []byte) bool { return account.End(value) <= now })
+	maps.DeleteFunc(s.Records, func(_ string, value []byte) bool { return account.End(value) <= now-s.Service.Idle })
 }
 
 // Reloaded returns a store that has nothing of this one but copies of its records and tiers.
@@ -127,6 +140,7 @@ func (s *Store) Reloaded() (*Store, error) {
 	twin := New()
 	twin.Format = s.Format
 	twin.agreed = s.agreed
+	twin.Service = s.Service
 	for name, value := range s.Records {
 		if err := account.Check([]byte(name), value); err != nil {
 			return nil, err

@@ -107,7 +107,7 @@ func (k *Keeper) Run(dst []byte, op *command.Op, at account.Moment) (command.Rep
 // Listed returns the item that a listing of accounts has for a record, or nil.
 func (k *Keeper) Listed(l *command.Listing, name, value []byte, now command.Time) command.Reply {
 	k.records.keys = nil
-	if shown := k.machine.Listed(l, name, value, int64(now/command.Millisecond)); shown != nil {
+	if shown := k.machine.Listed(l, name, value, k.records.store.Accounts.MomentAt(now)); shown != nil {
 		return command.AppendBulk(command.AppendArray(nil, 1), shown)
 	}
 	return nil

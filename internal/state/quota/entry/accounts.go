@@ -102,13 +102,13 @@ func UnpackAccount(dst, packed []byte) (value []byte, ok bool) {
 	return append(dst, packed...), ok && sizes == 0 && len(packed) == size%8
 }
 
-// AccountEnd is when a record becomes garbage, as the agreed clock counts.
+// AccountEnd is when a record becomes garbage, as the agreed clock counts without a Moment's Idle.
 func AccountEnd(value []byte) command.Time { return command.Time(0).PlusMs(account.End(value)) }
 
 // accountLasts is a short cut for the value of an entry.
 func (s *Filter) accountLasts(packed []byte) bool {
 	end, ok := endOfPacked(packed)
-	return ok && end > s.at.Clock
+	return ok && end > s.at.Clock-s.at.Idle
 }
 
 // endOfPacked is AccountEnd for the value of an entry.
@@ -128,6 +128,14 @@ func (e *Entry) decodeAccount(name, packed []byte) (ok bool) {
 	}
 	e.Deadline, ok = endOfPacked(packed)
 	return ok
+}
+
+// InClusterTime moves the ends of an account's record by a Moment's Idle, and leaves any other entry alone.
+func (e *Entry) InClusterTime(idle command.Time) {
+	if e.Kind == record.KindAccount {
+		e.Data = account.InClusterTime(e.Key, e.Data, int64(idle/command.Millisecond))
+		e.Deadline = AccountEnd(e.Data)
+	}
 }
 
 // Tier returns the name and the encoding of an entry that is a tier, and otherwise nil.

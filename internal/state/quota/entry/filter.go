@@ -17,6 +17,8 @@ type Moment struct {
 	// Clock is the agreed clock, and Era counts the barriers.
 	Clock command.Time
 	Era   uint64
+	// Idle is how much of the clock does not count for the ends of accounts' records. It is zero before format 11.
+	Idle command.Time
 	// Kept is slot.Ownership's: unless it is empty, the keys of other slots are gone.
 	Kept string
 }
@@ -222,8 +224,10 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 		fallthrough
 	case record.KindHold, record.KindTombstone:
 		return e.Deadline > at.Clock
-	case record.KindClaims, record.KindAccount:
+	case record.KindClaims:
 		return e.Deadline > at.Clock
+	case record.KindAccount:
+		return e.Deadline > at.Clock-at.Idle
 	case record.KindOnce:
 		return record.IdKept(e.Deadline, at.Clock)
 	}

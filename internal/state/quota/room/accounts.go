@@ -3,7 +3,6 @@ package room
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
@@ -62,7 +61,7 @@ func (fd *Finder) needOfAccountRecord(key *table.Key, wanted price.Footprint) (n
 		need = store.NeedNew // it is first set
 	}
 	switch {
-	case entry.AccountEnd(value) <= fd.store.Clock || fd.store.Place.Kept.Lacks(record.SpaceAccounts, key.Name):
+	case fd.store.Accounts.EndOf(value) <= fd.store.Clock || fd.store.Place.Kept.Lacks(record.SpaceAccounts, key.Name):
 		return need, wanted.MemoryBytes // other replicas may have freed it
 	case lackingBytes > 0:
 		return need, lackingBytes

@@ -19,13 +19,9 @@ type Accounts struct {
 	Tiers account.Tiers
 	// Footprint is what the records count for.
 	Footprint price.Footprint
-	busy      busyRecords
-}
-
-// MomentAt is when a command with that stamp runs, but for its arrival.
-func (a *Accounts) MomentAt(stamp command.Time) account.Moment {
-	agreed := a.store.Clock
-	return account.Moment{Now: int64(max(stamp, agreed) / command.Millisecond), Agreed: int64(agreed / command.Millisecond)}
+	// Idle is the time in which the group has not served, in whole seconds: see account.Service.
+	Idle command.Time
+	busy busyRecords
 }
 
 // Name readies a key for Fetch. Its value has about so many bytes.
@@ -79,9 +75,9 @@ func (a *Accounts) put(key *table.Key, kind account.Kind, value []byte) {
 		a.count(key.Position(), key.Name, more)
 	}
 	if account.IsReceipt(value) { // an open call seldom lives to its end
-		a.store.expectEnd(key.Position(), entry.AccountEnd(value))
+		a.store.expectEnd(key.Position(), a.EndOf(value))
 	} else if old == nil || account.IsReceipt(old) || account.End(value) < account.End(old) {
-		a.store.NoteEnd(key.Position(), entry.AccountEnd(value))
+		a.store.NoteEnd(key.Position(), a.EndOf(value))
 	}
 	t.Put(key, value)
 }
@@ -151,7 +147,7 @@ func (l *loadedAccounts) add(key *table.Key, e *entry.Entry, batch *table.Batch)
 func (a *Accounts) loaded(l *loadedAccounts) {
 	a.Footprint = a.Footprint.Plus(l.Footprint)
 	for _, r := range l.receipts {
-		a.store.expectEnd(r.at, r.deadline)
+		a.store.expectEnd(r.at, r.deadline.Plus(a.Idle))
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -160,7 +159,7 @@ func (s *collector) IsGarbage(space table.Space, b []byte) bool {
 	case space == record.SpaceHolds:
 		return record.DecodeHold(b).Deadline <= s.store.Clock
 	case space == record.SpaceAccounts:
-		return entry.AccountEnd(b) <= s.store.Clock
+		return s.store.Accounts.EndOf(b) <= s.store.Clock
 	case space == record.SpaceOnce:
 		return !record.IdKept(record.DecodeRemembered(b).Deadline, s.store.Clock)
 	case record.IsPlainCounter(b):
@@ -175,7 +174,7 @@ func (s *collector) IsGarbage(space table.Space, b []byte) bool {
 func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time) {
 	switch space {
 	case record.SpaceAccounts:
-		if ends = entry.AccountEnd(b); !account.IsReceipt(b) {
+		if ends = s.store.Accounts.EndOf(b); !account.IsReceipt(b) {
 			return ends
 		}
 	case record.SpaceHolds:

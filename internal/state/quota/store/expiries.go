@@ -67,6 +67,15 @@ func (x *expiries) leaveOut(from, to, clock command.Time) {
 	x.unlistedFrom, x.unlistedTo = min(x.unlistedFrom, from), max(x.unlistedTo, to)
 }
 
+// allowForDelay notes that any record so far may end so much later than was expected, and is then not listed for its end.
+func (x *expiries) allowForDelay(by, clock command.Time) {
+	last := max(x.unlistedTo, clock)
+	for tick := range x.byTick {
+		last = max(last, command.Time(tick)*ExpiryTick)
+	}
+	x.leaveOut(0, last.Plus(by), clock)
+}
+
 // hasAllAt reports whether all that end at a time after the agreed clock are listed.
 func (x *expiries) hasAllAt(ends command.Time) bool {
 	return ends < x.unlistedFrom || ends > x.unlistedTo

@@ -40,6 +40,7 @@ func NewLoader(ks *Store, all *replies.Sessions, s *Sweeper) *Loader {
 
 // Resume sets the moment of the state that is about to come in.
 func (ld *Loader) Resume(at entry.Moment) {
+	ld.store.Accounts.setIdle(at.Idle)
 	ld.store.Clock, ld.sessions.Era, ld.store.Place.Kept = at.Clock, at.Era, entry.ParseKept(at.Kept)
 }
 
