@@ -319,6 +319,7 @@ func TestARewoundAccountGoesOnAndReopensNoPeriod(t *testing.T) {
 		2000 th.end a/b y ifopen => 0
 		2000 th.charge a cost 6 tokens 5 => [1 "" 0 0 0]`)
 	serve(m, 2000, 40_000)
+	m.Barrier(at(hourMs))
 	tellAccounts(t, m, `
 		3600000 th.charge a cost 1 => [0 "money" 1 7200000 0]
 		3600000 th.begin a x => [1

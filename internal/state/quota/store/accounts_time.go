@@ -32,9 +32,8 @@ func (a *Accounts) BeforeBarrier(clock command.Time) {
 
 // setIdle leaves the receipts to the sweeper's laps, since they now end later than they are listed for.
 func (a *Accounts) setIdle(idle command.Time) {
-	if idle > a.Idle {
+	if idle > a.Idle && a.Footprint.MemoryBytes > 0 {
 		a.store.Expiries.allowForDelay(idle-a.Idle, a.store.Clock)
-		a.store.SweepMap.Doubt()
 	}
 	a.Idle = idle
 }
