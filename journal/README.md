@@ -441,6 +441,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 5301: [Rounds of the check from outside for 0.4](5301-rounds-of-the-check-from-outside-for-0.4.md)
 - 5570: [A record of each Envoy rule](5570-a-record-of-each-envoy-rule.md)
 - 9100: [A window for each try](9100-a-window-for-each-try.md)
+- 9106: [Leases count the time of service](9106-leases-count-the-time-of-service.md)
 - 9411: [Waiting reports on a disk](9411-waiting-reports-on-a-disk.md)
 - 9500: [A majority waits for nobody](9500-a-majority-waits-for-nobody.md)
 - 9800: [Format 11, and no service below format 10](9800-no-service-below-format-10.md)

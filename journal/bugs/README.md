@@ -729,6 +729,8 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
 - 9104: [A customer was deleted with usage in no statement](9104-a-customer-was-deleted-with-usage-in-no-statement.md)
 - 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
+- 9107: [An outage granted spent money again](9107-an-outage-granted-spent-money-again.md)
+- 9108: [Clocks that came back ahead charged a repeat twice](9108-clocks-that-came-back-ahead-charged-a-repeat-twice.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9201: [A package's earlier try ran after its retry](9201-a-packages-earlier-try-ran-after-its-retry.md)
 - 9202: [Admitted charges were given up in a short outage](9202-admitted-charges-were-given-up-in-a-short-outage.md)

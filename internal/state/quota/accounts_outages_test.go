@@ -43,6 +43,16 @@ func TestAnOutageUsesUpNoLeaseAndNoReceipt(t *testing.T) {
 	}
 }
 
+func TestTheFirstCustomerOfANewClusterAsksForABarrier(t *testing.T) {
+	m := NewMachine(worldConfig)
+	tellAccounts(t, m, "0 th.account set a => OK")
+	wanted := m.WantsBarrier()
+	m.Barrier(at(0))
+	if !wanted || m.WantsBarrier() {
+		t.Errorf("one is wanted before the first: %v, and after it: %v", wanted, m.WantsBarrier())
+	}
+}
+
 func TestInFormat10AnOutageUsesUpALease(t *testing.T) {
 	m := NewMachine(worldConfig)
 	m.SetFormat(format.Ten)

@@ -33,10 +33,10 @@ func (m *Machine) FeedFootprint() price.Footprint { return m.store.GrownFeed() }
 func (m *Machine) SessionsFullness() float64 { return m.sessions.PartOf(m.store.Limits.Sessions) }
 
 // WantsBarrier reports that many replies have been acknowledged, and are kept
-// only because no barrier has passed since.
+// only because no barrier has passed since. It is also for the first accounts of a new cluster.
 func (m *Machine) WantsBarrier() bool {
 	return m.sessions.FreeableBytes > min(m.store.Limits.Sessions.MemoryBytes, m.store.Limits.Sessions.SnapshotBytes)/8 ||
-		m.store.Feed != nil && m.store.Feed.WantsBarrier()
+		m.store.Feed != nil && m.store.Feed.WantsBarrier() || m.store.Accounts.LackClock()
 }
 
 // LogValue keeps the keys out of a trace.

@@ -22,6 +22,11 @@ func (a *Accounts) MomentAt(stamp command.Time) account.Moment {
 	return account.Moment{Now: wholeMs(max(stamp, agreed)), Agreed: wholeMs(agreed), Service: a.service()}
 }
 
+// LackClock reports that a new cluster has accounts, and no agreed clock yet by which to tell an outage.
+func (a *Accounts) LackClock() bool {
+	return a.store.Clock == 0 && a.Footprint.MemoryBytes > 0 && a.store.Format >= format.Eleven
+}
+
 // EndOf is the agreed clock at which a record becomes garbage, unless the group is idle before that.
 func (a *Accounts) EndOf(value []byte) command.Time { return entry.AccountEnd(value).Plus(a.Idle) }
 
