@@ -731,6 +731,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9105: [A date in seconds was taken for 1970](9105-a-date-in-seconds-was-taken-for-1970.md)
 - 9107: [An outage granted spent money again](9107-an-outage-granted-spent-money-again.md)
 - 9108: [Clocks that came back ahead charged a repeat twice](9108-clocks-that-came-back-ahead-charged-a-repeat-twice.md)
+- 9109: [A purge under traffic kept the money](9109-a-purge-under-traffic-kept-the-money.md)
+- 9110: [A tenant below a customer had no limit on its room](9110-a-tenant-below-a-customer-had-no-limit.md)
+- 9111: [A full share could not suspend a key, or refuse it](9111-a-full-share-could-not-suspend-a-key.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9201: [A package's earlier try ran after its retry](9201-a-packages-earlier-try-ran-after-its-retry.md)
 - 9202: [Admitted charges were given up in a short outage](9202-admitted-charges-were-given-up-in-a-short-outage.md)

@@ -65,6 +65,9 @@ func Judge(history []Op, options Options) Finding {
 		// Foresight is misled by a lost command that has deleted the customer.
 		{2, true, blind, 0}, {2, true, blind, math.MaxInt}, {math.MaxInt, false, blind, 0}, {math.MaxInt, false, blind, math.MaxInt},
 	} {
+		if cuts.outages > 0 && !s.outageMayMatter {
+			continue
+		}
 		if s.run(cuts) {
 			return Finding{Verdict: Held}
 		}
@@ -116,6 +119,8 @@ type search struct {
 	deadEnds map[uint64][]uint64
 	// leftOut means that some order was not tried, so that a failure proves nothing.
 	leftOut, gaveUp bool
+	// outageMayMatter means that some search has come to calls that one could have postponed.
+	outageMayMatter bool
 
 	furthest int // the most answered steps that any order has explained
 	stuck    Finding
@@ -302,11 +307,12 @@ func (s *search) tryOutcomes(st *step, outcomes []*Model, at position) bool {
 func (s *search) tryAfterOutage(candidates []*step, within window, at position) bool {
 	at.outages++
 	for _, st := range candidates {
-		if s.givesUp() {
-			break
+		if s.state() == nil || len(s.delays(s.state(), st, within)) == 0 {
+			continue
 		}
-		if at.outages > s.outages || st.Reply == Lost && at.lostRun >= s.lostInARow {
-			s.leftOut = s.leftOut || len(s.delays(s.state(), st, within)) > 0
+		s.outageMayMatter = true
+		if s.givesUp() || at.outages > s.outages || st.Reply == Lost && at.lostRun >= s.lostInARow {
+			s.leftOut = true
 			continue
 		}
 		outcomes, skipped := s.outcomesAfterOutage(s.state(), st, within)

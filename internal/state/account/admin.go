@@ -80,12 +80,19 @@ func (m *Machine) delete(dst []byte, now int64) (command.Reply, error) {
 // hasUnreadPeriod reports totals that are in no statement yet, or in one that only this command has made.
 func (ch *chain) hasUnreadPeriod() bool { return ch.customer.changes != 0 || ch.closed != nil }
 
+// deleteLowerLevel leaves a level that has open calls as a new one that holds them.
 func (ch *chain) deleteLowerLevel() {
-	if ch.last().isSet() {
+	l, last := ch.last(), len(ch.levels)-1
+	if l.isSet() {
 		ch.customer.setLevels--
 	}
-	last := len(ch.levels) - 1
-	ch.store.Delete(Place(last), ch.names.level(last))
+	if held := (usage{at: l.at, period: l.period, holds: l.holds}); held.holds.calls() > 0 {
+		l.clear()
+		l.usage = held
+		ch.saveLevel(last)
+	} else {
+		ch.store.Delete(Place(last), ch.names.level(last))
+	}
 	ch.saveCustomer()
 }
 

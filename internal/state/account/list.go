@@ -55,7 +55,7 @@ func (ch *chain) isListed(l *command.Listing, now int64) bool {
 }
 
 // purge removes the record that the chain names, and reports whether it did. A call is released, uncharged. A level
-// stays while it has calls, and a customer while it has set levels too. So what is left adds up, in whatever order they go.
+// keeps only what its calls hold, and a customer stays while it has calls or set levels. So what is left adds up, in whatever order they go.
 func (m *Machine) purge(kind Kind, now int64) bool {
 	ch, name := &m.chain, m.chain.names.bytes
 	known, _ := ch.load(now) // it needs no tier
@@ -70,7 +70,7 @@ func (m *Machine) purge(kind Kind, now int64) bool {
 	case kind == KindCustomer:
 		return known && ch.customer.holds.calls() == 0 && ch.forgetCustomer() == nil
 	case !known:
-	case kind == KindLevel && ch.last().holds.calls() > 0:
+	case kind == KindLevel && ch.last().holds.calls() > 0 && ch.customer.inFormat10:
 		return false
 	case kind == KindLevel:
 		ch.deleteLowerLevel()

@@ -54,9 +54,7 @@ var errHeldUp, errTierMissing = errors.New("held up"), errors.New(command.TextTi
 
 // Run appends a request's reply. One that gets an error has changed nothing.
 func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome) {
-	m.moment, m.outcome, m.chain.names = at, NoVerdict, &r.names
-	m.chain.service = at.Service
-	m.chain.customer.inFormat10 = r.format < format.Eleven
+	m.take(r, at)
 	reply, err := m.run(dst, r)
 	switch {
 	case err == nil:
@@ -67,6 +65,31 @@ func (m *Machine) Run(dst []byte, r *Request, at Moment) (command.Reply, Outcome
 		return appendError(dst, command.CodeTryAgain, err), NoVerdict
 	}
 	return AppendError(dst, err), NoVerdict
+}
+
+func (m *Machine) take(r *Request, at Moment) {
+	m.moment, m.outcome, m.chain.names = at, NoVerdict, &r.names
+	m.chain.service = at.Service
+	m.chain.customer.inFormat10 = r.format < format.Eleven
+}
+
+// RefusesForLong reports that a new TH.CHARGE or TH.BEGIN would be refused, and will be for some seconds unless
+// its terms or its money change. It writes nothing.
+func (m *Machine) RefusesForLong(r *Request, at Moment) bool {
+	if r.err != nil || r.Op != OpCharge && r.Op != OpBegin {
+		return false
+	}
+	m.take(r, at)
+	known, err := m.chain.load(at.Now)
+	if !known || err != nil {
+		return !known
+	}
+	asked := r.Amounts
+	if !r.Again {
+		asked[Requests] = 1
+	}
+	waitMs := m.chain.judge(&asked, Amounts{}, r.Op == OpBegin).waitMs
+	return waitMs == waitForever || waitMs > graceMs
 }
 
 // AppendError keeps within MaxReplyBytes.

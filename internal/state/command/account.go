@@ -11,7 +11,7 @@ import (
 // A command on an account is one op of KindAccount, which stands alone. Package account makes and reads it. Here is
 // only what decides its way: whose it is, what it needs, and whether it is dated. It needs format 10.
 //
-//	Key   the customer and a slash, which so decides its conflicts, its slot and its tenant
+//	Key   the customer and a slash, which so decides its conflicts and its slot
 //	Hold  the levels below, each with its slash, behind their length in one byte; the arguments; an arrival, if it has an id
 //	N     an AccountVerb, plus AccountHasID
 //
@@ -78,6 +78,17 @@ func (op *Op) Verb() AccountVerb { return AccountVerb(op.N &^ AccountHasID) }
 func (op *Op) AppendAccountName(dst []byte) []byte {
 	return append(append(dst, op.Key...), op.Hold[1:][:op.Hold[0]]...)
 }
+
+// TenantName is what decides an op's tenant: its key, or an account's path and a slash. It may use the buffer.
+func (op *Op) TenantName(buffer []byte) []byte {
+	if op.Kind != KindAccount {
+		return op.Key
+	}
+	return op.AppendAccountName(buffer[:0])
+}
+
+// TenantNameBytes is enough for that buffer.
+const TenantNameBytes = 4 * (MaxLevelBytes + 1)
 
 // AccountArguments are what lies between its path and its arrival.
 func (op *Op) AccountArguments() []byte {

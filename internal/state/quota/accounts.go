@@ -24,7 +24,8 @@ func (a *Applier) runAccount(j *job) {
 	}
 	var outcome account.Outcome
 	if t.Out, outcome = a.accounts.Run(t.Out, op, at); outcome != account.NoVerdict && t.Tallies() {
-		tenant := t.Usage.Of(op.Key)
+		var name [command.TenantNameBytes]byte
+		tenant := t.Usage.Of(op.TenantName(name[:]))
 		if tenant.CountVerdict(outcome == account.Granted); outcome == account.Refused {
 			tenant.CountRefusedKey(op.Key)
 		}

@@ -124,7 +124,7 @@ func (h *accountHistory) checkSaved() {
 	if h.SweepAll(); h.store.Accounts.Footprint != twin.store.Accounts.Footprint || !slices.Equal(h.store.Census.Ledger.Used, twin.store.Census.Ledger.Used) {
 		h.Fatalf("they count for %v and %v, and after a load %v and %v", h.store.Accounts.Footprint, h.store.Census.Ledger.Used, twin.store.Accounts.Footprint, twin.store.Census.Ledger.Used)
 	}
-	if bytes, used := size(saved.chunks), h.store.Census.Ledger.Used; int64(bytes) > min(h.SavedBytes().Owners, h.Footprint().SnapshotBytes) || used[1] != (price.Footprint{}) {
+	if bytes, used := size(saved.chunks), h.store.Census.Ledger.Used; int64(bytes) > min(h.SavedBytes().Owners, h.Footprint().SnapshotBytes) {
 		h.Fatalf("%d bytes are saved of %+v, and the tenants have %v", bytes, h.Footprint(), used)
 	}
 }
@@ -215,7 +215,7 @@ func TestAFullStoreOrShareServesTheAccountsThatItHas(t *testing.T) {
 		for i := 0; refusal("th.end acme %d", i) == 0; i++ {
 		}
 		l.now += 2 * command.Second // so that a period leaves a statement
-		for _, line := range []string{"th.charge acme/new", "th.begin acme/lab/key new", "th.account set acme/lab", "th.grant acme payment 1"} {
+		for _, line := range []string{"th.charge acme/new", "th.begin acme/lab/key new", "th.account set acme/other", "th.grant acme payment 1"} {
 			if got := refusal("%s", line); got != command.CodeOOM {
 				t.Errorf("%q gets %v", line, got)
 			}
@@ -227,6 +227,14 @@ func TestAFullStoreOrShareServesTheAccountsThatItHas(t *testing.T) {
 			before := l.m.store.Accounts.Footprint
 			if got := refusal("%s", line); got != 0 || !l.m.store.Accounts.Footprint.Within(before) {
 				t.Errorf("%q gets %v, and takes %+v", line, got, l.m.store.Accounts.Footprint.Minus(before))
+			}
+		}
+		if got := refusal("th.account set acme/lab suspended yes"); got != 0 {
+			t.Errorf("the suspension of a level in use gets %v", got)
+		}
+		for line, want := range map[string]string{"th.begin acme/lab/new x": `[0 "suspended"`, "th.charge acme/new cost 1": `[0 "money"`, "th.begin nobody/k x": `[0 "unknown"`} {
+			if got := l.do(onAccount("%s", line)).String(); !strings.HasPrefix(got, want) {
+				t.Errorf("%q gets %s", line, got)
 			}
 		}
 	}
@@ -264,7 +272,7 @@ func TestAPurgeLeavesNothingOfATenantsAccounts(t *testing.T) {
 	tellAccounts(t, m, `
 		0 th.account set acme every 1000 calls 1 => OK
 		0 th.account set acme2 => OK
-		0 th.account set acme/lab => OK
+		0 th.account set acme/lab calls 5 => OK
 		0 th.grant acme pay 9 => 1
 		0 th.end acme/unset done => 2
 		1000 th.begin acme/lab/key open cost 5 => [1
@@ -280,9 +288,10 @@ func TestAPurgeLeavesNothingOfATenantsAccounts(t *testing.T) {
 		}
 		return removed
 	}
-	if removed := purge(command.AccountCustomers, command.AccountLevels); removed != 1 {
-		t.Errorf("%d went before the call, and not only the level that has none", removed)
+	if removed := purge(command.AccountCustomers, command.AccountLevels); removed != 3 {
+		t.Errorf("%d went before the call, and not just the levels", removed)
 	}
+	tellAccounts(t, m, `1000 th.account get acme/lab => ["options" [] "tier" "" "calls" 1 "used" ["cost" 0 "requests" 0 `)
 	if removed := purge(command.AccountIDs, command.AccountLevels, command.AccountCustomers); removed != 6 {
 		t.Errorf("%d went", removed)
 	}
@@ -408,5 +417,20 @@ func TestASplitTakesEachAccountWithItsCustomer(t *testing.T) {
 		if records := m.store.Usage(record.SpaceAccounts).Records; len(kept) == 0 || len(kept) == 20 || records != 5*int64(len(kept)) {
 			t.Errorf("%d records are kept for %q", records, kept)
 		}
+	}
+}
+
+func TestATenantBelowACustomerHasOnlyItsShare(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "shop/lab/"))
+	tellAccounts(t, l.m, "0 th.account set shop => OK")
+	made := 0
+	for l.do(onAccount("th.begin shop/lab/%d call", made)).Code() == 0 {
+		made++
+	}
+	if used := l.m.store.Census.Ledger.UsedBytes(0); made*400 > testShareBytes || used < testShareBytes/2 {
+		t.Errorf("it has made %d levels, which count for %d bytes", made, used)
+	}
+	if reply := l.do(onAccount("th.begin shop/other call")); reply.Code() != 0 {
+		t.Errorf("a level beside it gets %v", reply)
 	}
 }

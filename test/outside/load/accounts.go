@@ -19,7 +19,7 @@ import (
 )
 
 func (ld *Load) newAccounts() *traffic.Traffic {
-	config := traffic.Config{Prefix: "customer:", Timed: ld.Timed, Tolerance: ld.Tolerance}
+	config := traffic.Config{Prefix: "customer:", Timed: ld.Timed, Tolerance: ld.Tolerance, MayBeInFormat10: ld.cluster.OtherRelease != ""}
 	if ld.cluster.Secure {
 		config.Crowded = crowdedPrefix
 	}

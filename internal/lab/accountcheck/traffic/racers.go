@@ -179,7 +179,11 @@ func (r *racer) setCustomer(tiers *tiers) []string {
 
 func (r *racer) administer() []string {
 	level := r.name + pick(lowerLevels[:2]...)
-	switch rand.N(8) {
+	draw := rand.N(8)
+	if r.MayBeInFormat10 && 2 <= draw && draw <= 4 {
+		return words("TH.ACCOUNT DEL %s", r.name+pick(lowerLevels...))
+	}
+	switch draw {
 	case 0:
 		return words("TH.ACCOUNT SET %s suspended %s", level, pick("yes", "-", "-"))
 	case 1: // this makes a customer that has been deleted, so it names the same terms
@@ -202,6 +206,9 @@ func (r *racer) payment() []string {
 	second, expires := time.Now().Unix(), pick[int64](1000, 4e12, 4e12)
 	if r.flavour == lapsing {
 		expires = 1000 * (second + rand.Int64N(4))
+	}
+	if r.MayBeInFormat10 {
+		expires = 4e12
 	}
 	payment := pick(words("TH.GRANT %s p%d %d", r.name, i, rand.N(200)-20), words("TH.GRANT %s p%d %d EXPIRES %d", r.name, i, rand.N(60), expires),
 		words("TH.REFUND %s p%d %d", r.name, i, rand.N(30)))

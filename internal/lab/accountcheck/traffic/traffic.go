@@ -57,6 +57,9 @@ type Config struct {
 	Timed bool
 	// Tolerance is how far the store's clock may be from ours.
 	Tolerance time.Duration
+	// MayBeInFormat10 leaves out what that format answers otherwise: the deletion of a customer,
+	// a promotion that has expired, and another date for the same periods.
+	MayBeInFormat10 bool
 	// Steady leaves out the racers, so that the records in the store do not grow in number.
 	Steady bool
 	// Check hears of each check that is made, with nil if it has passed. Count hears of what has been tried.

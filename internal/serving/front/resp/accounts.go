@@ -1,8 +1,6 @@
 package resp
 
 import (
-	"bytes"
-	"fmt"
 	"strconv"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/books"
@@ -48,36 +46,4 @@ func answerAccountList(r *request, args [][]byte) error {
 		}
 		return err
 	})
-}
-
-// A purge of accounts goes through three listings, and these bits of its cursor say which it has reached.
-const purgeStageAt = 61
-
-// purgeAccounts is TH.PURGE ACCOUNTS.
-func purgeAccounts(r *request, args [][]byte) error {
-	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
-	l := command.Listing{Of: command.AccountIDs + command.Listed(cursor>>purgeStageAt), Prefix: bytes.Clone(args[0]), Cursor: cursor % (1 << purgeStageAt)}
-	switch {
-	case err != nil || l.Of >= command.ListedEnd:
-		return errCursor
-	case len(args) > 2 || len(l.Prefix) > command.MaxKeyBytes:
-		return syntax.ErrSyntax
-	}
-	if err := r.user.AllowList(l); err != nil {
-		return err
-	}
-	return r.atBrowser(l.Cursor == 0, func() error {
-		r.auditAction("th.purge", fmt.Sprintf("accounts under '%s'", l.Prefix))
-		return purgePages(r, l, advanceStage)
-	})
-}
-
-func advanceStage(l *command.Listing, next uint64) (clientsCursor uint64) {
-	if l.Cursor = next; next == 0 {
-		l.Of++
-	}
-	if l.Of == command.ListedEnd {
-		return 0
-	}
-	return uint64(l.Of-command.AccountIDs)<<purgeStageAt | next
 }

@@ -117,7 +117,11 @@ func answerPurge(r *request, args [][]byte) error {
 	}
 	return r.atBrowser(fenced, func() error {
 		r.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
-		return purgePages(r, l, advanceCursor)
+		return purgePages(r, l, func(l *command.Listing, items [][]byte, next uint64) (int64, uint64, error) {
+			removed, err := removeListed(r, *l, items)
+			l.Cursor = next
+			return removed, next, err
+		})
 	})
 }
 
@@ -147,13 +151,10 @@ func purgeBooksOfKey(r *request, l command.Listing, options [][]byte) error {
 	})
 }
 
-func advanceCursor(l *command.Listing, next uint64) (clientsCursor uint64) {
-	l.Cursor = next
-	return next
-}
+// A pageTaker removes the items of one page, and moves the listing on. It returns the cursor for the client, which is zero at the end.
+type pageTaker func(l *command.Listing, items [][]byte, next uint64) (removed int64, cursor uint64, err error)
 
-// purgePages has advance move the listing on after each page.
-func purgePages(r *request, l command.Listing, advance func(l *command.Listing, next uint64) (clientsCursor uint64)) error {
+func purgePages(r *request, l command.Listing, take pageTaker) error {
 	if err := r.begin(); err != nil {
 		return err
 	}
@@ -167,12 +168,12 @@ func purgePages(r *request, l command.Listing, advance func(l *command.Listing, 
 		}
 		var count int64
 		if err == nil {
-			count, err = removeListed(r, l, items)
+			count, cursor, err = take(&l, items, next)
 		}
 		if err != nil {
 			return fmt.Errorf("UNKNOWN some may be removed and others not; send it again (%w)", err)
 		}
-		cursor, removed = advance(&l, next), removed+count
+		removed += count
 	}
 	r.reply.array(2)
 	r.reply.text(strconv.FormatUint(cursor, 10))

@@ -104,6 +104,12 @@ func (k *Keeper) Run(dst []byte, op *command.Op, at account.Moment) (command.Rep
 	return k.machine.Run(dst, &e.Request, at)
 }
 
+// RefusesForLong is the machine's, for a request that need not have been expected.
+func (k *Keeper) RefusesForLong(r *account.Request, stamp command.Time) bool {
+	k.records.keys = nil
+	return k.machine.RefusesForLong(r, k.records.store.Accounts.MomentAt(stamp))
+}
+
 // Listed returns the item that a listing of accounts has for a record, or nil.
 func (k *Keeper) Listed(l *command.Listing, name, value []byte, now command.Time) command.Reply {
 	k.records.keys = nil

@@ -1,8 +1,10 @@
 package room
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/accounts"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
@@ -11,6 +13,7 @@ import (
 
 // accountFinder is the scratch space of findAccount.
 type accountFinder struct {
+	keeper  *accounts.Keeper
 	request account.Request
 	names   []byte
 	keys    []*table.Key
@@ -20,7 +23,7 @@ type accountFinder struct {
 
 // findAccount is the one element that a Finding has for all the records of a command on an account. Of the most that the command
 // could add, all is paid but what they lack. So it needs no room if they are there, as those of an open call always are.
-func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
+func (fd *Finder) findAccount(op *command.Op, stamp command.Time, most store.Need) Found {
 	a, reach := &fd.accounts, account.ReachOf(op)
 	r, f := &a.request, Found{PaidBytes: int32(price.OpGrowth(op).MemoryBytes)}
 	a.names, a.keys = r.Read(op, a.names[:0], fd.store.Format), a.keys[:0]
@@ -41,12 +44,28 @@ func (fd *Finder) findAccount(op *command.Op, most store.Need) Found {
 		want(account.PlaceOfID, func(nameBytes int) price.Footprint { return price.AccountID(reach.ID, nameBytes, reach.MayOpen) })
 	}
 	fd.store.Accounts.Fetch(a.keys)
+	allPaid := f
 	for i, key := range a.keys {
 		need, lackingBytes := fd.needOfAccountRecord(key, wanted[i])
-		f.need = max(f.need, fd.store.Census.OrCrowded(min(most, need), key, op.Key, int(lackingBytes)))
+		f.need = max(f.need, fd.store.Census.OrCrowded(min(most, need), key, key.Name, int(lackingBytes)))
 		f.PaidBytes -= int32(lackingBytes)
 	}
+	if f.PaidBytes < allPaid.PaidBytes && fd.isRefusedForLong(r, stamp) {
+		allPaid.need = min(f.need, store.NeedRenewal) // it may be granted after all, and no condition guards the common room
+		return allPaid
+	}
 	return f
+}
+
+// isRefusedForLong is for a request that would need room. A refusal makes no record, so it should get that, and not OOM.
+func (fd *Finder) isRefusedForLong(r *account.Request, stamp command.Time) bool {
+	if fd.store.Format < format.Eleven {
+		return false
+	}
+	if fd.accounts.keeper == nil {
+		fd.accounts.keeper = accounts.NewKeeper(fd.store)
+	}
+	return fd.accounts.keeper.RefusesForLong(r, stamp)
 }
 
 // needOfAccountRecord is for one that may come to count for so much. What it lacks is the same on every replica.
@@ -57,14 +76,17 @@ func (fd *Finder) needOfAccountRecord(key *table.Key, wanted price.Footprint) (n
 	}
 	kind := account.KindOf(key.Name)
 	lackingBytes = max(wanted.MemoryBytes-price.AccountRecord(kind, len(key.Name), value).MemoryBytes, 0)
-	if need = store.NeedRenewal; lackingBytes > 0 && kind == account.KindLevel {
-		need = store.NeedNew // it is first set
-	}
+	isFirstSet := lackingBytes > 0 && kind == account.KindLevel
+	mayBeFreed := fd.store.Accounts.EndOf(value) <= fd.store.Clock || fd.store.Place.Kept.Lacks(record.SpaceAccounts, key.Name)
 	switch {
-	case fd.store.Accounts.EndOf(value) <= fd.store.Clock || fd.store.Place.Kept.Lacks(record.SpaceAccounts, key.Name):
-		return need, wanted.MemoryBytes // other replicas may have freed it
+	case mayBeFreed && isFirstSet:
+		return store.NeedNew, wanted.MemoryBytes
+	case mayBeFreed: // by other replicas
+		return store.NeedRenewal, wanted.MemoryBytes
+	case isFirstSet: // so that a key which has filled the room can be suspended
+		return store.NeedSmallGrowth, lackingBytes
 	case lackingBytes > 0:
-		return need, lackingBytes
+		return store.NeedRenewal, lackingBytes
 	}
 	return store.NeedNothing, 0
 }

@@ -90,7 +90,7 @@ func (fd *Finder) findPart(dst Finding, p command.Parts, stamp command.Time, mos
 		}
 	case op.Kind == command.KindAccount:
 		if price.MayCreate(op) {
-			dst = append(dst, fd.findAccount(op, most))
+			dst = append(dst, fd.findAccount(op, stamp, most))
 		}
 	case op.Kind == command.KindPlan && price.MayCreate(op):
 		dst = append(dst, fd.findPlan(op))

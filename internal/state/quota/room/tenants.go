@@ -36,6 +36,7 @@ type tenantShares struct {
 	demands    []demand
 	conditions claim.Conditions
 	records    int
+	name       [command.TenantNameBytes]byte
 }
 
 // demand is what a command may add to a tenant's share, or with tenant.None to the common room.
@@ -129,7 +130,7 @@ func (s *tenantShares) gather(c command.Parts, f Finding) {
 	s.conditions.Reset()
 	for i := range c {
 		if growth := price.PartGrowth(c, i); growth != (price.Footprint{}) {
-			s.gatherRecord(c[i].Key, f.next(), growth)
+			s.gatherRecord(c[i].TenantName(s.name[:]), f.next(), growth)
 		}
 	}
 }

@@ -59,12 +59,10 @@ func (l *Ledger) TenantOf(key []byte) int {
 	return l.Set.Of(name)
 }
 
-// tenantOfRecord gives a hold to the tenant of its key, and an account's records to that of its customer.
+// tenantOfRecord gives a hold to the tenant of its key. An account's records go by their paths, as rights do.
 func (l *Ledger) tenantOfRecord(space table.Space, name []byte) int {
 	if space == record.SpaceHolds {
 		name, _ = record.SplitHoldName(name)
-	} else if space == record.SpaceAccounts {
-		name = account.CustomerOf(name)
 	}
 	return l.TenantOf(name)
 }

@@ -111,7 +111,8 @@ func (s *Sheet) firstIn(cmd command.Command) *Account {
 		return s.Of(key)
 	}
 	for op := range cmd.Ops() {
-		if account := s.Of(op.Key); account != nil {
+		var name [command.TenantNameBytes]byte
+		if account := s.Of(op.TenantName(name[:])); account != nil {
 			return account
 		}
 	}
