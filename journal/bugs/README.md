@@ -788,6 +788,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9416: [An up_to budget that had room was blamed for a refusal](9416-an-up-to-budget-was-blamed-for-a-refusal.md)
 - 9417: [After an edit, the feed told of refusals that did not happen](9417-an-edit-raised-events-of-no-refusal.md)
 - 9418: [Behind Envoy, a look at an account admitted without end](9418-a-look-at-an-account-admitted-without-end.md)
+- 9420: [The last releases of a long outage were dropped](9420-the-last-releases-of-an-outage-were-dropped.md)
 - 9501: [Two slow replicas held back the majority](9501-two-slow-replicas-held-back-the-majority.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)

@@ -38,7 +38,7 @@ func (r *editedRule) edit(c *cluster.Cluster) {
 }
 
 // try has some members come before an edit, while their edge takes it up, and then until they are refused.
-// They go to the other edge only once that has the edit too, since edges with different rules count apart.
+// They go to the other edge only once that has the edit too.
 func (r *editedRule) try(at attempt) {
 	if r.edits == 0 {
 		r.edit(at.cluster)

@@ -38,6 +38,7 @@ type backlog struct {
 	// ofBudget has the sums of budgets, by their targets.
 	ofBudget map[string][]*sum
 	ends     endOrder
+	overflow overflow
 	// firstTries has the ends that are among the reports, but whose own calls are still sending them.
 	firstTries map[*sum]bool
 
@@ -60,23 +61,33 @@ func (b *backlog) add(s *sum) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.owner = b.ownerOf(s)
-	holder := b.byID[s.ID]
-	switch {
+	switch holder := b.byID[s.ID]; {
 	case holder != nil && holder.Op.N <= math.MaxInt64-s.Op.N:
 		holder.add(s)
-	case !b.hasRoom(s):
-		return false
+		b.noteAdded(s, holder)
+	case b.hasRoom(s):
+		b.admit(s)
+	case s.isRelease() && !s.isRefused:
+		b.overflow.push(s)
 	default:
-		holder = s
-		if mayGo := b.insert(s); mayGo {
-			b.enqueue(s)
-		}
+		return false
 	}
+	return true
+}
+
+func (b *backlog) admit(s *sum) {
+	if mayGo := b.insert(s); mayGo {
+		b.enqueue(s)
+	}
+	b.noteAdded(s, s)
+}
+
+// noteAdded takes the sum that now has the reports of a new one.
+func (b *backlog) noteAdded(s, holder *sum) {
 	b.noteStuck(s)
 	b.noteWaiting(holder)
 	b.count(s.Reports)
 	b.copy.update(holder, 0)
-	return true
 }
 
 // hasRoom leaves most of it to the sums that charge, since in an outage each request that fails may bring an end that does not.
@@ -215,6 +226,7 @@ func (b *backlog) forget(s *sum) {
 			b.enqueue(next)
 		}
 	}
+	b.admitOverflow()
 }
 
 func (b *backlog) remove(s *sum) {

@@ -226,7 +226,7 @@ func TestEndsThatChargeNothingLeaveRoomForTheOthers(t *testing.T) {
 		forgo(checks, errNoRoom)
 		return f.server.reports.keep(domain, f.server.config.Users.Anonymous(), &rpc.Call{Arrived: time.Now()}, checks)
 	}
-	for keep("step=release,level=acme,call=a") {
+	for len(f.server.reports.backlog.overflow) == 0 && keep("step=release,level=acme,call=a") {
 	}
 	kept := 0
 	for ; f.lost(lostNoRoom) == 0 && keep("step=end,level=acme,call=b"); kept++ {

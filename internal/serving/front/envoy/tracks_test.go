@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
@@ -110,4 +112,26 @@ func TestAReleaseWithoutRoomIsGivenUpOnceNoBeginCanFollow(t *testing.T) {
 	}
 	s.clock.Add(int64(time.Minute))
 	s.awaitReports(t)
+}
+
+func TestTheFirstAndTheLastReleasesOfAnOutageFreeTheirHolds(t *testing.T) {
+	t.Parallel()
+	f := start(t, withAccounts, Config{})
+	f.onAccount(t, "TH.ACCOUNT SET acme allowance 1000")
+	for _, call := range []string{"first cost 1", "middle cost 10", "last cost 100"} {
+		f.onAccount(t, "TH.BEGIN acme "+call)
+		id, _, _ := strings.Cut(call, " ")
+		f.keepEnd("step=release,level=acme,call="+id, command.CodeClusterDown)
+		for i := 0; i < 8000 && id != "last"; i++ {
+			f.keepEnd(fmt.Sprint("step=release,level=acme,call=", id, i), command.CodeClusterDown)
+		}
+	}
+	f.listen(t)
+	f.awaitReports(t)
+	knownbug.Expect(t, "K84", `^10 is still held$`, func() error {
+		if verdict, _ := account.VerdictOf(f.onAccount(t, "TH.CHARGE acme")); verdict.Available != 1000 {
+			return fmt.Errorf("%d is still held", 1000-verdict.Available)
+		}
+		return nil
+	})
 }
