@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/proxy"
 )
 
 var (
@@ -33,14 +35,15 @@ func TestEnvoysLedgerThroughFaults(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{Replicas: 3, Edges: 2, Rules: "envoy/rules"})
 	l := &callLedger{model: &model{example: newExample(t), edge: cluster.Edges[1]}}
-	l.start(l, firstEdge, withEdge(cluster.Edges[0]))
+	network, firstGRPC := putBehindProxies(t, cluster)
+	l.start(l, firstEdge, withEdge(&local.Process{GRPC: firstGRPC}))
 	l.do("TH.ACCOUNT", "SET", richCustomer, "allowance", 1_000_000_000_000, "lease", 3_600_000)
 	l.do("TH.ACCOUNT", "SET", poorCustomer, "allowance", 20*estimate*price, "lease", 3_600_000)
 	restOfTheDay()
 
 	stop := l.load()
 	for range *ledgerRounds {
-		for _, strike := range ledgersFaults(t, cluster) {
+		for _, strike := range ledgersFaults(t, cluster, network) {
 			l.serveSome()
 			strike()
 			must(t, cluster.Start(localtest.Context(t)))
@@ -58,8 +61,30 @@ func TestEnvoysLedgerThroughFaults(t *testing.T) {
 	l.judge(edges.metric("lost_total"))
 }
 
-// ledgersFaults end only the first edge, so that Envoy always has another.
-func ledgersFaults(t *testing.T, cluster *local.Cluster) []func() {
+// The processes of the ledger's network.
+const envoyHost, edgeHost, replicasHost = 0, 1, 2
+
+// putBehindProxies returns the address at which Envoy is to reach the first edge.
+func putBehindProxies(t *testing.T, cluster *local.Cluster) (network *proxy.Network, grpc string) {
+	network = proxy.New(proxy.Config{Processes: 3, ReadAhead: 16})
+	t.Cleanup(network.Close)
+	listen := func(from, to int, target string) string {
+		address, err := network.Listen("127.0.0.1:0", from, to, target)
+		must(t, err)
+		return address
+	}
+	var replicas []string
+	for _, replica := range cluster.Replicas {
+		replicas = append(replicas, listen(edgeHost, replicasHost, replica.Addr))
+	}
+	edge := cluster.Edges[0]
+	edge.Replicas = strings.Join(replicas, ",")
+	must(t, errors.Join(edge.Stop(), cluster.Start(localtest.Context(t))))
+	return network, listen(envoyHost, edgeHost, edge.GRPC)
+}
+
+// ledgersFaults spare the second edge, so that Envoy always has one.
+func ledgersFaults(t *testing.T, cluster *local.Cluster, network *proxy.Network) []func() {
 	edge := cluster.Edges[0]
 	killReplicas := func() {
 		for _, replica := range cluster.Replicas {
@@ -81,6 +106,19 @@ func ledgersFaults(t *testing.T, cluster *local.Cluster) []func() {
 			killReplicas()
 			time.Sleep(*ledgerOutage)
 			edge.Kill()
+		},
+		func() { // the edge's tries are held up and come late, while Envoy brings their ends to the other
+			network.Change(func(from, to int, link *proxy.Link) { link.Cut = to == replicasHost })
+			time.Sleep(100 * time.Millisecond)
+			network.Change(func(from, to int, link *proxy.Link) {
+				link.Cut = true
+				link.Resets = from == envoyHost || to == envoyHost
+			})
+			time.Sleep(*ledgerOutage)
+			network.Change(func(from, to int, link *proxy.Link) {
+				link.Cut = false
+				link.Resets = false
+			})
 		},
 	}
 }

@@ -9,6 +9,8 @@
 **Mend.** It counts as an end if it has come by a part of the rules that has only ends, or if its request also ends the same call, as the example's release does. It is then counted, and logged with its account, call and hits.
 The edge cannot charge it, since the price is what is missing. Keeping former prices was rejected: an edge that has restarted has none, so the count would be needed anyway, and a price may have been removed because it was wrong.
 
-**Cost.** None.
+A whole domain that was removed dropped its ends too. There every later request would count as lost, since the domain limits nothing. So an edge that has seen the removal does use the last prices, with `IFOPEN`. One that has started since knows no such domain, and only warns.
 
-**Test.** `envoy.TestAnEndWhosePriceHasGoneIsCountedAndLogged`.
+**Cost.** The ends of a removed domain go to the store until the edge restarts.
+
+**Tests.** `envoy.TestAnEndWhosePriceHasGoneIsCountedAndLogged` and `TestCallsThatAreOpenWhenTheirDomainIsRemovedArePaid`.

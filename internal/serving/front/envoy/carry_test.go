@@ -295,7 +295,9 @@ func TestALateWriteOfARecordUndoesNoEdit(t *testing.T) {
 	late := writeRecord(e.recordName(), rules.Record{}, match.History.Learn(rules.Record{}, e.server.config.Now()), time.Hour)
 	e.admits(1)
 	e.load(limitOnUser("unit: week, requests_per_unit: 10"))
-	e.admits(3)
+	e.admits(1)
+	e.clock.Add(int64(24 * time.Hour)) // or the day's key would have every hit too
+	e.admits(2)
 	e.backend.Do(late)
 	e.another(limitOnUser("unit: year, requests_per_unit: 10")).expect("after another edit", 6)
 }

@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -304,14 +305,19 @@ func (h *handler) read(call *rpc.Call, message []byte, now time.Time) (*rules.Do
 	if err := decodeRequest(message, &request); err != nil {
 		return nil, nil, undecodable(err)
 	}
-	domain := h.server.config.Rules.Rules().Domain(request.Domain)
+	set := h.server.config.Rules.Rules()
+	retired := set.Retired(request.Domain)
+	domain := cmp.Or(retired, set.Domain(request.Domain))
 	checks, err := makeChecks(domain, &request)
+	if retired != nil {
+		onlyEndOpenCalls(checks)
+	}
 	for _, c := range checks {
 		if c.AwaitsHistory() && c.History.IsKnown(now) {
 			c.FindFormers()
 		}
 	}
-	h.server.noteUnknown(&request, domain != nil)
+	h.server.noteUnknown(&request, set.Domain(request.Domain) != nil)
 	switch {
 	case err == errQuotaMode:
 		h.server.unknownFields.once(h.server.config.Log, "calls fail because of a field that is not offered", "field", "quota_mode")

@@ -34,6 +34,21 @@ func TestAnEndWhosePriceHasGoneIsCountedAndLogged(t *testing.T) {
 	}
 }
 
+func TestCallsThatAreOpenWhenTheirDomainIsRemovedArePaid(t *testing.T) {
+	t.Parallel()
+	for _, rest := range []string{"{domain: other, descriptors: []}", "{domain: shop, descriptors: []}"} {
+		s := startSelling(t, Config{})
+		s.take("begin", "a", "100")
+		edited{fixture: s.fixture, t: t}.load(rest)
+		if got := s.take("begin", "b", "100000"); !strings.HasPrefix(got, "OK") {
+			t.Errorf("with no rules a call got %s", got)
+		}
+		s.take("end", "a", "7")
+		s.take("end", "b", "9")
+		s.expectAvailable(1000 - 2*7)
+	}
+}
+
 func TestALostReportIsLoggedWithNoAmountThatItDidNotName(t *testing.T) {
 	for rules, descriptor := range map[string]string{metered: "account=ann", withAccounts: "step=end,level=acme,call=a"} {
 		f := start(t, rules, Config{})

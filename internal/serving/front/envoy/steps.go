@@ -90,6 +90,17 @@ func (s *step) isOfCall(other *step) bool {
 	return bytes.Equal(s.Path, other.Path) && bytes.Equal(s.ID, other.ID)
 }
 
+// onlyEndOpenCalls is for a domain whose rules have been removed. It limits nothing, but the calls that it has begun are paid.
+func onlyEndOpenCalls(checks []*check) {
+	for _, c := range checks {
+		if c.isReport() && !c.barred {
+			c.step.IfOpen = true
+		} else {
+			*c = check{}
+		}
+	}
+}
+
 // joinSteps leaves one check of those that make one command, since the store would take the others for repeats.
 func joinSteps(checks []*check) {
 	for i, c := range checks {

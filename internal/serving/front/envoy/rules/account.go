@@ -98,6 +98,21 @@ func missingStep(isEnd bool) *Rule {
 	return noStep
 }
 
+// noteRetired is for a set that is about to replace another.
+func (s *Set) noteRetired(before *Set) {
+	s.retired = map[string]*Domain{}
+	for _, domains := range []map[string]*Domain{before.retired, before.domains} {
+		for name, d := range domains {
+			if present := s.domains[name]; d.HasAccounts && (present == nil || len(present.ruled()) == 0) {
+				s.retired[name] = d
+			}
+		}
+	}
+}
+
+// Retired returns the last rules of a domain of accounts that has none now, or nil. Its calls may still be open.
+func (s *Set) Retired(name string) *Domain { return s.retired[name] }
+
 // passesOver reports whether an entry in a domain of accounts picks no child here, and leaves that to the next one.
 func (n *node) passesOver(key string) bool {
 	return key == LevelKey && !n.picksLevel || key == CallKey && !n.picksCall

@@ -56,6 +56,7 @@ func (f *Folder) judge() error {
 	set.Warnings = append(set.Warnings, f.seen.skipped...)
 	if before := f.set.Load(); before != nil {
 		set.noteHandovers(before, time.Now())
+		set.noteRetired(before)
 	}
 	f.set.Store(set)
 	return nil

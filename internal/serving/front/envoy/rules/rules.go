@@ -90,6 +90,8 @@ type Set struct {
 	// Warnings name the files and fields that have no effect, or perhaps not the one that was meant.
 	Warnings []string
 	domains  map[string]*Domain
+	// retired are the domains of accounts that an earlier set had, and this one lacks.
+	retired map[string]*Domain
 	// These say whether it has a limit in shadow mode, and one that is not.
 	shadows, enforces bool
 	takesReports      bool
