@@ -19,8 +19,9 @@ const mostCount = 1 << 60
 
 // carry is a check with the former keys that still matter.
 type carry struct {
-	*check
-	from []rules.Former
+	*rules.Match
+	check *check
+	from  []rules.Former
 }
 
 // carryCounts withholds the checks whose counts it cannot carry, and then goes on to next.
@@ -94,9 +95,9 @@ func (c *charging) askFirst(commands []command.Command, done func([]command.Repl
 
 func (c *charging) carries(now time.Time) (carries []carry) {
 	for _, candidate := range c.checks {
-		one := carry{check: candidate}
+		one := carry{Match: &candidate.Match, check: candidate}
 		for _, former := range one.Formers {
-			if one.limited() && one.err == nil && former.Matters(now) {
+			if candidate.limited() && candidate.err == nil && former.Matters(now) {
 				one.from = append(one.from, former)
 			}
 		}
@@ -147,7 +148,7 @@ func (c carry) writes(counts []int64, now time.Time) (writes []command.Command) 
 	if raise := c.raise(counts, now); raise != nil {
 		writes = append(writes, raise)
 	}
-	if c.mirrors == nil && c.refund && c.hits > 0 {
+	if c.check.mirrors == nil && c.check.refund && c.check.hits > 0 {
 		writes = append(writes, c.onFormers(command.FlagRefund)...)
 	}
 	return writes
@@ -157,7 +158,7 @@ func (c carry) writes(counts []int64, now time.Time) (writes []command.Command) 
 func (c carry) raise(counts []int64, now time.Time) command.Command {
 	var due int64
 	for i, former := range c.from {
-		if c.mirrors == nil || !c.wouldLastTooLong(former, now) {
+		if c.check.mirrors == nil || !c.wouldLastTooLong(former, now) {
 			due = max(due, c.dueFrom(former, counts[1+i], now))
 		}
 	}

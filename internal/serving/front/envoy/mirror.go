@@ -49,7 +49,7 @@ func (c carry) setMirrors(counts []int64, now time.Time) {
 			m.bound = count + c.Rule.Capacity() - used
 			m.uncarried = count - c.carried(former, count)
 		}
-		c.mirrors = append(c.mirrors, m)
+		c.check.mirrors = append(c.check.mirrors, m)
 	}
 }
 

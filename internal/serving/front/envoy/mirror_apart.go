@@ -20,7 +20,7 @@ func withoutNewer(carries []carry) []carry {
 // onFormers charges or refunds the check's hits under each former key.
 func (c carry) onFormers(flags command.Flags) (commands []command.Command) {
 	for _, former := range c.from {
-		op := unboundedOp(former.Before, former.Key, c.hits)
+		op := unboundedOp(former.Before, former.Key, c.check.hits)
 		op.Flags = flags
 		commands = append(commands, op.Append(nil))
 	}
@@ -32,7 +32,7 @@ func (c *charging) chargeFormersAfter(finish func(error)) func(error) {
 	return func(err error) {
 		var charges []command.Command
 		for _, one := range c.carriedApart {
-			if err == nil && one.wasCharged(refused(c.checks)) {
+			if err == nil && one.check.wasCharged(refused(c.checks)) {
 				charges = append(charges, one.onFormers(command.FlagForce)...)
 			}
 		}
@@ -40,7 +40,7 @@ func (c *charging) chargeFormersAfter(finish func(error)) func(error) {
 	}
 }
 
-func (c carry) wasCharged(callIsRefused bool) bool {
+func (c *check) wasCharged(callIsRefused bool) bool {
 	switch {
 	case c.err != nil || c.looking || c.refund || c.hits == 0:
 		return false

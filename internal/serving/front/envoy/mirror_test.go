@@ -141,7 +141,7 @@ func TestARaiseThatComesSecondIsRefusedByALook(t *testing.T) {
 		f := start(t, tenOf(algorithm, "day"), Config{})
 		now := f.server.config.Now()
 		checks, _ := makeChecks(f.server.config.Rules.Rules().Domain("shop"), makeRequest("shop", "user=ann"))
-		raise := carry{checks[0], []rules.Former{{Before: checks[0].Rule, At: now, Until: now.Add(time.Hour)}}}.raise([]int64{0, 1}, now)
+		raise := carry{&checks[0].Match, checks[0], []rules.Former{{Before: checks[0].Rule, At: now, Until: now.Add(time.Hour)}}}.raise([]int64{0, 1}, now)
 		first, second := f.backend.Do(raise).String(), f.backend.Do(raise).String()
 		if !strings.HasPrefix(first, "[1 [1 ") || !strings.HasPrefix(second, "[0 [1 ") {
 			t.Errorf("under %q the replies are %s and %s", algorithm, first, second)
