@@ -186,6 +186,7 @@ func (p *pipeline) shrink() bool {
 
 // reset frees the memory, and forgets whatever is queued, but not who the client is.
 func (p *pipeline) reset() {
+	p.resends.lastInDoubt = 0 // the tags begin again
 	*p = pipeline{gate: p.emptyGate(), longReplies: longReplies{budget: p.budget}, resends: p.resends, sawError: p.sawError, isExpired: p.isExpired}
 }
 

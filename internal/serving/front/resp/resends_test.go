@@ -149,6 +149,24 @@ func TestARefusedReadDoesNotHideAWriteInDoubt(t *testing.T) {
 	})
 }
 
+// A starved connection's pipeline is reset, and its tags begin again.
+func TestAnOldDoubtIsForgottenWithItsTags(t *testing.T) {
+	var p pipeline
+	p.sawError = func(command.Command, command.Reply) {}
+	read := command.Op{Kind: command.KindGet, Key: []byte("a")}.Append(nil)
+	p.add(read, false, dates{})
+	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("b"), N: 1}.Append(nil), false, dates{})
+	p.takeReady()
+	p.completeAll(submit.Pack(nil).Append(0, command.GroupDown).Append(1, command.AppendError(nil, command.CodeUnknown, "late")))
+	p.reset()
+	p.add(read, false, dates{})
+	p.takeReady()
+	p.completeAll(submit.Pack(nil).Append(0, command.GroupDown))
+	if !strings.HasPrefix(string(p.out), "-TRYAGAIN") {
+		t.Errorf("a refused read got %q", p.out)
+	}
+}
+
 // unnamed hides go-redis's greeting, which its older versions do not send.
 type unnamed struct{ net.Conn }
 
