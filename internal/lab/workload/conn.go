@@ -151,15 +151,22 @@ func (w *worker) drop(c *conn, why string) {
 	}
 }
 
+func (w *worker) hasTimedOut(c *conn) bool {
+	return c.flights.size > 0 && w.time-c.flights.at(0).sent > int64(w.Timeout)
+}
+
 // patrol looks for requests that have waited too long, and connections to replace.
 func (w *worker) patrol() {
 	for _, c := range w.conns {
+		if c.fd >= 0 && w.hasTimedOut(c) {
+			w.read(c) // the reply may have come long ago
+		}
 		for w.GiveUp > 0 && c.abandoned < c.flights.size && w.time-c.flights.at(c.abandoned).sent > int64(w.GiveUp) {
 			c.abandoned++
 			w.abandon(c.flights.at(c.abandoned - 1))
 		}
 		switch g := c.gateway; {
-		case c.flights.size > 0 && w.time-c.flights.at(0).sent > int64(w.Timeout):
+		case w.hasTimedOut(c):
 			w.drop(c, failedTimeout)
 		case g.conn != c && c.flights.size == 0:
 			w.drop(c, "")

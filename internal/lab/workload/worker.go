@@ -61,12 +61,16 @@ const maxInFlight = 1 << 20
 // offersInATurn lets replies be read while a backlog is being sent.
 const offersInATurn = 1024
 
-// A worker whose gateways give up must not make a storm of its own when it is short of time.
+// A worker must not make a storm of its own when it is short of time, nor blame the store for that.
 const (
-	// offersBetweenReads keeps it from giving up on replies that it has merely left unread.
+	// offersBetweenReads keeps replies from lying unread while it sends a backlog.
 	offersBetweenReads = 2
-	// A request that it could not send within longestLag fails unsent, so that a storm ends when it should.
+	// If its gateways give up, a request that it could not send within longestLag fails unsent, so that a storm ends when it should.
 	longestLag = 200 * time.Millisecond
+	// Otherwise requests that are bunchAfter late go in bunches of bunchRequests to a connection. That is so much
+	// cheaper that it catches up. They have missed any gateway's deadline already.
+	bunchAfter    = 50 * time.Millisecond
+	bunchRequests = 16
 )
 
 func newWorker(r *run, fraction float64) (*worker, error) {
@@ -131,9 +135,9 @@ func (w *worker) readReplies(timeout time.Duration) {
 	after := w.now()
 	since := w.lookedAt + min(after-before, max(0, int64(timeout))) // a reply would have ended that sleep
 	w.lookedAt = after
-	most := offersInATurn
+	spare := offersInATurn // for the whole pass
 	if w.GiveUp > 0 && w.Tick == 0 {
-		most = offersBetweenReads
+		spare = 0
 	}
 	for _, fd := range w.ready {
 		if c := w.byFD[fd]; c != nil {
@@ -142,7 +146,7 @@ func (w *worker) readReplies(timeout time.Duration) {
 			}
 		}
 		// Reading many sockets takes long enough to make requests late.
-		w.offer(most)
+		spare -= w.offer(max(spare, offersBetweenReads))
 		w.flush()
 	}
 }
@@ -163,16 +167,32 @@ func (w *worker) release(due int64) int64 {
 	return due
 }
 
-// offer sends the open loop's requests that have fallen due. Gateways take
-// turns, so that each one's requests are as lone as they can be.
-func (w *worker) offer(most int) {
-	for n := 0; w.Depth == 0 && w.due < w.stopAt && w.release(w.due) <= w.time && n < most; n++ {
-		if w.due >= w.start {
-			w.traffic.Lateness.add(w.time - w.due)
+// offer sends the open loop's requests that have fallen due, in at most so many writes, and returns how
+// many those are. Gateways take turns, so that each one's requests are as lone as they can be.
+func (w *worker) offer(most int) (writes int) {
+	for ; w.hasDue() && writes < most; writes++ {
+		g := w.nextGateway()
+		w.offerOne(g)
+		for n := 1; n < bunchRequests && w.hasDue() && w.bunches(); n++ {
+			w.offerOne(g)
 		}
-		w.issue(w.nextGateway(), w.due)
-		w.due = w.after(w.due)
 	}
+	return writes
+}
+
+func (w *worker) hasDue() bool { return w.Depth == 0 && w.due < w.stopAt && w.release(w.due) <= w.time }
+
+// bunches is false if a connection may owe only so many replies.
+func (w *worker) bunches() bool {
+	return w.GiveUp == 0 && w.Backlog == 0 && w.time-w.release(w.due) > int64(bunchAfter)
+}
+
+func (w *worker) offerOne(g *gateway) {
+	if w.due >= w.start {
+		w.traffic.Lateness.add(w.time - w.due)
+	}
+	w.issue(g, w.due)
+	w.due = w.after(w.due)
 }
 
 func (w *worker) nextGateway() *gateway {
