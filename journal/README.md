@@ -444,6 +444,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 9106: [Leases count the time of service](9106-leases-count-the-time-of-service.md)
 - 9411: [Waiting reports on a disk](9411-waiting-reports-on-a-disk.md)
 - 9500: [A majority waits for nobody](9500-a-majority-waits-for-nobody.md)
+- 9510: [One verdict for each queue](9510-one-verdict-for-each-queue.md)
 - 9800: [Format 11, and no service below format 10](9800-no-service-below-format-10.md)
 
 <!-- End of the generated part. -->

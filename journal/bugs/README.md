@@ -790,6 +790,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9418: [Behind Envoy, a look at an account admitted without end](9418-a-look-at-an-account-admitted-without-end.md)
 - 9420: [The last releases of a long outage were dropped](9420-the-last-releases-of-an-outage-were-dropped.md)
 - 9501: [Two slow replicas held back the majority](9501-two-slow-replicas-held-back-the-majority.md)
+- 9511: [A storm of many users never ended](9511-a-storm-of-many-users-never-ended.md)
+- 9512: [A storm of scripts never ended](9512-a-storm-of-scripts-never-ended.md)
+- 9513: [A load stood still beside its own user's requests](9513-a-load-stood-still-beside-its-own-users-requests.md)
+- 9514: [Refused reads got UNKNOWN long after an outage](9514-refused-reads-got-unknown-long-after-an-outage.md)
+- 9515: [bench stopped reading, and blamed the store](9515-bench-stopped-reading-and-blamed-the-store.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)

@@ -12,7 +12,7 @@ const (
 	leastBacklog = 512
 )
 
-// arrears is how old one user's queue would be if it had gone on asking as usual: the time that has passed, less
+// arrears is how old a queue would be if its callers had gone on asking as usual: the time that has passed, less
 // the time that its usual load takes to bring as many commands as have left. A stall adds to that just what it
 // adds to the age. Callers who ask for more, as with retries, add only to the age.
 //
@@ -22,7 +22,7 @@ type arrears struct {
 	// age is what the queue had in the latest interval.
 	owed, age time.Duration
 	stalls    stalls
-	// usual is the commands that came in a second before the queue stood. It is the mean of so many intervals, for a new user.
+	// usual is the commands that came in a second before the queue stood. It is the mean of so many intervals, for a new queue.
 	usual  float64
 	learnt int
 	// hasStopped means that nothing was answered for a while, and that the queue has not been young since.
@@ -30,7 +30,7 @@ type arrears struct {
 	hasStopped bool
 }
 
-// follow takes an interval, and the age that the user's queue had in it.
+// follow takes an interval, and the age that the queue had in it.
 func (a *arrears) follow(w *interval, t *tally, age time.Duration) {
 	lost := w.length() - a.timeFor(t.taken+t.dropped)
 	if w.overtime > 0 {

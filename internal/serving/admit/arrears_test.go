@@ -58,7 +58,7 @@ func TestAPauseOfTheProcessDoesNotMakeItForgetTheUsualLoad(t *testing.T) {
 		serve(q, now, 100)
 	}
 	q.Tend(second+2*memory, Overloaded)
-	if q.Submit(second+2*memory, &source, packOf(1, "a"), submit.Terms{}); source.user.standing.arrears.usual < 5000 {
-		t.Errorf("of 10,000 a second, %.0f are usual", source.user.standing.arrears.usual)
+	if q.Submit(second+2*memory, &source, packOf(1, "a"), submit.Terms{}); q.standing.arrears.usual < 5000 {
+		t.Errorf("of 10,000 a second, %.0f are usual", q.standing.arrears.usual)
 	}
 }

@@ -42,6 +42,8 @@ func aimOn(path time.Duration) time.Duration { return max(leastAim, path/2) }
 // One that varies by itself is measured against its calm mean instead. Otherwise the credit would stay small, and keep the overload going.
 type credit struct {
 	inFlight int
+	// served is the cost of all that has been answered.
+	served uint64
 	// boarding has left the queue, and Fly has yet to be told of it.
 	boarding int
 	starting int // Config.StartingCredit
@@ -146,6 +148,7 @@ func (q *Queue) Fly(cost int) {
 // Served counts the cost of commands that the cluster has answered.
 func (q *Queue) Served(cost int) {
 	c := &q.credit
+	c.served += uint64(cost)
 	c.current.answered, c.untimed, q.movedAt = c.current.answered+cost, min(c.untimed+cost, c.limit()), max(q.movedAt, c.now)
 }
 

@@ -42,13 +42,17 @@ func (q *Queue) deadline(r *queuedRun) time.Duration {
 // refuseLate refuses a source's first runs, for as long as they have waited too long.
 func (q *Queue) refuseLate(now time.Duration, s *Source, refusal command.Reply) {
 	for r := s.first; r != nil; r = s.first {
+		if !r.isPatient() && now-r.ArrivedAt > standingAge+r.timeout/shortShare {
+			s.user.demand.keepWaiting(now)
+		}
 		missed := now > q.deadline(r)-(r.timeout-MayWait(r.timeout))
 		if !missed && !r.overstays(now) {
 			return
 		}
 		if missed && !r.isPatient() {
-			s.user.standing.noteMissed(r.Count, now-r.ArrivedAt)
+			q.standing.noteMissed(r.Count, now-r.ArrivedAt)
 		}
+		s.user.demand.keepWaiting(now)
 		q.refuseFirst(s, refusal)
 	}
 }
@@ -56,7 +60,7 @@ func (q *Queue) refuseLate(now time.Duration, s *Source, refusal command.Reply) 
 // overstays reports that a run has waited longer than an overloaded user's may. That leaves out time in
 // a socket. Otherwise a process that is slow to read would refuse everything, and leave the cluster idle.
 func (r *queuedRun) overstays(now time.Duration) bool {
-	return r.Source.user.standing.overloaded && !r.isPatient() && now-r.queuedAt > mayWaitOverloaded(r.timeout)
+	return r.Source.user.overloaded && !r.isPatient() && now-r.queuedAt > mayWaitOverloaded(r.timeout)
 }
 
 // Outage is how long a patient caller waits while nothing at all is served.
@@ -120,7 +124,7 @@ func (q *Queue) clear(s *Source, refusal command.Reply) {
 
 func (q *Queue) refuseFirst(s *Source, refusal command.Reply) {
 	r := s.first
-	s.user.standing.dropped += r.Count
+	q.standing.dropped += r.Count
 	q.refuse(s, r.Commands, refusal)
 	q.remove(s, r.Count, len(r.Commands))
 }

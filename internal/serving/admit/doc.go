@@ -7,7 +7,8 @@
 //   - queue.go, turns.go: it holds each submission as one [Run]. Users take turns, and within a user its connections do.
 //   - credit.go: so much may be in flight that it queues further on for a few milliseconds, by what the replies say.
 //     By part.go each user is sure of an equal part of that, and on an edge calls.go limits the scripts of patient callers as well.
-//   - standing.go: a user whose commands keep leaving the queue old is overloaded, unless the cluster is in arrears.go with it.
+//   - standing.go: a queue whose commands keep leaving it old is overloaded, unless the cluster is in arrears.go with it.
+//     blame.go says which users then are. side.go puts a runner's queue under the same rule.
 //   - deadline.go: a command that has waited too long is refused, and charges nothing. That
 //     is a few milliseconds if its user is overloaded, and never if its caller is patient.
 //   - reading.go: a front end that reads sockets refuses what is too old before it gets here.

@@ -52,7 +52,27 @@ func (q *Queue) roomForPatient(now time.Duration, u *user) int {
 	}
 	c := &q.credit
 	window := min(c.limit()/2, inTrip(c.rate, max(gentleTrip, c.path*5/4)))
-	return max(window-c.inFlight-c.boarding, max(leastCredit, window/4)-u.holding.Cost)
+	return max(window-c.inFlight-c.boarding, max(leastCredit, window/4)-min(u.holding.Cost, u.bulk.inFlight(c)))
+}
+
+// bulk tells a user's patient commands from its others, among those in flight. It takes them to be answered in order.
+type bulk struct {
+	// cost has been sent since none was in flight. All of it is answered when credit.served has reached answeredAt.
+	cost       int
+	answeredAt uint64
+}
+
+func (b *bulk) add(c *credit, cost int) {
+	b.cost = b.inFlight(c) + cost
+	b.answeredAt = c.served + uint64(c.inFlight+c.boarding+cost)
+}
+
+// inFlight may be too much, until the last of them is answered.
+func (b *bulk) inFlight(c *credit) int {
+	if c.served >= b.answeredAt {
+		return 0
+	}
+	return b.cost
 }
 
 // hurried are the last two users who have sent commands that were not patient, the latest first.

@@ -35,8 +35,9 @@ type Queue struct {
 	// movedAt is when a command last left, or was served.
 	movedAt, sweptAt time.Duration
 
-	credit  credit
-	hurried hurried
+	credit   credit
+	hurried  hurried
+	standing standing
 
 	replied []*Source
 	// delivered are the buffers of the last Deliver, which its caller may still be reading.
@@ -101,7 +102,11 @@ func (q *Queue) accept(now time.Duration, s *Source, commands submit.Pack, terms
 	}
 	q.offered, q.refused = q.offered+uint64(count+terms.Refused), q.refused+uint64(terms.Refused)
 	if s.patient = terms.Patient && terms.Timeout == 0; !s.patient {
-		t := &s.user.standing.tally
+		s.user.demand.asked += count + terms.Refused
+		if terms.Refused > 0 {
+			s.user.demand.keepWaiting(now)
+		}
+		t := &q.standing.tally
 		t.asked, t.dropped = t.asked+count+terms.Refused, t.dropped+terms.Refused
 	}
 	return q.enqueue(now, s, commands, count, terms)
@@ -213,11 +218,16 @@ func (q *Queue) TakeRun(count, bytes, cost int) {
 	s := u.sources.front
 	r := s.first
 	if s.waited = q.movedAt - r.ArrivedAt; !r.Patient {
-		u.standing.note(cost, s.waited, r.timeout)
-		u.standing.taken += count
+		q.standing.note(cost, s.waited, r.timeout, q.config.Deadline)
+		q.standing.taken += count
+		u.demand.taken += count
+		u.demand.takenCost += cost
 		q.hurried.note(q.movedAt, u)
+	} else {
+		u.demand.patientCost += cost
+		u.bulk.add(&q.credit, cost)
 	}
-	u.standing.sent, q.credit.boarding = u.standing.sent+cost, q.credit.boarding+cost
+	q.credit.boarding += cost
 	q.users.spend(cost)
 	u.sources.spend(cost)
 	if q.remove(s, count, bytes); s.empty() {
@@ -263,7 +273,8 @@ func (q *Queue) Resume() {
 // Close drops a source's queued commands, and from now on its replies.
 func (q *Queue) Close(s *Source) {
 	if s.closed = true; !s.empty() && !s.first.isPatient() {
-		s.user.standing.noteMissed(s.queued, q.movedAt-s.first.ArrivedAt)
+		q.standing.noteMissed(s.queued, q.movedAt-s.first.ArrivedAt)
+		s.user.demand.keepWaiting(q.credit.now)
 	}
 	q.clear(s, nil)
 }

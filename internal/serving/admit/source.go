@@ -72,10 +72,13 @@ type user struct {
 	sources line[*Source]
 	// charge is the sum of its runs'.
 	queued, charge int
-	standing       standing
+	demand         demand
+	// overloaded means that its commands are refused early: see blame.go.
+	overloaded bool
 	// calmFor is how long ago it was last overloaded, or at least longCalm.
 	calmFor  atomic.Int64
 	holding  Holding
+	bulk     bulk
 	activeAt time.Duration
 	place[*user]
 }

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"slices"
 	"time"
 )
 
@@ -14,6 +13,8 @@ const (
 	// mostDebt is age times time, in seconds squared. A storm gets there in a tenth
 	// of a second, and a queue that stands at 25 ms in half of one.
 	mostDebt = 0.012
+	// leastSlowBacklog is enough for an overload, if the commands are so slow that they wait for half of their time.
+	leastSlowBacklog = 32
 	// A backlog that shrinks so fast that it will be gone within drainsWithin is left to do so.
 	drainsWithin = time.Second
 	// An overload lasts as long as those just before it have in all, within these bounds. Its refusals bring
@@ -24,7 +25,7 @@ const (
 	stormShare, relapseWithin = 50, 400 * time.Millisecond
 )
 
-// standing decides whether one user is overloaded, by the age of its queue. It makes no difference
+// standing decides whether a queue is overloaded, by its age. It makes no difference
 // whether that is growing or level, since bounded retries can keep it just above their timeout.
 type standing struct {
 	tally
@@ -41,7 +42,7 @@ type standing struct {
 	// The latest overloads have followed each other from since to until. If the last
 	// ended amid refusals, a queue that stands at all before watchedUntil is more of the same.
 	since, until, watchedUntil time.Duration
-	// refilled is what it had unanswered just after its end.
+	// refilled is what was unanswered just after its end.
 	refilled int
 }
 
@@ -57,79 +58,64 @@ func (c *cohort) follow(w *interval, left int, age time.Duration) {
 	}
 }
 
-// tally is of one user in one interval.
+// tally is of one interval.
 type tally struct {
 	// queued is what waited when it began.
 	queued int
-	// ages is the sum over a weight of commands, of which some have missed their time. sent is a cost, and also counts the patient.
-	ages                 time.Duration
-	weight, missed, sent int
+	// ages is the sum over a weight of commands, of which some have missed their time.
+	ages           time.Duration
+	weight, missed int
 	// grace is what the latest command may always wait.
 	grace time.Duration
 	// These count hurried commands: those that came, were sent on, and were refused or given up.
 	asked, taken, dropped int
+	// overdue means that one was taken when half of its time had passed.
+	overdue bool
 }
 
 // note takes commands that leave. Those that name a long timeout count as younger, by what they may always wait.
-func (t *tally) note(cost int, age, timeout time.Duration) {
+func (t *tally) note(cost int, age, timeout, deadline time.Duration) {
+	t.overdue = t.overdue || isOverdue(age, timeout, deadline)
 	t.grace = timeout / shortShare
 	t.weight, t.ages = t.weight+cost, t.ages+time.Duration(cost)*max(age-t.grace, 0)
 }
+
+// isOverdue reports that a command has waited for half of the default deadline, and of any longer timeout.
+func isOverdue(age, timeout, deadline time.Duration) bool { return age > max(timeout, deadline)/2 }
 
 func (t *tally) noteMissed(commands int, age time.Duration) {
 	t.missed, t.weight, t.ages = t.missed+commands, t.weight+commands, t.ages+time.Duration(commands)*max(age, missedAge)
 }
 
-// judge takes an interval that has ended.
-func (q *Queue) judge(w *interval) {
-	senders, sent := 0, 0
-	for _, u := range q.known.all {
-		senders, sent = senders+min(u.standing.sent, 1), sent+u.standing.sent
-	}
-	for _, u := range q.known.all {
-		s := &u.standing
-		heavy := 4*s.sent*senders >= 3*sent // nearly an equal part, or more
-		if s.judge(w, &q.config, u, heavy); s.overloaded {
-			u.calmFor.Store(0)
-			q.credit.waryUntil = w.ended + wary
-		} else {
-			u.calmFor.Add(int64(w.length()))
-		}
-	}
-}
-
 // age is the mean of the commands that have left, or what those that have just come will reach, if that is more.
 func (s *standing) age(w *interval, queued int) time.Duration {
-	if s.weight+s.sent == 0 && queued > 0 {
+	if s.weight == 0 && queued > 0 {
 		return s.arrears.age + w.length()
 	}
 	age := s.ages / time.Duration(max(s.weight, 1))
-	if s.weight == 0 || s.weight < s.sent {
-		return age // what waits may be patient
-	}
 	pace := max(w.perSecond(s.taken), s.arrears.usual, 1)
 	return max(age, time.Duration(float64(time.Second)*float64(queued)/pace)-s.grace)
 }
 
-func (s *standing) judge(w *interval, config *Config, u *user, heavy bool) {
-	queued := u.queued
+// judge takes an interval that has ended, the hurried commands that then wait, and the cost in flight.
+func (s *standing) judge(w *interval, config *Config, queued, inFlight int) {
 	age, isSuspect := s.age(w, queued), s.overloaded || w.ended < s.watchedUntil
 	if s.arrears.follow(w, &s.tally, age); !isSuspect {
 		age -= s.arrears.excuse(config.Deadline)
 	}
-	// A light user's commands are old because of a heavy one, and a few because the host is busy. To refuse those would cure nothing.
+	// A few commands are old because the host is busy. To refuse those would cure nothing.
 	s.leftLate.follow(w, min(s.weight, w.answered), age)
 	s.leftMissed.follow(w, s.missed, missedAge)
 	backlog := max(queued, int(s.leftLate), int(s.leftMissed))
-	many := backlog >= config.StartingCredit
+	many := backlog >= config.StartingCredit || s.overdue && queued >= leastSlowBacklog
 	// A relapse is noticed sooner. But callers who wait for their answers fill the queue at once, and then add no more.
-	if unanswered := backlog + u.holding.Cost; w.began == s.watchedUntil-relapseWithin {
+	if unanswered := backlog + inFlight; w.began == s.watchedUntil-relapseWithin {
 		s.refilled = unanswered
 	} else if isSuspect {
 		many = many || unanswered-s.refilled >= config.StartingCredit/4
 	}
 	drains := queued < inTrip(w.perSecond(s.queued-queued), drainsWithin)
-	s.follow(w, age, age > standingAge && heavy, many, drains)
+	s.follow(w, age, age > standingAge, many, drains)
 	s.tally = tally{queued: queued}
 }
 
@@ -151,9 +137,4 @@ func (s *standing) follow(w *interval, age time.Duration, stands, many, drains b
 			s.overloaded, s.since, s.until, s.debt = true, w.ended, w.ended+shortestOverload, 0
 		}
 	}
-}
-
-// Overloaded reports whether any user is.
-func (q *Queue) Overloaded() bool {
-	return slices.ContainsFunc(q.known.all, func(u *user) bool { return u.standing.overloaded })
 }

@@ -150,6 +150,10 @@ func (st *settler) crowded(now time.Duration, cmd *stray, h heard) {
 		// Its owner will retry. Here it would hold a place that other users need.
 		st.passRefusal(now, cmd, h.reply)
 		return
+	case bytes.Equal(h.reply, command.RunnerOverloaded):
+		st.stats.Shed++
+		st.passRefusal(now, cmd, h.reply)
+		return
 	default:
 		cmd.dropNumber()
 	}

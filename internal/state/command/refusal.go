@@ -12,9 +12,14 @@ var SessionsCrowded = AppendError(nil, CodeTryAgain, "this user's client session
 // RunnerBusy is a runner's refusal. Such a command has not run either.
 var RunnerBusy = AppendError(nil, CodeTryAgain, "too many of this user's scripts are waiting, or their keys keep changing; the command did not run")
 
+// RunnerOverloaded is a runner's refusal in an overload. Such a command has not run, and to offer it elsewhere would only add to that.
+var RunnerOverloaded = AppendError(nil, CodeTryAgain, "overloaded with scripts; the command did not run")
+
 // IsCrowded reports that a command was refused for what its own user's sessions
 // hold, or its calls do. That says nothing about the replica that refused it.
-func (r Reply) IsCrowded() bool { return bytes.Equal(r, SessionsCrowded) || bytes.Equal(r, RunnerBusy) }
+func (r Reply) IsCrowded() bool {
+	return bytes.Equal(r, SessionsCrowded) || bytes.Equal(r, RunnerBusy) || bytes.Equal(r, RunnerOverloaded)
+}
 
 // TextForeignSession ends a front end's refusal of a session that its client may not use.
 const TextForeignSession = "has no permissions to use this client session: it belongs to a user who is unknown here, or who has other rights"

@@ -16,7 +16,7 @@
 // wait for the key in one draft, each on the result of the last.
 //
 //   - program.go: what a call carries, and how a front end makes one.
-//   - runner.go, waiting.go: which calls run when, and what becomes of their commits.
+//   - runner.go, waiting.go: which calls run when, and what becomes of their commits. An [admit.SideQueue] says when too many wait.
 //   - worker.go: one run of one command. keyspace.go: what it may do to its keys.
 //   - scouting.go: how it finds out which holds and ids a script names.
 //   - undeclared.go: how a call comes by the keys that its client did not declare. reach.go: which scripts may need that.

@@ -61,6 +61,9 @@ type Runner struct {
 	held     held
 
 	waiting waiting
+	// backlog has the tasks that have not run yet. tasks counts all.
+	backlog *admit.SideQueue
+	tasks   int
 	// yielding has the tasks that could start, and let another replica's go first.
 	yielding []*task
 	users    map[userID]*user
@@ -116,6 +119,7 @@ type user struct {
 // NewRunner returns a runner that holds about twice maxBytes, besides its workers.
 func NewRunner(host Host, queue *admit.Queue, maxBytes int, trace tracelog.Log) *Runner {
 	r := &Runner{host: host, queue: queue, trace: trace, maxBytes: maxBytes, users: map[userID]*user{}, committing: map[uint64]*task{}}
+	r.backlog = queue.NewSideQueue()
 	r.glances.proposed = map[uint64]*glance{}
 	r.waiting = waiting{queues: map[string]*keyQueue{}, ready: r.list}
 	return r
@@ -140,6 +144,8 @@ func (r *Runner) Add(request Request) {
 	r.users[id] = t.user
 	t.user.tasks, r.held.tasks = t.user.tasks+t.bytes, r.held.tasks+t.bytes
 	t.user.callers.add(t.caller)
+	r.tasks++
+	t.waiter = r.backlog.Join(request.At, t.source, t.deadline)
 	r.waiting.add(t)
 }
 
@@ -187,6 +193,7 @@ func (r *Runner) Deliver(replies submit.Pack) { r.replies = append(r.replies, re
 // calls get that instead. It reports whether it may have put replies in the queue.
 func (r *Runner) Turn(now time.Duration, refusal command.Reply) (replied bool) {
 	r.now = now
+	r.backlog.Tend(now)
 	if r.tendYielding(refusal); len(r.replies) == 0 && len(r.line) == 0 && !r.glances.mayGoOn() {
 		return false
 	}
@@ -226,6 +233,8 @@ func (r *Runner) nextJob(u *user, refusal command.Reply) *job {
 		reason := refusal
 		if r.now > t.deadline || t.runs >= maxRuns || t.source.Closed() {
 			reason = command.RunnerBusy
+		} else if reason == nil && r.backlog.Overstays(r.now, &t.waiter) && r.isHeavy(t) {
+			reason = command.RunnerOverloaded
 		}
 		switch {
 		case reason == nil && r.yields(t):
@@ -239,6 +248,14 @@ func (r *Runner) nextJob(u *user, refusal command.Reply) *job {
 	}
 	return j
 }
+
+// isHeavy reports that a task's user has nearly an equal part of all tasks, or more, and its caller as much of that user's.
+func (r *Runner) isHeavy(t *task) bool {
+	callers := &t.user.callers
+	return hasEqualPart(callers.tasks, r.tasks, len(r.users)) && hasEqualPart(t.caller.tasks, callers.tasks, len(callers.byID))
+}
+
+func hasEqualPart(own, all, among int) bool { return 4*own*among >= 3*all }
 
 func (r *Runner) start(u *user, j *job, worker int) {
 	w, stamp := r.occupy(worker), r.host.Stamp()
@@ -289,8 +306,10 @@ func (r *Runner) propose(u *user, j *job) {
 			continue
 		}
 		t.runs++
+		r.backlog.Serve(t.startedAt, &t.waiter)
 		u.callers.served(t.caller)
 		if t.commit == nil {
+			r.backlog.Timed(r.now - t.startedAt)
 			r.finish(t, t.reply)
 			continue
 		}
@@ -329,6 +348,7 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 	t := r.committing[tag]
 	delete(r.committing, tag)
 	r.holdResult(t, -1)
+	r.backlog.Timed(r.now - t.startedAt)
 	if reply.NeedsRunner() {
 		r.totals.Conflicts++
 		if t.reply, t.commit, t.overtaken = nil, nil, t.command.IsRead(); t.runs >= r.politeRuns() && !t.overtaken {
@@ -369,6 +389,8 @@ func (r *Runner) finish(t *task, reply command.Reply) {
 	}
 	r.queue.Reply(t.source, t.tag, reply)
 	t.source.WasSetAside(max(t.startedAt-t.addedAt, 0))
+	r.backlog.Drop(r.now, &t.waiter)
+	r.tasks--
 	r.waiting.release(t, true)
 	u := t.user
 	u.callers.remove(t.caller)

@@ -40,6 +40,7 @@ type task struct {
 	user     *user
 	caller   *caller
 	bytes    int
+	waiter   admit.Waiter
 
 	reads eval.Reads
 	runs  int
