@@ -60,22 +60,22 @@ func (b *timedBench) Work(_ int, work, done func()) {
 	b.at(b.now+jobTime, done)
 }
 
-func (b *timedBench) send(c timedCall) {
+func (b *timedBench) send(c *timedCall) {
 	c.sentAt = b.now
-	c.source.Owner = &c
-	b.calls = append(b.calls, &c)
+	c.source.Owner = c
+	b.calls = append(b.calls, c)
 	b.queue.Submit(b.now, &c.source, nil, submit.Terms{User: c.user})
 	cmd := new(Builder).Eval([]byte(c.script), [][]byte{[]byte(c.key)}, nil, false)
 	b.runner.Add(Request{Command: cmd, Source: &c.source, At: b.now, Deadline: b.now + time.Second})
 	b.at(b.now+giveUp, func() {
 		if c.retries > 0 && (c.answeredAt == 0 || c.refused) {
-			b.send(timedCall{user: c.user, script: c.script, key: c.key, retries: c.retries - 1})
+			b.send(&timedCall{user: c.user, script: c.script, key: c.key, retries: c.retries - 1})
 		}
 	})
 }
 
 // offer sends a call after each gap, until some time.
-func (b *timedBench) offer(gap, until time.Duration, next func(i int) timedCall) {
+func (b *timedBench) offer(gap, until time.Duration, next func(i int) *timedCall) {
 	for i := range int(until / gap) {
 		b.at(time.Duration(i)*gap, func() { b.send(next(i)) })
 	}
@@ -129,10 +129,10 @@ func TestAStormOfScriptsEnds(t *testing.T) {
 	for _, users := range []int{1, 50} {
 		b := newTimedBench()
 		b.stallsAt, b.resumesAt = 500*ms, 1500*ms
-		b.offer(slowGap, 4*time.Second, func(i int) timedCall {
-			return timedCall{user: fmt.Sprint(i % users), script: slowScript, key: "hot", retries: 3}
+		b.offer(slowGap, 4*time.Second, func(i int) *timedCall {
+			return &timedCall{user: fmt.Sprint(i % users), script: slowScript, key: "hot", retries: 3}
 		})
-		b.offer(20*ms, 4*time.Second, func(int) timedCall { return timedCall{user: "light", script: count, key: "other"} })
+		b.offer(20*ms, 4*time.Second, func(int) *timedCall { return &timedCall{user: "light", script: count, key: "other"} })
 		b.run(4100 * ms)
 		if missed := b.count(3500*ms, 4*time.Second, (*timedCall).missed); missed > 0 {
 			t.Errorf("with %d users, %d missed from two seconds after the stall", users, missed)
@@ -147,7 +147,7 @@ func TestScriptsAreNotRefusedForAStallWhoseBacklogDrains(t *testing.T) {
 	t.Parallel()
 	b := newTimedBench()
 	b.stallsAt, b.resumesAt = 500*ms, 1300*ms
-	b.offer(slowGap, 3*time.Second, func(int) timedCall { return timedCall{script: slowScript, key: "hot"} })
+	b.offer(slowGap, 3*time.Second, func(int) *timedCall { return &timedCall{script: slowScript, key: "hot"} })
 	b.run(3 * time.Second)
 	if refused := b.count(0, b.now, func(c *timedCall) bool { return c.refused }); refused > 0 {
 		t.Errorf("%d were refused", refused)
