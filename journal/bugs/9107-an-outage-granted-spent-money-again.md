@@ -8,6 +8,6 @@
 
 **The mend,** in format 11. Leases count only the time in which the group serves. [9106](../9106-leases-count-the-time-of-service.md) has the choices and the costs.
 
-**What is left.** An outage still uses up to four seconds of a lease. A gateway that alone is cut off loses its lease, as it must: the store cannot tell it from one that has died.
+**What is left.** An outage still uses up to four seconds of a lease, which is K71. A gateway that alone is cut off loses its lease, as it must: the store cannot tell it from one that has died.
 
 **Tests:** `quota.TestAnOutageUsesUpNoLeaseAndNoReceipt`, and `account.TestACallLastsItsLease`, which now has outages. `TestARewoundAccountGoesOnAndReopensNoPeriod` now passes barriers for the 40 s in which its receipt is to end. The judge's change has `accountcheck.TestAnOutageExplainsALateLapseAndNoEarlyOne`.

@@ -734,6 +734,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9109: [A purge under traffic kept the money](9109-a-purge-under-traffic-kept-the-money.md)
 - 9110: [A tenant below a customer had no limit on its room](9110-a-tenant-below-a-customer-had-no-limit.md)
 - 9111: [A full share could not suspend a key, or refuse it](9111-a-full-share-could-not-suspend-a-key.md)
+- 9112: [A lowered lease waits for the old calls](9112-a-lowered-lease-waits-for-the-old-calls.md)
 - 9200: [The middlewares' examples held no money](9200-the-middlewares-examples-held-no-money.md)
 - 9201: [A package's earlier try ran after its retry](9201-a-packages-earlier-try-ran-after-its-retry.md)
 - 9202: [Admitted charges were given up in a short outage](9202-admitted-charges-were-given-up-in-a-short-outage.md)

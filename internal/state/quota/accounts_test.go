@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -433,4 +434,17 @@ func TestATenantBelowACustomerHasOnlyItsShare(t *testing.T) {
 	if reply := l.do(onAccount("th.begin shop/other call")); reply.Code() != 0 {
 		t.Errorf("a level beside it gets %v", reply)
 	}
+}
+
+func TestAFullShareGivesABriefRefusalToo(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "acme/"))
+	tellAccounts(t, l.m, "0 th.account set acme => OK\n0 th.account set acme/k calls 1 => OK\n0 th.begin acme/k open => [1")
+	for i := 0; l.do(onAccount("th.end acme %d", i)).Code() == 0; i++ {
+	}
+	knownbug.Expect(t, "K72", `gets OOM`, func() error {
+		if reply := l.do(onAccount("th.begin acme/k another")); reply.Code() != 0 {
+			return fmt.Errorf("a second call gets %v", reply)
+		}
+		return nil
+	})
 }
