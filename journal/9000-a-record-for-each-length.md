@@ -26,4 +26,4 @@ With the last, the bound for one length rests on that length's record alone, wha
 - The second search took the first plan that gave a whole allowance, which was seldom one with a lead-in. It missed a planted bug, whose gains were not added up. It now prefers the period that ends first.
 - Longer periods first took over what was drawn if they began before the open *row* ended. Since [rows can be shared](bugs/9005-short-periods-pushed-usage-out-of-the-books.md), that charged a period for use from before it began. An old story caught it.
 
-**Size.** The three gains share one number, so the largest books grow from 223 bytes to 225, within their price of 226.
+**Size.** The three gains share one number, so the largest books grow from 223 bytes to 225, within their price of 226. With a shared row they could take 227, if all sixteen amounts were over 2^56.

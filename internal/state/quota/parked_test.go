@@ -236,3 +236,12 @@ func TestDebtsEndAlikeHoweverAMachineIsSweptLoadedOrDrafted(t *testing.T) {
 		t.Errorf("only %d barriers met a parked expiry beside holds", parked)
 	}
 }
+
+func TestNoCommitCrossesTheActivationOfFormat11(t *testing.T) {
+	m := machineIn(format.Ten)
+	commit := commitOf(m, parse("add k 1"), 0)
+	m.SetFormat(format.Eleven)
+	if got := apply(m, commit, epoch); !got.NeedsRunner() {
+		t.Errorf("it gets %v", got)
+	}
+}
