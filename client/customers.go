@@ -140,6 +140,10 @@ func (a Accounts) Get(ctx context.Context, path string) (level Account, found bo
 	return level, found, err
 }
 
+// Now is the time by which periods end, to within a fraction of a second. In a store with groups it is
+// that of the one which is furthest behind. It is the zero Time until each has told it.
+func (a Accounts) Now() time.Time { return a.commands.uplink.SlowestNow() }
+
 // Delete removes one level's options and usage, and reports whether it had any. A level with open calls
 // gets [ErrInvalid], and so does a customer that is not suspended, has set levels below it, or has been used or paid in its present period.
 func (a Accounts) Delete(ctx context.Context, path string) (found bool, err error) {

@@ -29,10 +29,12 @@ func init() {
 func onAccounts(cmd *cobra.Command, run func(ctx context.Context, store client.Accounts, args []string) error) *cobra.Command {
 	var caller callerFlags
 	var addrs []string
+	var cluster string
 	cmd.Flags().StringSliceVar(&addrs, "addrs", []string{"127.0.0.1:7379"}, "the --listen `addresses` of edges or replicas")
+	cmd.Flags().StringVar(&cluster, "cluster", "", "use only the cluster or store of this `name`; a first split is refused while a client runs without it")
 	caller.declare(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := caller.dial(cmd.Context(), addrs)
+		c, err := caller.dial(cmd.Context(), addrs, cluster)
 		if err != nil {
 			return err
 		}
@@ -42,12 +44,12 @@ func onAccounts(cmd *cobra.Command, run func(ctx context.Context, store client.A
 	return cmd
 }
 
-func (c *callerFlags) dial(ctx context.Context, addrs []string) (*client.Client, error) {
+func (c *callerFlags) dial(ctx context.Context, addrs []string, cluster string) (*client.Client, error) {
 	login, err := c.overRESP("")
 	if err != nil {
 		return nil, err
 	}
-	options := []client.Option{client.WithTLS(login.TLSConfig)}
+	options := []client.Option{client.WithTLS(login.TLSConfig), client.WithCluster(cluster)}
 	if login.Password != "" {
 		options = append(options, client.WithPassword(login.Username, login.Password))
 	}

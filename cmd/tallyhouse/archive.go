@@ -128,7 +128,8 @@ func listArchive(ctx context.Context, of *archive.Archive, asJSON bool) error {
 		fmt.Fprintln(os.Stderr, of, "holds no whole backup")
 	}
 	for _, stored := range whole {
-		line := fmt.Sprintf("%s %15s bytes %13s keys, of %s", stored.Place, status.Commas(stored.Bytes), status.Commas(stored.Keys), cmp.Or(strings.Join(stored.Clusters, " "), "an unknown cluster"))
+		line := fmt.Sprintf("%s %15s bytes %13s keys %11s customers, of %s", stored.Place, status.Commas(stored.Bytes), status.Commas(stored.Keys),
+			status.Commas(stored.Customers), cmp.Or(strings.Join(stored.Clusters, " "), "an unknown cluster"))
 		if stored.Slots != "" {
 			line += ", only slots " + stored.Slots
 		}

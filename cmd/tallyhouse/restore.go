@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 func init() { root.AddCommand(restoreCommand()) }
@@ -22,13 +24,14 @@ func restoreCommand() *cobra.Command {
 		alone   bool
 		beside  []string
 		whole   bool
+		child   string
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
 		Short: "Format one founding replica's folder from a backup",
 		Long: `Like "init", but the new cluster starts from a backup. Run it once for each replica,
 with the same FILE. The new cluster may be of another size, and is a stranger to the old.
-It is in this release's newest format. FILE may be "-" for standard input,
+It is in this release's newest format, or in that of --beside. FILE may be "-" for standard input,
 or a place that "backup s3://bucket/prefix --list" shows.
 
 For a store with several groups, FILE is the folder that "backup" made. Its files must
@@ -43,6 +46,13 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone, Beside: beside, WholeStore: whole, Rewind: rewind.given(cmd), RepeatPeriods: rewind.repeatPeriods}
 			if cmd.Flags().Changed("group") {
 				target.Group = &group
+			}
+			if cmd.Flags().Changed("child") {
+				slots, err := slot.ParseSet(child)
+				if err != nil {
+					return fmt.Errorf("--child: %w", err)
+				}
+				target.Child = slots
 			}
 			return storage.read(cmd.Context(), args[0], func(_, path string) error {
 				summary, err := target.FromFile(path)
@@ -61,6 +71,7 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 	// whole store's backup. There is no gain to measure; journal/1780 has the reasons.
 	cmd.Flags().BoolVar(&alone, "alone", false, "restore one group of a store from its own file, without the other groups' files")
 	cmd.Flags().StringSliceVar(&beside, "beside", nil, "new backup `files` of running groups: all that were split from this one after FILE was taken, or else any one; the same on every replica")
+	cmd.Flags().StringVar(&child, "child", "", "make the lost group that got these `slots` in a split, from a FILE that was taken before; name its parent in --beside")
 	// This lets a group be restored with no look at the others. It is off because a group that runs on may have this one's slots or
 	// newer plans; turn it on for a drill, or when every group goes back. There is no gain to measure; journal/bugs/3700 has the reasons.
 	cmd.Flags().BoolVar(&whole, "whole-store", false, "your word that every group of this store is being restored, and none runs on")
@@ -85,7 +96,7 @@ func (r *rewindFlag) declare(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&r.by, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")
 	// This lets a rewind go back further than some books reach. It is off because those keys can then get an allowance
 	// twice; turn it on once you have kept the list of them. There is no gain to measure; journal/bugs/5102 has the reasons.
-	cmd.Flags().BoolVar(&r.repeatPeriods, "repeat-periods", false, "your word that the keys which --rewind has listed may get an earlier period's allowance again")
+	cmd.Flags().BoolVar(&r.repeatPeriods, "repeat-periods", false, "your word that what --rewind has listed may get an earlier period's allowance or limit again")
 }
 
 // given is nil if the flag was not.

@@ -87,6 +87,14 @@ func (s *storage) keepsTheNewest(t *testing.T) {
 		}
 	}
 
+	owner := redis.NewClient(&redis.Options{Addr: replica.Addr})
+	defer owner.Close()
+	must(t, owner.Do(t.Context(), "TH.ACCOUNT", "SET", "acme").Err())
+	s.run(t, "backup", archive, "--http", replica.HTTP)
+	if got := s.run(t, "backup", archive, "--list"); strings.Count(got, " 1 customers") != 1 {
+		t.Errorf("the list is\n%s", got)
+	}
+
 	restored := localtest.New(t, local.Config{Replicas: 1, ServeFlags: small})
 	must(t, os.RemoveAll(restored.Replicas[0].Dir))
 	s.run(t, "restore", saved[1], "--id", "0", "--peers", "127.0.0.1:1", "--data", restored.Replicas[0].Dir)

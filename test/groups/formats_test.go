@@ -157,3 +157,16 @@ func TestALostChildOfFormat10IsReplacedAfterARestore(t *testing.T) {
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-lost", "--to", addFollower(t, c, parent).Peer, "--child-http", child.HTTP)...)
 	expectToBeStopped(t, child)
 }
+
+func TestAGroupIsRestoredIntoTheFormatOfThoseThatRunOn(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.New(t, oneCluster(1))
+	parent := c.Replicas[0]
+	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format")
+	child := addFollower(t, c, parent)
+	tool(t, true, "is done", append(splitOf(c.Replicas, halfWithHolds...), "--to", child.Peer)...)
+	file := backUpAlone(t, parent)
+	must(t, parent.Wipe())
+	tool(t, true, "in format 10, with slots 0-8191", restoreOf(parent, file, "--alone", "--beside", backUpAlone(t, child))...)
+}

@@ -134,3 +134,37 @@ func TestARestoredGroupKeepsThePlansThatItsNeighbourHasMissed(t *testing.T) {
 	restoreFrom(t, c.Replicas[0], backUpAlone(t, c.Replicas[0]), "--beside", older)
 	connect(t, c.Replicas[0]).expect("TH.SPEND {b} 0 PLAN pro", "[1 5", "TH.SPEND {b} 0 PLAN new", "[1 7", "TH.SPEND {b} 0 PLAN ended", "ERR no plan")
 }
+
+// missAChange leaves the last changes in the first group alone, and returns a backup of each. The second's is the later.
+func missAChange(t *testing.T) (c *local.Cluster, files []string) {
+	longtest.Mark(t)
+	t.Parallel()
+	config := threeGroups(1)
+	config.Groups = 2
+	c = localtest.Start(t, config)
+	connect(t, c.Edges[0]).expect("TH.PLAN SET pro ALLOWANCE 100", "OK", "TH.TIER SET pro allowance 100", "OK")
+	c.Edges[0].Kill()
+	connect(t, c.Replicas[0]).expect("TH.PLAN SET pro ALLOWANCE 5", "OK", "TH.TIER SET pro allowance 5", "OK", "TH.TIER SET new allowance 7", "OK")
+	for _, p := range c.Replicas {
+		files = append(files, backUpAlone(t, p))
+	}
+	return c, files
+}
+
+func TestARewindOfTheWholeStoreKeepsTheNewestPlansAndTiers(t *testing.T) {
+	c, files := missAChange(t)
+	for i, p := range c.Replicas {
+		restoreFrom(t, p, files[i], "--whole-store", "--rewind=1h")
+	}
+	bringUp(t, c.Edges[0])
+	for _, p := range c.Replicas {
+		connect(t, p).await("TH.TIER GET pro", "map[allowance:5]")
+	}
+	connect(t, c.Replicas[1]).await("TH.SPEND {a} 0 PLAN pro", "[1 5 ")
+}
+
+func TestARewoundGroupKeepsThePlansAndTiersThatItsNeighbourHasMissed(t *testing.T) {
+	c, files := missAChange(t)
+	restoreFrom(t, c.Replicas[0], files[0], "--beside", files[1], "--rewind=1h")
+	connect(t, c.Replicas[0]).expect("TH.TIER GET new", "map[allowance:7]", "TH.TIER GET pro", "map[allowance:5]", "TH.SPEND {b} 0 PLAN pro", "[1 5")
+}

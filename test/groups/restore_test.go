@@ -92,3 +92,35 @@ func TestAStandbyThatHasMissedASplitIsPromotedBesideTheChild(t *testing.T) {
 	tool(t, true, "", "backup", file, "--salvage", standby.Dir)
 	tool(t, true, "with slots 0-8191", "promote", file, "--id", "0", "--peers", standby.Peer, "--data", standby.Dir, "--beside", backUpAlone(t, child))
 }
+
+func TestALostChildIsMadeFromItsParentsBackupFromBeforeTheSplit(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	parent := c.Replicas[0]
+	connect(t, parent).expect("SET {a} 70", "OK", "SET {b} 70", "OK", "TH.PLAN SET pro ALLOWANCE 100", "OK")
+	before := backUpAlone(t, parent)
+	child := follow(t, c, c.Replicas)[0]
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	connect(t, c.Edges[0]).expect("SET {b} 5", "OK", "TH.PLAN SET pro ALLOWANCE 5", "OK")
+	c.Edges[0].Kill()
+	must(t, child.Wipe())
+
+	running := backUpAlone(t, parent)
+	stranger := backUpAlone(t, localtest.Start(t, oneCluster(1)).Replicas[0])
+	tool(t, false, "give --child 8192-16383", restoreOf(child, before, "--beside", running)...)
+	tool(t, false, "exactly the slots", restoreOf(child, before, "--beside", running, "--child", "8192-9000")...)
+	tool(t, false, "does not stem from", restoreOf(child, stranger, "--beside", running, "--child", "8192-16383")...)
+	tool(t, false, "not from before", restoreOf(child, running, "--alone", "--beside", running, "--child", "8192-16383")...)
+	lone := localtest.New(t, oneCluster(1)).Replicas[0]
+	restoreFrom(t, lone, before, "--beside", running, "--child", "8192-16383")
+	connect(t, lone).await("GET {a}", "70")
+	connect(t, lone).expect("GET {b}", "WRONGGROUP", "TH.SPEND {a}plan 0 PLAN pro", "[1 5")
+
+	c.Edges[0].Replicas = parent.Addr + "/" + lone.Addr
+	bringUp(t, c.Edges[0])
+	edge := connect(t, c.Edges[0])
+	edge.await("GET {a}", "70")
+	edge.expect("GET {b}", "5", "INCR {a}", "71")
+	tool(t, true, "", "backup", filepath.Join(t.TempDir(), "both"), "--http", parent.HTTP+"/"+lone.HTTP)
+}

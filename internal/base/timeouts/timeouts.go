@@ -305,6 +305,9 @@ const (
 	StatusGather = 800 * time.Millisecond
 	// StatusFirstAnswer allows for a lookup, a handshake and a request from the other side of the world.
 	StatusFirstAnswer = 2500 * time.Millisecond
+	// PastEveryStamp is how far a client must see the store's time beyond a moment, to take it that no command will run
+	// before that. It is far more than LateStamp, and than the client's error in that time.
+	PastEveryStamp = time.Second
 	// Status is for the whole of the status command. It allows for a connection, and a StatusGather by the process that is asked.
 	Status = 5 * time.Second
 	// SteadyCaller is how long a new client may take to connect to all the members that it is told of.

@@ -64,6 +64,8 @@ type Bounds struct {
 	ReadAheadBytes int
 	// CleanupBytesPerSecond is the least pace of writing deltas and of merging.
 	CleanupBytesPerSecond int64
+	// HoldsAnyState is for a salvage, which admits nothing, and must load whatever a replica has held.
+	HoldsAnyState bool
 }
 
 // Shares are the parts that change with the number of voters.

@@ -17,6 +17,9 @@ func (b Bounds) Hold(m *quota.Machine) error { return b.holdWithout(m, m.FeedFoo
 func (b Bounds) HoldWithFeed(m *quota.Machine) error { return b.holdWithout(m, price.Footprint{}) }
 
 func (b Bounds) holdWithout(m *quota.Machine, feed price.Footprint) error {
+	if b.HoldsAnyState {
+		return nil
+	}
 	weigh := func() error { return b.RoomFor(m.FootprintWithFullSessions().Without(feed, b.addedSinceFormat7(m))) }
 	if weigh() != nil {
 		m.SweepAll()
@@ -48,6 +51,9 @@ func (b Bounds) RoomFor(size price.Footprint) error {
 // HoldAtLoad fails long before a state that is far too large has been loaded. The log may yet make
 // the keys fewer, so they may borrow the front ends' memory, which nobody uses until then.
 func (b Bounds) HoldAtLoad(m *quota.Machine) error {
+	if b.HoldsAnyState {
+		return nil
+	}
 	if bytes := m.Footprint().Without(m.FeedFootprint(), b.addedSinceFormat7(m)).MemoryBytes; bytes > b.Machine.MaxFootprint().MemoryBytes+b.FrontBytes {
 		return fmt.Errorf("the keys take more than %d bytes of memory, and --max-memory leaves room for %d: raise it", bytes, b.Machine.MaxMemoryBytes)
 	}

@@ -31,6 +31,19 @@ func (r *Router) ClockAtZero(now time.Duration) time.Time {
 	return r.timekeeper.group.clock()
 }
 
+// SlowestClockAtZero is ClockAtZero for the group that is furthest behind. It is the zero Time until each has told its time.
+func (r *Router) SlowestClockAtZero() (slowest time.Time) {
+	for _, g := range r.inUse {
+		if g.clock().IsZero() {
+			return time.Time{}
+		}
+		if clock := g.client.SlowestClock(0); slowest.IsZero() || clock.Before(slowest) {
+			slowest = clock
+		}
+	}
+	return slowest
+}
+
 // Skews lists the groups whose times differ from ClockAtZero by more than those of one group's replicas may.
 func (r *Router) Skews(now time.Duration) (skews []session.Skew) {
 	if len(r.inUse) == 1 {

@@ -49,3 +49,12 @@ func (c *clock) takeSkews(l *link) {
 }
 
 func (c *clock) hasSkews() bool { return len(c.skews.Groups) > 0 }
+
+// SlowestClock is LatestClock for the group that is furthest behind, if the links lead to edges of a store with groups.
+func (c *Client) SlowestClock(now time.Duration) time.Time {
+	var behind time.Duration
+	for _, s := range c.clock.skews.Groups {
+		behind = max(behind, -s.Ahead)
+	}
+	return c.LatestClock(now).Add(-behind)
+}

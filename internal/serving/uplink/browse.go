@@ -250,5 +250,14 @@ func (u *Uplink) Now() time.Time {
 	return time.Now()
 }
 
+// SlowestNow is the time of the group that is furthest behind, or the zero Time until each has told it.
+func (u *Uplink) SlowestNow() time.Time {
+	atZero := u.slowestAtZero.Load()
+	if atZero == nil || atZero.IsZero() {
+		return time.Time{}
+	}
+	return atZero.Add(u.state.Elapsed())
+}
+
 // KnowsTime implements submit.Browser.
 func (u *Uplink) KnowsTime() bool { return u.clockOffset.Load() != 0 }

@@ -96,6 +96,11 @@ func (u *Uplink) publish(now time.Duration) {
 	if clock := u.state.Router.ClockAtZero(now); !clock.IsZero() {
 		u.clockOffset.Store(clock.UnixNano())
 	}
+	if now >= u.nextLookAtClocks {
+		u.nextLookAtClocks = now + timeouts.OutageLook
+		slowest := u.state.Router.SlowestClockAtZero()
+		u.slowestAtZero.Store(&slowest)
+	}
 	if u.config.Observer != nil {
 		u.config.Observer.NoteReadiness(&u.state, now, view, ready)
 	}

@@ -103,6 +103,8 @@ type Uplink struct {
 	// publishAt is when the fields below are next brought up to date.
 	publishAt time.Duration
 	wasReady  bool // at any time so far
+	// nextLookAtClocks spares most turns a visit to every group.
+	nextLookAtClocks time.Duration
 
 	// What the loop last saw, for questions that must not wait for it.
 	view        atomic.Pointer[route.View]
@@ -110,6 +112,8 @@ type Uplink struct {
 	inUse       atomic.Pointer[[]*Group]
 	ready       atomic.Bool
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
+	// slowestAtZero is the time at start of the group that is furthest behind.
+	slowestAtZero atomic.Pointer[time.Time]
 	// gathersUntil ends a new uplink's wait for the last of its groups. It is zero once all have been ready.
 	gathersUntil atomic.Int64
 

@@ -54,7 +54,7 @@ func (r *leaseRun) restore() {
 	restored := accounttest.New()
 	for name, value := range r.store.Records {
 		value = account.InClusterTime([]byte(name), value, r.store.Service.Idle)
-		restored.Records[name] = account.Shifted([]byte(name), value, by)
+		restored.Records[name] = account.Shifted([]byte(name), value, r.now, by)
 	}
 	r.store = restored
 	r.now += by

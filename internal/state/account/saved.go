@@ -7,12 +7,12 @@ import (
 
 // What the tools need of the records in a backup. Each takes one that has passed Check.
 
-// Shifted returns a record as it is to be restored with the cluster's time moved by so many milliseconds.
+// Shifted returns a record as it is to be restored with the cluster's time moved from clock by so many milliseconds.
 //
 // A customer's time, its buckets, its calls and its receipts are moments, and move. Periods, statements and promotions
-// are dates, and stay, so no period opens again. A day's usage counts for the rest of the day in which it then lies,
-// unless the time is put past its own. Nothing else ends sooner than it would have.
-func Shifted(name, value []byte, by int64) []byte {
+// are dates, and stay, so no period opens again. The usage of the day that the time is put back to, or of a later one, counts for
+// the rest of that day. A day's usage ends if the time is put past it. Nothing else ends sooner than it would have.
+func Shifted(name, value []byte, clock, by int64) []byte {
 	moved := func(t int64) int64 {
 		if t == 0 || t == never {
 			return t
@@ -29,7 +29,15 @@ func Shifted(name, value []byte, by int64) []byte {
 		if by > 0 && moved(u.at)/day != u.at/day {
 			u.inDay = Amounts{}
 		}
-		u.end, u.at, u.holds[0].end, u.holds[1].end = max(u.end, moved(u.end)), moved(u.at), moved(u.holds[0].end), moved(u.holds[1].end)
+		if dayStart := endOfDay(clock+by) - day; by < 0 && u.at >= dayStart {
+			u.at = max(moved(u.at), dayStart)
+		} else {
+			u.at = moved(u.at)
+		}
+		u.end = max(u.end, moved(u.end))
+		for i := range u.holds {
+			u.holds[i].end = moved(u.holds[i].end)
+		}
 		if kind == KindLevel {
 			u.end = max(u.end, u.dayEnd())
 		}
@@ -53,12 +61,19 @@ type Description struct {
 	Fields []string
 }
 
-// Describe yields nothing for a receipt, a payment, refusals and a deleted customer. It shows a record as it was last written.
-func Describe(name, value []byte, yield func(Description)) {
+// PathOf returns that of the level which a record belongs to.
+func PathOf(name []byte) []byte {
 	var n names
-	kind := n.parse(name)
+	n.parse(name)
 	path := n.level(n.depth - 1)
-	d := Description{Path: path[:len(path)-1]}
+	return path[:len(path)-1]
+}
+
+// Describe yields nothing for a receipt, a payment, refusals and a deleted customer. It shows a record as it was last written,
+// and the statement of a period that has ended by now, which only the customer's next command would write.
+func Describe(name, value []byte, now int64, yield func(Description)) {
+	kind := KindOf(name)
+	d := Description{Path: PathOf(name)}
 	var cu customerRecord
 	var k call
 	var all statements
@@ -73,6 +88,9 @@ func Describe(name, value []byte, yield func(Description)) {
 			d.addNumbers([]string{"promotion_left", "promotion_expires"}, []int64{p.left, p.expires})
 		}
 		yield(d)
+		if s := cu.dueStatement(now); s != nil {
+			yield(s.describe(d.Path))
+		}
 	case kind == KindLevel && cu.level.decodeAny(value, lowerOptions):
 		d.Kind = "level"
 		d.addNumbers(meterNames[:], cu.inPeriod[:])
@@ -80,18 +98,62 @@ func Describe(name, value []byte, yield func(Description)) {
 		d.addOptions(cu.ownTerms())
 		yield(d)
 	case kind == KindCall && k.decode(value) && !k.receipt:
-		d.Kind, d.ID, d.End = "call", name[len(path)+2:], k.end
+		d.Kind, d.ID, d.End = "call", name[len(d.Path)+3:], k.end
 		d.addNumbers(meterNames[:], k.held[:])
 		yield(d)
 	case kind == KindStatements && decode(&all, value):
 		for _, s := range all {
-			d.Kind, d.End, d.Fields = "statement", s.end, []string{"number", strconv.FormatInt(s.number, 10), "tier", string(s.tier.get())}
-			d.addNumbers(totalNames[:], s.totals[:])
-			d.addNumbers([]string{"start"}, []int64{s.start})
-			yield(d)
+			yield(s.describe(d.Path))
 		}
 	}
 }
+
+// dueStatement is for a record that has only been decoded, which it changes. A statement takes nothing from the tier but its name.
+func (cu *customerRecord) dueStatement(now int64) *statement {
+	named := *noTier
+	if cu.own.has(optionTier) {
+		named.name = slices.Clone(cu.ownName(optionTier))
+	}
+	cu.putUnder(&named)
+	now = max(now, cu.at)
+	return cu.advance(now, endOfDay(now))
+}
+
+func (s *statement) describe(customer []byte) Description {
+	d := Description{Kind: "statement", Path: customer, End: s.end}
+	d.Fields = []string{"number", strconv.FormatInt(s.number, 10), "tier", string(s.tier.get())}
+	d.addNumbers(totalNames[:], s.totals[:])
+	d.addNumbers([]string{"start"}, []int64{s.start})
+	return d
+}
+
+// LimitsDays reports a customer or a level that has a limit for each day among its own options.
+func LimitsDays(name, value []byte) bool {
+	if kind := KindOf(name); kind != KindCustomer && kind != KindLevel {
+		return false
+	}
+	var u usage
+	*u.bytes() = [usageBytes]byte(value)
+	return u.own.limitsDays()
+}
+
+// TierLimitsDays is LimitsDays for a tier that has passed CheckTier.
+func TierLimitsDays(encoded []byte) bool {
+	t, _ := decodeTier(encoded)
+	return t.has.limitsDays()
+}
+
+func (s optionSet) limitsDays() bool {
+	for limit := range (s & allLimits).all() {
+		if limit != optionCalls && limit.span() == perDay {
+			return true
+		}
+	}
+	return false
+}
+
+// InOneDay reports whether two times count against the same day's limits.
+func InOneDay(a, b int64) bool { return endOfDay(a) == endOfDay(b) }
 
 // DescribeTier returns the options of one that has passed CheckTier, as names and values in turn.
 func DescribeTier(encoded []byte) []string {

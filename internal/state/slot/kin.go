@@ -74,7 +74,7 @@ func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
 		return o, nil
 	}
 	if !younger {
-		return nil, errors.New("that group has this one's slots, and does not come from a split of it")
+		return nil, errors.New("that group has this one's slots, and does not come from a split of it" + o.adviceOnChildren(other))
 	}
 	if err := next.CheckGift(gift); err != nil {
 		return nil, err
@@ -86,6 +86,36 @@ func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
 	}
 	next.Children = slices.Insert(slices.Clone(next.Children), at, Child{Born: other.Born, State: Released, Ranges: gift})
 	return &next, nil
+}
+
+// adviceOnChildren names the children of another group that could be made from this one's backup.
+func (o *Ownership) adviceOnChildren(parent *Ownership) (advice string) {
+	for _, c := range parent.Children {
+		if child := parent.ReleasedChild(c.Ranges); child != nil && o.Precedes(child) {
+			advice += fmt.Sprintf("; if the group that got its slots %s is lost, give --child %[1]s", c.Ranges)
+		}
+	}
+	return advice
+}
+
+// ReleasedChild returns the ownership of the child that got exactly those slots for good, or nil. It may be asked of nil.
+func (o *Ownership) ReleasedChild(slots Set) *Ownership {
+	for _, c := range cmp.Or(o, &Ownership{}).Children {
+		if c.State == Released && slices.Equal(c.Ranges, slots) {
+			return &Ownership{Store: o.Store, Version: c.Born + 1, Born: c.Born, Ranges: c.Ranges}
+		}
+	}
+	return nil
+}
+
+// Precedes reports that this cluster, which may be nil, has all the keys of a group that is yet to be split off from it or from a child of it.
+func (o *Ownership) Precedes(heir *Ownership) bool {
+	if !o.IsGroup() {
+		return true
+	}
+	leaving := cmp.Or(o.Leaving(), &Child{}).Ranges
+	lacking := SetOf(func(s Slot) bool { return heir.Owns(s) && !o.Owns(s) && !leaving.Has(s) })
+	return o.Name == heir.Name && o.Born < heir.Born && len(lacking) == 0
 }
 
 // besideChild is Beside for the child that has the frozen slots by now. It may have replaced a lost one, and may have been released.

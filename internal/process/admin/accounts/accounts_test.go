@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"context"
 	"encoding/csv"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func must(t *testing.T, err error) {
@@ -297,11 +299,44 @@ func TestStatementsAreDifferencesThatReconcile(t *testing.T) {
 		}
 	}
 	// This machine's clock may be ahead of the store's.
-	if _, err := (Export{Until: time.Now().AddDate(0, 2, 0)}).Write(t.Context(), d.store, io.Discard); !strings.Contains(fmt.Sprint(err), "has yet to end") {
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := (Export{Until: time.Now().AddDate(0, 2, 0)}).Write(impatient, d.store, io.Discard); !strings.Contains(fmt.Sprint(err), "may yet end") {
 		t.Errorf("an export that is ahead of the store gives %v", err)
 	}
 	d.run("has not come yet", "statements", "--until", "2999-01-01")
 	d.run("write a time as", "statements", "--after", "01/02/2027")
+}
+
+// No period ends in the gap, but a new billing day still could end one there.
+func TestNoExportGoesBeyondTheTimeOfTheSlowestGroup(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	cluster := localtest.New(t, local.Config{Groups: 3, Replicas: 1, Edges: 1, ServeFlags: []string{"--max-disk=256MiB", "--max-memory=512MiB"}})
+	slow := cluster.Replicas[2]
+	slow.Flags = append(slices.Clone(slow.Flags), "--clock-offset-file", fileOf(t, "-1h"))
+	must(t, cluster.Start(localtest.Context(t)))
+	ago := func(d time.Duration) string { return time.Now().Add(-d).Format(time.RFC3339) }
+	for name, addrs := range map[string]string{"an edge": cluster.Edges[0].Addr, "replicas": cluster.Replicas[0].Addr + "/" + cluster.Replicas[1].Addr + "/" + slow.Addr} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := desk{t: t, addr: addrs}
+			d.run("may yet end before --until", "statements", "--until", ago(time.Minute))
+			d.run("", "statements", "--until", ago(61*time.Minute))
+		})
+	}
+}
+
+func TestTheCommandUsesOnlyTheStoreThatItIsGiven(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	replica := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: []string{"--max-disk=256MiB", "--max-memory=512MiB"}}).Replicas[0]
+	report, err := replica.Client.Replica(localtest.Context(t), replica.HTTP)
+	must(t, err)
+	d := desk{t: t, addr: replica.Addr}
+	d.run("", "set", "acme", "--cluster", report.Cluster)
+	d.run("cluster", "set", "globex", "--cluster", "0123456789abcdef")
+	d.expect("acme\n", "list")
 }
 
 func TestANameStaysTextInASpreadsheet(t *testing.T) {

@@ -51,6 +51,9 @@ const readsAtOnce = 64
 // Write writes a row for each statement, by customer and number. It counts the rows that have only totals, because the
 // statement before them is no longer kept. It fails if a period of the export's may have no row.
 func (e Export) Write(ctx context.Context, store client.Accounts, w io.Writer) (onlyTotals int, err error) {
+	if err := e.awaitUntil(ctx, store); err != nil {
+		return 0, err
+	}
 	paths, err := Paths(ctx, store, e.Prefix, client.Customers())
 	if err != nil {
 		return 0, err
@@ -84,7 +87,30 @@ func (e Export) Write(ctx context.Context, store client.Accounts, w io.Writer) (
 		return onlyTotals, fmt.Errorf("%d customers, such as %s, have no row, and any statements of that time are gone: export without --until, and subtract the totals that you last invoiced",
 			len(lacking), Printable(lacking[0]))
 	}
-	return onlyTotals, out.Error()
+	return onlyTotals, cmp.Or(out.Error(), e.awaitUntil(ctx, store)) // a group may have come back with an earlier time
+}
+
+// awaitUntil fails unless every group's time is soon well past Until. Before that, a new
+// billing day could still end a period in this export's time, which the next would leave out too.
+func (e Export) awaitUntil(ctx context.Context, store client.Accounts) error {
+	if e.Until.IsZero() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Status)
+	defer cancel()
+	for {
+		now := store.Now()
+		switch {
+		case now.After(e.Until.Add(timeouts.PastEveryStamp)):
+			return nil
+		case ctx.Err() == nil:
+			time.Sleep(timeouts.OutageLook)
+		case now.IsZero():
+			return errors.New("the export is incomplete: a group has not told its time; export again")
+		default:
+			return fmt.Errorf("the export is incomplete: the store's time is only %s, so a period may yet end before --until; export again later", now.UTC().Format(time.RFC3339))
+		}
+	}
 }
 
 // isForgotten reports whether a statement that is no longer kept may belong in the export, and no row would show that.
@@ -193,7 +219,7 @@ func NewExport(prefix, after, until string) (Export, error) {
 	switch e := (Export{prefix, from, to}); {
 	case badAfter != nil || badUntil != nil:
 		return e, cmp.Or(badAfter, badUntil)
-	case to.After(time.Now()): // the periods that end meanwhile would be in neither this export nor the next
+	case to.After(time.Now()): // if the store's time is ahead, a rewind may yet end periods before it
 		return e, fmt.Errorf("--until %s has not come yet, so the export would lack periods", until)
 	case until != "" && !from.Before(to):
 		return e, errors.New("--after must be earlier than --until")

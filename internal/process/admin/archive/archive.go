@@ -102,6 +102,8 @@ type Stored struct {
 	Time  time.Time `json:"time"`
 	Bytes int64     `json:"bytes"`
 	Keys  int64     `json:"keys"`
+	// Customers are those that have accounts.
+	Customers int64 `json:"customers"`
 	// Clusters names the cluster, or each group of a store.
 	Clusters []string `json:"clusters"`
 	// Slots is empty unless it has only one group of a store.

@@ -56,6 +56,13 @@ func (c contents) keys() (count int64) {
 	return count
 }
 
+func (c contents) customers() (count int64) {
+	for _, part := range c {
+		count += part.Customers
+	}
+	return count
+}
+
 // slots is empty for a whole cluster or store.
 func (c contents) slots() string {
 	if alone := c[clusterFile]; !alone.IsWholeStore() {
@@ -116,6 +123,7 @@ func (a *Archive) readContents(ctx context.Context, s *Stored) error {
 
 func (s *Stored) setContents(c contents) {
 	s.contents, s.Clusters, s.Keys, s.Slots, s.Salvaged = c, c.clusters(), c.keys(), c.slots(), c[clusterFile].Salvaged
+	s.Customers = c.customers()
 }
 
 func parseContents(text []byte, files []string) (c contents, err error) {

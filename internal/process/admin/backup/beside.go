@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
@@ -28,6 +29,55 @@ func (r Restore) requireWordOnOthers(s Summary) error {
 	return errors.New("this group may have been split, and plans may have changed, since its backup was taken. " +
 		"Save the groups that have been split from it since, or else any other that runs, with 'backup FILE --alone', and name those files in --beside. " +
 		"If no other group runs on, give --whole-store")
+}
+
+// leastFormat is the one that a backup of an older format is raised to. A store is activated as a whole, so a group goes no further than those that run on.
+func (r Restore) leastFormat(taken format.Number) (format.Number, error) {
+	served := format.Supported.Served
+	if len(r.Beside) == 0 && r.KeepFormat {
+		return served, nil
+	} else if len(r.Beside) == 0 {
+		return format.Supported.Newest, nil
+	}
+	var theirs format.Number
+	for _, path := range r.Beside {
+		other, err := coverIn(path)
+		if err != nil {
+			return 0, fmt.Errorf("--beside %s: %w", path, err)
+		}
+		theirs = max(theirs, other.Format)
+	}
+	switch {
+	case max(taken, theirs) < served:
+		return 0, fmt.Errorf("the groups in --beside are in format %d, and this release founds none below %d: restore with the release that they run", theirs, served)
+	case r.KeepFormat && theirs > max(taken, served):
+		return 0, fmt.Errorf("a group in --beside is in format %d, so leave out --keep-format", theirs)
+	}
+	return theirs, format.Supported.Check("a file in --beside", theirs)
+}
+
+// childOf returns the ownership of the Child, as it was when its parent released it.
+func (r Restore) childOf(taken *slot.Ownership, cover paxos.Cover) (*slot.Ownership, error) {
+	for _, path := range r.Beside {
+		other, err := coverIn(path)
+		if err != nil {
+			return nil, fmt.Errorf("--beside %s: %w", path, err)
+		}
+		parent, err := slot.ParseOwnership(other.Identity.Ownership)
+		if err != nil {
+			return nil, fmt.Errorf("--beside %s: %w", path, err)
+		}
+		switch child := parent.ReleasedChild(r.Child); {
+		case child == nil:
+		case other.Identity.Secrets.Entries != cover.Identity.Secrets.Entries:
+			return nil, fmt.Errorf("--beside %s: that group does not stem from this backup's cluster", path)
+		case !taken.Precedes(child):
+			return nil, fmt.Errorf("this backup is not from before slots %s were split off, or lacks some of them", r.Child)
+		default:
+			return child, nil
+		}
+	}
+	return nil, fmt.Errorf("no group in --beside has given away exactly the slots %s in a split that has ended: name a new backup of the parent there", r.Child)
 }
 
 // slotsBeside returns what is left to a group that is restored with a cover.
@@ -55,8 +105,6 @@ func giveWayTo(path string, ours *slot.Ownership, cover paxos.Cover) (*slot.Owne
 		return nil, err
 	case left != ours && other.Identity.Secrets.Entries != cover.Identity.Secrets.Entries: // which, unlike a name, outlasts a restore
 		return nil, errors.New("that group was split from another cluster")
-	case other.Format > cover.Format:
-		return nil, fmt.Errorf("that group is in format %d, so leave out --keep-format", other.Format)
 	}
 	isKnown := func(f slot.Former) bool { return f.Cluster == other.Identity.Cluster }
 	if left != ours && left.Splitting() && left.Leaving().Born == theirs.Born && other.Roster.Members != nil && !slices.ContainsFunc(left.Former, isKnown) {

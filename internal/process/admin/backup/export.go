@@ -80,7 +80,7 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 	large := largeCollections{write: held.add, waiting: map[string]*largeCollection{}}
 	cut, summary, err := b.read(progress, func(e *entry.Entry, hasLeft bool) error {
 		if isOfAccounts(e) && !hasLeft {
-			return x.writeAccounts(e, write)
+			return x.writeAccounts(e, b.clock, write)
 		}
 		held.noteJointHold(e)
 		if _, name := command.SplitKey(e.Key); hasLeft || !bytes.HasPrefix(name, []byte(x.Prefix)) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
@@ -17,13 +18,13 @@ func isOfAccounts(e *entry.Entry) bool {
 }
 
 // writeAccounts writes the rows of such an entry. A prefix is matched against a path and a slash, and leaves the tiers out.
-func (x Export) writeAccounts(e *entry.Entry, write func(row) error) (err error) {
+func (x Export) writeAccounts(e *entry.Entry, clock command.Time, write func(row) error) (err error) {
 	if name, encoded := e.Tier(); name != nil && x.Prefix == "" {
 		return write(row{Key: string(name), Kind: "tier", Items: account.DescribeTier(encoded)})
 	} else if name != nil {
 		return nil
 	}
-	account.Describe(e.Key, e.Data, func(d account.Description) {
+	account.Describe(e.Key, e.Data, inMs(clock), func(d account.Description) {
 		r := row{Key: string(d.Path), Kind: d.Kind, Hold: string(d.ID), Items: d.Fields}
 		if d.End != 0 {
 			r.Expires = time.UnixMilli(d.End).UTC().Format(milliseconds)

@@ -20,6 +20,7 @@ func Load(r io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	defer collectEagerly()()
 	var s restored
 	cut, summary, err := b.read(progress, func(e *entry.Entry, _ bool) error {
 		s.add(e)
@@ -50,12 +51,14 @@ func (s *restored) load(cut checkpoint.Cut) error {
 	machine.Resume(cut.Moment)
 	filter := entry.FilterForChunks(cut.Moment)
 	var left []byte
+	var loaded released
 	for chunk := 0; chunk < len(chunks) && err == nil; chunk++ {
 		for left = left[:0]; len(chunks[chunk]) > 0; {
 			name, value, rest := entry.Cut(chunks[chunk])
 			left, chunks[chunk] = filter.Append(left, name, value), rest
 		}
 		chunks[chunk], err = nil, machine.Load(chunk, left)
+		loaded.add(len(left))
 	}
 	return cmp.Or(err, machine.Loaded())
 }

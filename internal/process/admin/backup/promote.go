@@ -2,11 +2,9 @@ package backup
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
 )
@@ -52,10 +50,7 @@ func (r Restore) Promote(path string, partial bool) (Summary, Loss, error) {
 	}
 	r.replaces, r.Alone = &old, true // each group of a store has followers of its own
 	// The other followers may not have been upgraded yet. But if a group that runs on has the newest format, all must have it.
-	r.KeepFormat = !slices.ContainsFunc(r.Beside, func(path string) bool {
-		cover, _ := coverIn(path) // the restore reports a file that cannot be read
-		return cover.Format == format.Supported.Newest
-	})
+	r.KeepFormat = len(r.Beside) == 0
 	summary, err := r.FromFile(path)
 	loss := Loss{
 		Cluster: old.Name.String(), Fenced: old.Voters, Extensions: old.Furthest - min(old.Furthest, summary.CheckpointID),

@@ -34,16 +34,18 @@ type Restore struct {
 	// is for a clock that lags. Whatever had a minute to live still has, but for a window that the time is
 	// put past. Client sessions are dropped. If it is nil, the lag that the backup records is made up.
 	Rewind *time.Duration
-	// RepeatPeriods is an operator's word that keys may get the allowance of a period again, which their books have forgotten.
+	// RepeatPeriods is an operator's word that keys and accounts may get the allowance or the limit of a forgotten period again.
 	RepeatPeriods bool
 	// KeepFormat leaves the new cluster in the backup's format, so that the release before can still run it.
-	// A backup from before format 10 gets that one. Otherwise it gets the newest, as a new cluster does.
+	// A backup from before format 10 gets that one. Otherwise it gets that of the groups Beside it, or else the newest.
 	KeepFormat bool
 	// Group chooses one from the backup of a store. Alone takes one group's file without the others.
 	Group *int
 	Alone bool
 	// Beside are new backups of groups that run on, among them all that have been split from this one since its own was taken.
 	Beside []string
+	// Child, if not nil, is the slots of a group to make from a backup that was taken before it was split off. Its parent is Beside.
+	Child slot.Set
 	// WholeStore is an operator's word that no other group runs on.
 	WholeStore bool
 
@@ -62,6 +64,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if r.Rewind != nil {
 		by = *r.Rewind
 	}
+	defer collectEagerly()()
 	var s, ownPlans restored
 	cut, summary, err := b.read(progress, func(e *entry.Entry, _ bool) error {
 		if len(r.Beside) == 0 || !isPlan(e) {
@@ -99,9 +102,10 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if s.former = cover.Format < format.FirstKeyed; s.former {
 		cover = cover.Rekeyed(s.hash(cut.Clock))
 	}
-	taken, least := cover.Format, format.Supported.Newest
-	if r.KeepFormat {
-		least = format.Supported.Served
+	taken := cover.Format
+	least, err := r.leastFormat(taken)
+	if err != nil {
+		return summary, err
 	}
 	if cover.Format < least {
 		cover.Format = least
@@ -111,14 +115,19 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
+	neverSplit := !ownership.IsGroup()
+	if r.Child != nil {
+		if ownership, err = r.childOf(ownership, cover); err != nil {
+			return summary, err
+		}
+	}
 	former, mayBeOld := ownership.WithChildAsFormer(cover.Identity.Cluster), ownership.MayHaveOldChild(taken)
 	ownership = ownership.Restored()
 	if former != nil {
 		ownership.Former = former
 	}
 	if len(r.Beside) > 0 {
-		// A deletion before a first split leaves no record, and versions from a time that was ahead prove nothing.
-		if ownership == nil || by > 0 {
+		if neverSplit { // a deletion before a first split leaves no record
 			ownPlans = restored{}
 		}
 		if ownership, err = r.slotsBeside(ownership, cover); err != nil {
@@ -136,13 +145,13 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	}
 	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
-	shift := entry.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite), KeepsVersions: len(r.Beside) > 0}
+	shift := entry.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite), KeepsVersions: ownership != nil}
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
 			summary.Taken.Format(time.RFC3339), by)
 	}
 	if by > 0 && !r.RepeatPeriods {
-		if err := s.requirePeriodsAfter(cut.Clock); err != nil {
+		if err := s.requirePeriods(rewind{shift.Clock, cut.Clock}); err != nil {
 			return summary, err
 		}
 	}
@@ -174,7 +183,7 @@ type restored struct {
 }
 
 func (s *restored) add(e *entry.Entry) {
-	const blockBytes = 1 << 20
+	const blockBytes, lastEntryBytes = 1 << 20, 64 << 10
 	s.lastWrite = max(s.lastWrite, e.Time)
 	if e.Kind == record.KindHold && e.Generation == 0 {
 		if s.format1Holds == nil {
@@ -186,7 +195,7 @@ func (s *restored) add(e *entry.Entry) {
 		e.Generation = cmp.Or(e.Generation, firstGeneration)
 	}
 	if len(s.blocks) == 0 || len(s.blocks[len(s.blocks)-1]) >= blockBytes {
-		s.blocks = append(s.blocks, nil)
+		s.blocks = append(s.blocks, make([]byte, 0, blockBytes+lastEntryBytes))
 	}
 	s.blocks[len(s.blocks)-1] = e.Append(s.blocks[len(s.blocks)-1])
 }

@@ -1,7 +1,11 @@
 package backup_test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,4 +41,31 @@ func TestARewindStopsAtBooksThatDoNotReachSoFar(t *testing.T) {
 	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=1h", "--repeat-periods")
 	must(t, c.Start(ctx))
 	must(t, connect(t, p).Do(ctx, "TH.SPEND", "once", 1, "PLAN", "quick").Err())
+}
+
+func TestARewindStopsAtBooksThatHaveEndedAndAtDaysThatAreForgotten(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	offset := filepath.Join(t.TempDir(), "offset")
+	must(t, os.WriteFile(offset, []byte(time.Until(time.Now().Truncate(day).Add(day+12*time.Hour)).String()), 0o600))
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: append([]string{"--clock-offset-file", offset}, smallBounds...)})
+	store := connect(t, c.Replicas[0])
+	must(t, store.Do(t.Context(), "TH.PLAN", "SET", "monthly", "ALLOWANCE", 100, "EVERY", "MONTH").Err())
+	must(t, store.Do(t.Context(), "TH.TIER", "SET", "daily", "tokens/day", 5).Err())
+	must(t, store.Do(t.Context(), "TH.TIER", "SET", "other", "tokens/hour", 5, "calls", 1).Err())
+	must(t, store.Do(t.Context(), "TH.ACCOUNT", "SET", "acme", "cost/period", 5).Err())
+	must(t, store.Do(t.Context(), "TH.ACCOUNT", "SET", "acme/ann", "cost/day", 5).Err())
+	path, _ := save(t, c.Replicas[0])
+
+	for by, want := range map[time.Duration][]string{
+		time.Hour: nil,
+		day:       {`"acme/ann"`, `"daily"`},
+		365 * day: {`"monthly"`, `"acme/ann"`, `"daily"`},
+	} {
+		_, err := backup.Restore{Dir: t.TempDir(), Replicas: 1, Rewind: &by}.FromFile(path)
+		named := regexp.MustCompile(`"[^"]*"`).FindAllString(fmt.Sprint(err), -1)
+		if (err == nil) != (want == nil) || !slices.Equal(named, want) {
+			t.Errorf("a rewind by %v says: %v", by, err)
+		}
+	}
 }

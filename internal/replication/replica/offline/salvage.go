@@ -86,7 +86,7 @@ func (replayEnv) Worked(shared.Worker) time.Duration { return 0 }
 
 // salvageSettings stand in for the replica's own, which are unknown.
 func salvageSettings(folder disk.Folder, l label.Label, folderBytes int64, log *slog.Logger) (shared.Settings, error) {
-	// These bounds hold any likely state, and cost only address space.
+	// These bounds size the buffers and the address space. They cannot judge the state, whose price has no relation to its files.
 	ample := 32*folderBytes + 8<<30
 	id, follows := l.ID, l.ID == label.FollowerID
 	var plan bounds.Bounds
@@ -97,6 +97,7 @@ func salvageSettings(folder disk.Folder, l label.Label, folderBytes int64, log *
 	} else if err = datadir.CheckMembership(id, l.Replicas); err == nil {
 		plan, err = bounds.Plan(ample, ample, l.Replicas)
 	}
+	plan.HoldsAnyState = true
 	s := system.Settings(id, make([]string, l.Replicas), plan, log)
 	s.Folder, s.Follow = folder, follows
 	return s, err

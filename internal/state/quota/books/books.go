@@ -22,6 +22,11 @@ const KeptPeriods = 3
 // move to a monthly plan would open a period with the start of one that has been invoiced.
 const HourMs, HoursInAnyMonth = 3600_000, 32 * 24
 
+// IdleMs is how long books outlast their open period, under a calendar whose periods are at most so long.
+func IdleMs(longestMs int64) int64 {
+	return max(KeptPeriods*longestMs, min(longestMs, HourMs)*HoursInAnyMonth)
+}
+
 // Period is what a key has used in one, by who paid. Its times are Unix milliseconds.
 type Period struct {
 	Start, End int64

@@ -24,7 +24,7 @@ type Shift struct {
 	By command.Time
 	// Clock is the state's agreed clock before the move. LastWrite is the latest of that and every entry's Time.
 	Clock, LastWrite command.Time
-	// KeepsVersions is for plans that come from a group which runs on.
+	// KeepsVersions is for a group. Other groups have copies of its plans, and their times may be moved otherwise or not at all.
 	KeepsVersions bool
 }
 
@@ -53,7 +53,7 @@ func (s Shift) Apply(e *Entry) (kept bool, err error) {
 	case record.KindEvents:
 		e.Data, err = events.MoveTimes(e.Key, e.Data, s.moved)
 	case record.KindAccount:
-		e.Data = account.Shifted(e.Key, e.Data, int64(s.By/command.Millisecond))
+		e.Data = account.Shifted(e.Key, e.Data, int64(s.Clock/command.Millisecond), int64(s.By/command.Millisecond))
 	case record.KindOnce:
 		err = s.applyToID(e)
 	default:
@@ -69,7 +69,7 @@ func (s Shift) applyToID(e *Entry) error {
 		command.TypeNeedsRunner, command.TypeNilArray, command.TypeDouble, command.TypeMap, command.TypePairs:
 		e.Deadline = s.moved(e.Deadline) // a repeat gets the very same reply
 	case command.TypePlan:
-		// It never ends. Its version is compared with other groups', so it stays, unless it would outrank the changes to come.
+		// It never ends. A lone cluster's version comes back, so that it follows the time again by a first split.
 		if s.By < 0 && !s.KeepsVersions {
 			e.Fingerprint = min(e.Fingerprint, uint64(s.moved(s.LastWrite)))
 		}

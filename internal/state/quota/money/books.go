@@ -102,7 +102,7 @@ func (a *account) save(rec *store.Store, c *record.Cell) {
 	}
 	idleMs := books.KeptPeriods * a.LongestMs
 	if !rec.Rules.BooksLeaveKeyAlone {
-		idleMs = max(idleMs, min(a.LongestMs, books.HourMs)*books.HoursInAnyMonth)
+		idleMs = books.IdleMs(a.LongestMs)
 	}
 	a.write(rec, a.Append(record.BeginContents(a.encoded)), max(a.found, command.Time(0).PlusMs(a.Open.End+idleMs)))
 }
