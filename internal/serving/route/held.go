@@ -148,7 +148,7 @@ func (r *Router) release(now time.Duration, s *Source) {
 			c.lacking = nil
 		}
 		switch {
-		case r.isLate(now, &c):
+		case r.isLate(now, &c) && s.spread[tag] == nil: // one that is on its way to a child has run in the parent
 			s.answer(tag, replyPlansCompared)
 		case len(c.awaits) > 0 || s.held.hasAny(c.keys):
 			s.held.add(c)

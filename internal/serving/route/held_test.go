@@ -95,3 +95,25 @@ func TestAGroupThatWasFoundedAnewGetsAPlanBeforeItIsUsed(t *testing.T) {
 	}
 	w.connect(0, 1, 2).await(w.say("TH.SPEND c 50 PLAN pro"), "[0 5 ")
 }
+
+func TestACommandThatIsHandedOnToAChildIsNotRefusedWhileItIsHeld(t *testing.T) {
+	s := newSplitting(t)
+	s.parent.format = format.Ten
+	s.child.format = format.Ten
+	s.child.plansHash = 5
+	s.child.ignores = copies
+	s.connect(0)
+	release := s.hold()
+	look := s.submit(command.GetPlan(pro).Append(nil))
+	s.run(time.Millisecond)
+	s.pass("count", "try", "plan", "cede")
+	s.connect(1)
+	s.child.plans.sound = false
+	release()
+	s.run(2 * timeouts.DefaultDeadline)
+	s.child.ignores = nil
+	s.run(timeouts.DefaultOutcome)
+	if s.replies[look] == "" || len(s.source.spread) > 0 {
+		t.Errorf("it got %q, and %d commands are still taken for spread", s.replies[look], len(s.source.spread))
+	}
+}
