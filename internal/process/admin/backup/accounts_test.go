@@ -3,11 +3,14 @@ package backup_test
 import (
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func TestAccountsAreExportedAndRestored(t *testing.T) {
@@ -61,5 +64,25 @@ func TestAccountsAreExportedAndRestored(t *testing.T) {
 		if after := fmt.Sprint(do("TH.ACCOUNT GET acme")); !strings.Contains(after, "balance:965") {
 			t.Errorf("restored with %v, the end of the open call leaves %s", flags, after)
 		}
+	}
+}
+
+// The records' ends leave the outage out, so the tools must read from the backup how long it was.
+func TestACallAfterAnOutageIsExportedWithItsTrueEnd(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.New(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	ctx, p := localtest.Context(t), c.Replicas[0]
+	must(t, c.Start(ctx))
+	must(t, connect(t, p).Do(ctx, "TH.ACCOUNT", "SET", "acme", "lease", "86400000").Err())
+	save(t, p) // which sets the agreed clock
+	p.Kill()
+	time.Sleep(3 * time.Second)
+	must(t, c.Start(ctx))
+	save(t, p) // which moves it
+	must(t, connect(t, p).Do(ctx, "TH.BEGIN", "acme", "open").Err())
+	path, _ := save(t, p)
+	if exported := tallyhouse(t, "export", path); !regexp.MustCompile(`,open,\S*T00:00:00.000Z`).Match(exported) {
+		t.Errorf("a lease of a day does not end at midnight:\n%s", exported)
 	}
 }
