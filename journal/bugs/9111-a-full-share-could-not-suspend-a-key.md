@@ -11,6 +11,8 @@
 - The first `SET` of a level that is in use takes from the margin for small growth.
 - In format 11, a proposer that finds a request lacking room also judges it on its own state. If the refusal will last over five seconds, the request counts as paid for. It is still decided by every replica, in order. In a share it bears the condition that it is paid for, so if it could be granted by then it gets `TRYAGAIN` and makes nothing. The common room has no conditions, so there it takes from the margin for renewals.
 
+The first version of that judged a customer that a split had given away, which some replicas had freed and others not. The condition then differed between them. `agreement.TestReplicasAgreeOnAccounts` caught it.
+
 **What is left.** A refusal that may end within five seconds, as for a rate or for holds, is still `OOM`, which is K72. Such requests would often be granted by the time they run, and would use up the margin.
 
 **What it costs.** Near the end of its room, a replica judges a new request twice.

@@ -34,7 +34,9 @@ func TestASpenderWhoFillsATotalMakesNoCallFree(t *testing.T) {
 				t.Fatalf("after %s, a begin fails", meter)
 			} else if v.Granted {
 				served++
-				do(s, 1000, fmt.Sprintf("th.end acme/ann c%d cost 20 tokens 1 units 1", i))
+				if reply := do(s, 1000, fmt.Sprintf("th.end acme/ann c%d cost 20 tokens 1 units 1", i)); reply.String() != "1" {
+					t.Fatalf("after %s, an end gets %v", meter, reply)
+				}
 			}
 		}
 		if want := map[string]int{"tokens": 5, "units": 5}[meter]; served != want {

@@ -50,7 +50,7 @@ func (fd *Finder) findAccount(op *command.Op, stamp command.Time, most store.Nee
 		f.need = max(f.need, fd.store.Census.OrCrowded(min(most, need), key, key.Name, int(lackingBytes)))
 		f.PaidBytes -= int32(lackingBytes)
 	}
-	if f.PaidBytes < allPaid.PaidBytes && fd.isRefusedForLong(r, stamp) {
+	if f.PaidBytes < allPaid.PaidBytes && fd.isRefusedForLong(op, r, stamp) {
 		allPaid.need = min(f.need, store.NeedRenewal) // it may be granted after all, and no condition guards the common room
 		return allPaid
 	}
@@ -58,8 +58,8 @@ func (fd *Finder) findAccount(op *command.Op, stamp command.Time, most store.Nee
 }
 
 // isRefusedForLong is for a request that would need room. A refusal makes no record, so it should get that, and not OOM.
-func (fd *Finder) isRefusedForLong(r *account.Request, stamp command.Time) bool {
-	if fd.store.Format < format.Eleven {
+func (fd *Finder) isRefusedForLong(op *command.Op, r *account.Request, stamp command.Time) bool {
+	if fd.store.Format < format.Eleven || fd.store.Place.Kept.Lacks(record.SpaceAccounts, op.Key) { // other replicas may have freed the customer
 		return false
 	}
 	if fd.accounts.keeper == nil {
