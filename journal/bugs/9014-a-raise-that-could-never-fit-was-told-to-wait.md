@@ -8,4 +8,4 @@
 
 **Mend.** In format 11 it is worked out for the whole amount, for limits and for money. That costs nothing. A `TH.HOLD` on keys is right as it is, since a new window does not count what the old one holds.
 
-**Test.** The last story of `state/account/testdata/stories/calls`. The model in `accountcheck` has the same rule.
+**Test.** The last story of `state/account/testdata/stories/calls`. The model in `accountcheck` has the same rule, and knows no formats. So beside the previous release its traffic raises only `units`, which have no limit.

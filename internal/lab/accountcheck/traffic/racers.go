@@ -49,6 +49,8 @@ type racer struct {
 type call struct {
 	path, id string
 	began    time.Time
+	// limited are the amounts with which it began, of the meters that may have limits.
+	limited string
 }
 
 // racers has the clients race for the same few, and come back to old ones later.
@@ -142,20 +144,29 @@ func (r *racer) draw(tiers *tiers) []string {
 		return words("TH.CHARGE %s %s %s", r.path(), amounts(), pick("", "LEFT"))
 	}
 	r.ids++
-	c := call{r.path(), fmt.Sprint("c", r.ids), time.Now()}
+	c := call{r.path(), fmt.Sprint("c", r.ids), time.Now(), limitedAmounts()}
 	r.calls = append(r.calls[max(0, len(r.calls)-3):], c)
-	return words(pick("TH.BEGIN %s %s %s", "TH.BEGIN %s %s %s", "TH.BEGIN %s %s %s LEFT", "TH.CHARGE %s ID %s %s"), c.path, c.id, amounts())
+	return words(pick("TH.BEGIN %s %s %s", "TH.BEGIN %s %s %s", "TH.BEGIN %s %s %s LEFT", "TH.CHARGE %s ID %s %s"), c.path, c.id, c.limited+someUnits())
 }
 
 // followUp mostly ends a recent call, and otherwise raises or repeats it.
 func (r *racer) followUp() []string {
 	c := pick(r.calls...)
-	return words(pick("TH.END %s %s %s", "TH.END %s %s %s", "TH.END %s %s %s", "TH.END %s %s IFOPEN %s", "TH.BEGIN %s %s %s", "TH.CHARGE %s ID %s %s"), c.path, c.id, amounts())
+	const raise = "TH.BEGIN %s %s %s"
+	form := pick("TH.END %s %s %s", "TH.END %s %s %s", "TH.END %s %s %s", "TH.END %s %s IFOPEN %s", raise, "TH.CHARGE %s ID %s %s")
+	if form == raise && r.MayBeInFormat10 {
+		return words("TH.BEGIN %s %s %s units %d", c.path, c.id, c.limited, rand.N(4))
+	}
+	return words(form, c.path, c.id, amounts())
 }
 
-func amounts() string {
-	return fmt.Sprint("cost ", 1+rand.N(12), pick("", fmt.Sprint(" tokens ", rand.N(20))), pick("", "", " units 1"))
+func amounts() string { return limitedAmounts() + someUnits() }
+
+func limitedAmounts() string {
+	return fmt.Sprint("cost ", 1+rand.N(12), pick("", fmt.Sprint(" tokens ", rand.N(20))))
 }
+
+func someUnits() string { return pick("", "", " units 1") }
 
 // setCustomer names all the terms that the search rests on, since any of these commands may be the one that makes the customer.
 func (r *racer) setCustomer(tiers *tiers) []string {

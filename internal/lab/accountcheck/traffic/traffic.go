@@ -58,7 +58,7 @@ type Config struct {
 	// Tolerance is how far the store's clock may be from ours.
 	Tolerance time.Duration
 	// MayBeInFormat10 leaves out what that format answers otherwise: the deletion of a customer,
-	// a promotion that has expired, and another date for the same periods.
+	// a promotion that has expired, another date for the same periods, and a raise that can be refused.
 	MayBeInFormat10 bool
 	// Steady leaves out the racers, so that the records in the store do not grow in number.
 	Steady bool
