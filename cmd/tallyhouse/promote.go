@@ -17,6 +17,7 @@ func promoteCommand() *cobra.Command {
 		asJSON, partial bool
 		rewind          rewindFlag
 		beside          []string
+		whole           bool
 	)
 	cmd := &cobra.Command{
 		Use:   "promote FILE --id N --peers A0,A1,.. --data DIR",
@@ -31,7 +32,7 @@ every replica of the old one that it can reach. So never use it for a drill: use
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Beside: beside, Rewind: rewind.given(cmd), RepeatPeriods: rewind.repeatPeriods}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Beside: beside, WholeStore: whole, Rewind: rewind.given(cmd), RepeatPeriods: rewind.repeatPeriods}
 			summary, loss, err := target.Promote(args[0], partial)
 			if err != nil {
 				return err
@@ -45,7 +46,8 @@ every replica of the old one that it can reach. So never use it for a drill: use
 	}
 	self.declare(cmd)
 	rewind.declare(cmd)
-	cmd.Flags().StringSliceVar(&beside, "beside", nil, "as for restore, if the followers have missed a split or a change of a plan: new backup `files` of running groups")
+	declareWholeStore(cmd, &whole)
+	cmd.Flags().StringSliceVar(&beside, "beside", nil, "as for restore, since the followers may have missed a split or a change of a plan: new backup `files` of running groups")
 	// This promotes a follower whose folder is damaged. It is off because that may be the only copy of what lies beyond the damage;
 	// turn it on once the folder has been copied, or given up. There is no gain to measure; journal/bugs/4002 has the reasons.
 	cmd.Flags().BoolVar(&partial, "partial", false, "give up whatever lies beyond any damage in this follower's folder")

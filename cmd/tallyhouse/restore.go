@@ -36,8 +36,9 @@ or a place that "backup s3://bucket/prefix --list" shows.
 
 For a store with several groups, FILE is the folder that "backup" made. Its files must
 cover every slot once. With --alone, FILE is one group's, such as a salvaged one.
-A group needs --beside, to learn of later splits and plans from those that run on, or else --whole-store.
-A backup from before a cluster's first split needs --beside too, if the child runs on.`,
+
+No backup knows of later splits. So give --whole-store if the cluster has never been split, or
+no other group runs on. Otherwise give --beside, to learn of splits and plans from those that do.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := self.check(); err != nil {
@@ -72,9 +73,7 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 	cmd.Flags().BoolVar(&alone, "alone", false, "restore one group of a store from its own file, without the other groups' files")
 	cmd.Flags().StringSliceVar(&beside, "beside", nil, "new backup `files` of running groups: all that were split from this one after FILE was taken, or else any one; the same on every replica")
 	cmd.Flags().StringVar(&child, "child", "", "make the lost group that got these `slots` in a split, from a FILE that was taken before; name its parent in --beside")
-	// This lets a group be restored with no look at the others. It is off because a group that runs on may have this one's slots or
-	// newer plans; turn it on for a drill, or when every group goes back. There is no gain to measure; journal/bugs/3700 has the reasons.
-	cmd.Flags().BoolVar(&whole, "whole-store", false, "your word that every group of this store is being restored, and none runs on")
+	declareWholeStore(cmd, &whole)
 	rewind.declare(cmd)
 	// This lets the release before run the new cluster. It is off because commands then keep that release's meanings; turn it on
 	// for a restore in the middle of an upgrade. There is no gain to measure; journal/1421 has the reasons.
@@ -82,6 +81,12 @@ A backup from before a cluster's first split needs --beside too, if the child ru
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+func declareWholeStore(cmd *cobra.Command, whole *bool) {
+	// This lets a cluster be founded with no look at other groups. It is off because one that runs on may have this one's slots or newer
+	// plans; turn it on if there has been no split, for a drill, or when every group goes back. There is no gain to measure; journal/bugs/9707 has the reasons.
+	cmd.Flags().BoolVar(whole, "whole-store", false, "your word that the cluster has never been split, or that no other group of its store runs on")
 }
 
 // rewindFlag is for every command that founds a cluster from a backup.

@@ -97,7 +97,7 @@ func (s *storage) keepsTheNewest(t *testing.T) {
 
 	restored := localtest.New(t, local.Config{Replicas: 1, ServeFlags: small})
 	must(t, os.RemoveAll(restored.Replicas[0].Dir))
-	s.run(t, "restore", saved[1], "--id", "0", "--peers", "127.0.0.1:1", "--data", restored.Replicas[0].Dir)
+	s.run(t, "restore", "--whole-store", saved[1], "--id", "0", "--peers", "127.0.0.1:1", "--data", restored.Replicas[0].Dir)
 	must(t, restored.Start(localtest.Context(t)))
 	client := redis.NewClient(&redis.Options{Addr: restored.Replicas[0].Addr})
 	defer client.Close()

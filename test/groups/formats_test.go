@@ -36,7 +36,7 @@ func TestAStandbyThatHasMissedAnActivationIsPromotedBesideAnotherGroup(t *testin
 	t.Parallel()
 	c := localtest.New(t, oneCluster(1))
 	parent := c.Replicas[0]
-	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format")
+	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format", "--whole-store")
 	connect(t, parent).await("SET {b} 70", "OK")
 	standby, child := addFollower(t, c, parent), addFollower(t, c, parent)
 	awaitStandbysRecord(t, standby)
@@ -148,7 +148,7 @@ func TestALostChildOfFormat10IsReplacedAfterARestore(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t, oneCluster(1))
 	parent := c.Replicas[0]
-	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format")
+	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format", "--whole-store")
 	child := addFollower(t, c, parent)
 	cede(t, c.Replicas, []*local.Process{child}, halfWithHolds...)
 	connect(t, child).await("SET {a} 70", "OK")
@@ -163,7 +163,7 @@ func TestAGroupIsRestoredIntoTheFormatOfThoseThatRunOn(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t, oneCluster(1))
 	parent := c.Replicas[0]
-	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format")
+	restoreFrom(t, parent, storedBackup(t, "format10"), "--keep-format", "--whole-store")
 	child := addFollower(t, c, parent)
 	tool(t, true, "is done", append(splitOf(c.Replicas, halfWithHolds...), "--to", child.Peer)...)
 	file := backUpAlone(t, parent)

@@ -90,7 +90,27 @@ func TestAStandbyThatHasMissedASplitIsPromotedBesideTheChild(t *testing.T) {
 	c.Replicas[0].Kill()
 	file := filepath.Join(t.TempDir(), "last")
 	tool(t, true, "", "backup", file, "--salvage", standby.Dir)
-	tool(t, true, "with slots 0-8191", "promote", file, "--id", "0", "--peers", standby.Peer, "--data", standby.Dir, "--beside", backUpAlone(t, child))
+	promote := []string{"promote", file, "--id", "0", "--peers", standby.Peer, "--data", standby.Dir}
+	tool(t, false, "cannot tell whether its cluster has been split", promote...)
+	tool(t, true, "with slots 0-8191", append(promote, "--beside", backUpAlone(t, child))...)
+}
+
+func TestABackupFromBeforeAFirstSplitIsNotRestoredUnasked(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	parent := c.Replicas[0]
+	connect(t, parent).expect("SET {a} 70", "OK")
+	before := backUpAlone(t, parent)
+	child := follow(t, c, c.Replicas)[0]
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	must(t, parent.Wipe())
+	tool(t, false, "cannot tell whether its cluster has been split", restoreOf(parent, before)...)
+	if files, _ := os.ReadDir(parent.Dir); len(files) > 0 {
+		t.Errorf("it has left %v", files)
+	}
+	restoreFrom(t, parent, before, "--beside", backUpAlone(t, child))
+	connect(t, parent).expect("GET {a}", "WRONGGROUP")
 }
 
 func TestALostChildIsMadeFromItsParentsBackupFromBeforeTheSplit(t *testing.T) {

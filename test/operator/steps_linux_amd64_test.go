@@ -172,7 +172,7 @@ func (t trial) init() {
 
 func (t trial) restore() {
 	t.backUpAndChange(localtest.Start(t, small(t.T, 1)).Replicas[0])
-	t.found([]string{"restore", t.path("backup")}, "is in use", func(p *local.Process) { requireValue(t.T, p, "key0", "1") })
+	t.found([]string{"restore", "--whole-store", t.path("backup")}, "is in use", func(p *local.Process) { requireValue(t.T, p, "key0", "1") })
 }
 
 func (t trial) promote() {
@@ -182,7 +182,7 @@ func (t trial) promote() {
 	old.Kill()
 	must(t.T, os.CopyFS(t.path("data"), os.DirFS(follower.Dir)))
 	tallyhouse(t.T, "backup", t.path("backup"), "--salvage", follower.Dir)
-	t.found([]string{"promote", t.path("backup")}, "belongs to replica 0 of 1", func(p *local.Process) {
+	t.found([]string{"promote", "--whole-store", t.path("backup")}, "belongs to replica 0 of 1", func(p *local.Process) {
 		if requireValue(t.T, p, "key0", "1"); !exists(p.Dir, "fences") {
 			t.Fatal("it does not fence the old cluster")
 		}

@@ -202,10 +202,10 @@ func TestAClusterThatHasMovedIsBackedUpAndItsRetiredVotersArePromoted(t *testing
 	})
 	f.cutPower(f.machines...)
 
-	f.run("restore moved.backup %s", fresh[0].as(fresh))
+	f.run("restore moved.backup --whole-store %s", fresh[0].as(fresh))
 	f.run("backup last.backup --salvage %s", old[0].name)
-	f.refuses("only a follower can be promoted", "promote last.backup %s", next[0].as(next))
-	f.run("promote last.backup %s", old[0].as(old[:1]))
+	f.refuses("only a follower can be promoted", "promote last.backup --whole-store %s", next[0].as(next))
+	f.run("promote last.backup --whole-store %s", old[0].as(old[:1]))
 	for _, cluster := range [][]*host{fresh, old[:1]} {
 		startVoters(cluster)
 		awaitReady(cluster...)

@@ -37,16 +37,16 @@ func TestAPromotionGoesByTheFollowersLogAndNotByItsRecord(t *testing.T) {
 	f.kill()
 	// A follower that catches up from a minority does not renew its record.
 	s.must(os.WriteFile(s.path("x/standby"), earlyRecord, 0o600))
-	s.refuses("has reached", "promote older.backup %s", f.as([]*host{f}))
+	s.refuses("has reached", "promote older.backup --whole-store %s", f.as([]*host{f}))
 
 	s.run("backup last.backup --salvage x")
-	s.run("promote last.backup %s", f.as([]*host{f}))
+	s.run("promote last.backup --whole-store %s", f.as([]*host{f}))
 	for _, unwritten := range []string{"label", "l*", "[ls]*[^y]"} { // as after an interruption
 		files, _ := filepath.Glob(s.path("x/" + unwritten))
 		for _, file := range files {
 			s.must(os.Remove(file))
 		}
-		s.run("promote last.backup %s", f.as([]*host{f}))
+		s.run("promote last.backup --whole-store %s", f.as([]*host{f}))
 	}
 }
 
@@ -76,9 +76,9 @@ func TestVotersThatWereRestoredOrRefilledFenceToo(t *testing.T) {
 	old[0].kill()
 	promoted.kill()
 	s.run("backup last.backup --salvage x")
-	s.run("promote last.backup %s", promoted.as(voters))
-	s.run("restore last.backup %s", voters[1].as(voters))
-	s.run("restore last.backup %s", voters[2].as(voters))
+	s.run("promote last.backup --whole-store %s", promoted.as(voters))
+	s.run("restore last.backup --whole-store %s", voters[1].as(voters))
+	s.run("restore last.backup --whole-store %s", voters[2].as(voters))
 	startVoters(voters)
 	awaitReady(voters...)
 	voters[1].awaitFence()
@@ -113,13 +113,13 @@ func TestAPromotionGivesUpADamagedLogOnlyWhenToldTo(t *testing.T) {
 	// A follower that has met a fork has this file, which must not stop the new cluster.
 	s.must(os.WriteFile(s.path("x/forked"), nil, 0o600))
 	s.run("backup last.backup --salvage x --partial")
-	s.refuses("--partial", "promote last.backup %s", f.as([]*host{f}))
+	s.refuses("--partial", "promote last.backup --whole-store %s", f.as([]*host{f}))
 
 	// Nobody can make a file beside this one.
 	file, err := os.Open(s.path("last.backup"))
 	s.must(err)
 	defer file.Close()
-	promote := s.command("promote /dev/fd/0 --partial " + f.as([]*host{f}))
+	promote := s.command("promote /dev/fd/0 --whole-store --partial " + f.as([]*host{f}))
 	promote.Stdin = file
 	if out, err := promote.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -151,11 +151,11 @@ func TestAFollowerWithOneDamagedRecordIsPromotedAndFences(t *testing.T) {
 			}
 			flip(damaged)
 			s.run("backup last.backup --salvage x")
-			s.refuses("--partial", "promote last.backup %s", f.as([]*host{f}))
+			s.refuses("--partial", "promote last.backup --whole-store %s", f.as([]*host{f}))
 			flip(other)
-			s.refuses("whom to fence", "promote last.backup --partial %s", f.as([]*host{f}))
+			s.refuses("whom to fence", "promote last.backup --whole-store --partial %s", f.as([]*host{f}))
 			flip(other)
-			if said := s.run("promote last.backup --partial %s", f.as([]*host{f})); strings.Contains(said, "1970-") {
+			if said := s.run("promote last.backup --whole-store --partial %s", f.as([]*host{f})); strings.Contains(said, "1970-") {
 				t.Errorf("it says: %s", said)
 			}
 			startVoters([]*host{f})
@@ -192,7 +192,7 @@ func TestAFenceOutlastsAChangeOfVoters(t *testing.T) {
 	old[0].kill()
 	promoted.kill()
 	s.run("backup last.backup --salvage x")
-	s.run("promote last.backup %s", promoted.as([]*host{promoted}))
+	s.run("promote last.backup --whole-store %s", promoted.as([]*host{promoted}))
 	startVoters([]*host{promoted})
 	awaitReady(promoted)
 
@@ -214,7 +214,7 @@ func TestAFollowerThatWasCalledByAMistakenPromotionCanVoteAgain(t *testing.T) {
 	later, _ := s.followerOf(retired, "b", "replica1")
 	s.run("members set %s --http %s"+asOps, later.peer, retired.http)
 	s.run("backup last.backup --salvage x")
-	s.run("promote last.backup %s", promoted.as([]*host{promoted}))
+	s.run("promote last.backup --whole-store %s", promoted.as([]*host{promoted}))
 	startVoters([]*host{promoted})
 	later.exitsWith("have been promoted") // which the retired voter has told of, so that has been called too
 
@@ -237,7 +237,7 @@ func TestAFenceFindsVotersThatWereChosenAfterTheStandbyLeft(t *testing.T) {
 	s.run("members set %s --http %s"+asOps, later.peer, retired.http)
 
 	s.run("backup last.backup --salvage x")
-	s.run("promote last.backup %s", promoted.as([]*host{promoted}))
+	s.run("promote last.backup --whole-store %s", promoted.as([]*host{promoted}))
 	startVoters([]*host{promoted})
 	later.exitsWith("have been promoted")
 }
@@ -260,7 +260,7 @@ func TestAPartialPromotionSaysThatItEndsAtTheDamage(t *testing.T) {
 		s.must(os.WriteFile(file, bytes.ReplaceAll(data, []byte("at-the-damage"), []byte("AT-THE-DAMAGE")), 0o600))
 	}
 	s.run("backup last.backup --salvage x --partial")
-	said := s.run("promote last.backup --partial %s", f.as([]*host{f}))
+	said := s.run("promote last.backup --whole-store --partial %s", f.as([]*host{f}))
 	_, rest, _ := strings.Cut(said, "had settled at ")
 	claim, _, _ := strings.Cut(rest, "\n")
 	completeAt, err := time.Parse(time.RFC3339, claim)

@@ -100,17 +100,17 @@ func TestAStandbyTakesOverFromARegionThatIsGone(t *testing.T) {
 	best := followers[0]
 	s.await("the follower's lag grows", func() bool { return best.info("not_ready_reason") == "no_majority" && best.number("lag_seconds") > 1.5 })
 
-	s.refuses("in use", "promote old.backup %s", best.as(followers))
+	s.refuses("in use", "promote old.backup --whole-store %s", best.as(followers))
 	for _, h := range followers {
 		h.kill()
 	}
 	s.run("backup last.backup --salvage %s", best.name)
-	s.refuses("salvage this one instead", "promote old.backup %s", best.as(followers))
-	s.refuses("only a follower can be promoted", "promote last.backup %s", voters[0].as(voters))
+	s.refuses("salvage this one instead", "promote old.backup --whole-store %s", best.as(followers))
+	s.refuses("only a follower can be promoted", "promote last.backup --whole-store %s", voters[0].as(voters))
 	best.start(best.as(followers), "replica0")
 	best.exitsWith("belongs to a follower")
 	for _, h := range followers {
-		if said := s.run("promote last.backup %s", h.as(followers)); !strings.Contains(said, "LOST: ") {
+		if said := s.run("promote last.backup --whole-store %s", h.as(followers)); !strings.Contains(said, "LOST: ") {
 			t.Errorf("promote does not say what is lost:\n%s", said)
 		}
 	}
@@ -149,7 +149,7 @@ func TestAClusterThatIsOnlyCutOffIsFencedOnceItIsReached(t *testing.T) {
 	f.process.Signal(syscall.SIGTERM)
 	s.must(f.process.Wait())
 	s.run("backup last.backup --salvage %s", f.name)
-	s.run("promote last.backup %s", f.as(standby))
+	s.run("promote last.backup --whole-store %s", f.as(standby))
 	startVoters(standby)
 	awaitReady(f)
 	knownbug.Expect(t, "A7", "both clusters answer", func() error {
@@ -185,11 +185,11 @@ func TestAGroupsFollowersArePromotedBesideANewMachine(t *testing.T) {
 	best.kill()
 
 	s.run("backup last.backup --salvage %s", best.name)
-	s.run("promote last.backup %s", best.as(standby))
-	if said := s.run("promote last.backup %s", absent.as(standby)); !strings.Contains(said, "lost touch") {
+	s.run("promote last.backup --whole-store %s", best.as(standby))
+	if said := s.run("promote last.backup --whole-store %s", absent.as(standby)); !strings.Contains(said, "lost touch") {
 		t.Errorf("a follower that was away claims to know what is lost:\n%s", said)
 	}
-	s.refuses("--alone", "restore last.backup %s", fresh.as(standby))
+	s.refuses("--alone", "restore last.backup --whole-store %s", fresh.as(standby))
 	s.run("restore last.backup --alone --whole-store %s", fresh.as(standby))
 	startVoters(standby)
 	awaitReady(standby...)
@@ -214,7 +214,7 @@ func TestTheFollowerOfAQuietClusterIsPromoted(t *testing.T) {
 	old.kill()
 	f.kill()
 	s.run("backup last.backup --salvage %s", f.name)
-	s.run("promote last.backup %s", f.as(standby))
+	s.run("promote last.backup --whole-store %s", f.as(standby))
 	startVoters(standby)
 	awaitReady(f)
 	if got := f.client.Get(t.Context(), "n"); got.Val() != "70" {

@@ -102,7 +102,7 @@ func TestNoRestoreKeepsAFormatInWhichNobodyIsServed(t *testing.T) {
 	c := newCluster(t, this, local.Config{Replicas: 1})
 	p := c.Replicas[0]
 	must(t, p.Wipe())
-	mustRun(t, this.binary, "restore", unpackBackup(t, format.Eight), "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	mustRun(t, this.binary, "restore", "--whole-store", unpackBackup(t, format.Eight), "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
 	c.start(p, this)
 	c.awaitFormat(format.Ten)
 	c.requireReplies(format.Eight)

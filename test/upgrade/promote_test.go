@@ -13,7 +13,7 @@ import (
 // promoteInAnUpgrade requires a folder that the previous release still reads, since other followers may run that.
 func promoteInAnUpgrade(t *testing.T, previous, this release) {
 	_, f, file := salvageAFollower(t, previous, this)
-	mustRun(t, this.binary, "promote", file, "--id=0", "--peers", f.Peer, "--data", f.Dir, "--marker-dir", t.TempDir())
+	mustRun(t, this.binary, "promote", "--whole-store", file, "--id=0", "--peers", f.Peer, "--data", f.Dir, "--marker-dir", t.TempDir())
 	mustRun(t, previous.binary, "backup", filepath.Join(t.TempDir(), "again"), "--salvage", f.Dir)
 }
 
@@ -39,10 +39,10 @@ func fenceInAnUpgrade(t *testing.T, previous, this release) {
 	c := newCluster(t, this, local.Config{Replicas: 3})
 	for id, p := range c.Replicas {
 		must(t, p.Wipe())
-		tool := []string{this.binary, "restore", "--keep-format"}
+		tool := []string{this.binary, "restore", "--whole-store", "--keep-format"}
 		if id == 0 {
 			must(t, os.Rename(f.Dir, p.Dir))
-			tool = []string{this.binary, "promote"}
+			tool = []string{this.binary, "promote", "--whole-store"}
 		}
 		mustRun(t, append(tool, file, "--id", strconv.Itoa(id), "--peers", c.List(local.Peer), "--data", p.Dir)...)
 	}

@@ -265,7 +265,7 @@ func upgradeOfBackups(t *testing.T, previous, this release) {
 	// A restore in the middle of an upgrade can leave the way back open.
 	p := c.Replicas[0]
 	must(t, p.Wipe())
-	mustRun(t, this.binary, "restore", before, "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	mustRun(t, this.binary, "restore", "--whole-store", before, "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
 	c.start(p, this)
 	c.awaitStatus("the upgrade is not finished")
 	count(c, 3)

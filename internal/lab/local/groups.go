@@ -47,7 +47,7 @@ func (c Config) restoring() (verbs [][]string, err error) {
 		err = fmt.Errorf("%s needs --groups %d", c.Backup, len(files))
 	}
 	if c.Groups == 1 {
-		return [][]string{{"restore", c.Backup}}, err
+		return [][]string{{"restore", "--whole-store", c.Backup}}, err
 	}
 	for group := range c.Groups {
 		verbs = append(verbs, []string{"restore", c.Backup, "--whole-store", "--group", strconv.Itoa(group)})

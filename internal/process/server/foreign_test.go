@@ -72,7 +72,7 @@ func TestARestoreOnOneMachineIsRefused(t *testing.T) {
 	for range 200 { // a longer history is what a replica would give up its own for
 		set(t, longer, "budget", 2)
 	}
-	formatAgain(t, ours, []int{2}, "restore", backUp(t, theirs))
+	formatAgain(t, ours, []int{2}, "restore", "--whole-store", backUp(t, theirs))
 	refused(t, ours.Replicas[2], "another cluster")
 	wantBudget(t, 1, ours.Replicas[:2]...)
 }
@@ -85,8 +85,8 @@ func TestFoldersFromDifferentBackupsDoNotFoundOneCluster(t *testing.T) {
 		set(t, connect(t, c.Replicas[0]), "budget", 1+budget)
 		files = append(files, backUp(t, c))
 	}
-	formatAgain(t, c, []int{0, 1}, "restore", files[0])
-	formatAgain(t, c, []int{2}, "restore", files[1])
+	formatAgain(t, c, []int{0, 1}, "restore", "--whole-store", files[0])
+	formatAgain(t, c, []int{2}, "restore", "--whole-store", files[1])
 	must(t, c.Replicas[0].Start())
 	must(t, c.Replicas[1].Start())
 	refused(t, c.Replicas[2], "another cluster")
@@ -105,7 +105,7 @@ func TestAnOldReplicaDoesNotHinderARestoredCluster(t *testing.T) {
 			set(t, connect(t, p), "budget", 1)
 		}
 		c.Kill()
-		formatAgain(t, c, []int{0, 1, 2, 3}, "restore", file)
+		formatAgain(t, c, []int{0, 1, 2, 3}, "restore", "--whole-store", file)
 		for _, p := range slices.Backward(c.Replicas) {
 			must(t, p.Start())
 		}

@@ -284,7 +284,7 @@ z,zset,"m,2.5",,
 	}
 	p := c.Replicas[0]
 	must(t, p.Wipe())
-	run("restore", file, "--id", "0", "--peers", p.Peer, "--data", p.Dir)
+	run("restore", "--whole-store", file, "--id", "0", "--peers", p.Peer, "--data", p.Dir)
 	must(t, c.Start(ctx))
 	if got, err := connect(t, p).HGet(ctx, "h", "g").Result(); got != "a,b" {
 		t.Errorf("the restored hash has %q (%v)", got, err)

@@ -64,7 +64,7 @@ func (s *Stage) startStranger() bool {
 		return false
 	}
 	alone := []int{stranger}
-	if _, err := s.Format(stranger, alone, "restore", file); err != nil {
+	if _, err := s.Format(stranger, alone, "restore", "--whole-store", file); err != nil {
 		return false
 	}
 	s.StartSpare(stranger, alone)
@@ -88,7 +88,7 @@ func initAgainWhereNeeded(s *Stage) {
 func restoreOnOne(s *Stage) {
 	if file, ok := s.backUp(s.r[1]); ok {
 		w := s.witness(replicas, 2, 67)
-		s.refound(s.r[0], "restore", file)
+		s.refound(s.r[0], "restore", "--whole-store", file)
 		s.outlive(w)
 	}
 }
@@ -107,7 +107,7 @@ func restoreALongerHistory(s *Stage) {
 		conn.Do("INCR", "stranger")
 	}
 	file, _ := s.backUp(stranger)
-	s.refound(s.r[0], "restore", file)
+	s.refound(s.r[0], "restore", "--whole-store", file)
 	s.Start(s.r[0])
 	s.Thaw(replicas...)
 	s.outlive(w)

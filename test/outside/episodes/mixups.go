@@ -131,7 +131,7 @@ func toolsOnALiveFolder(s *Stage) {
 	}
 	w, victim := s.witness(replicas, 2, 70), s.r[0]
 	s.Kill(s.r[3:]...) // so that it is needed
-	for _, command := range [][]string{{"init"}, {"restore", file}, {"serve", "--listen", s.RESP(stranger).Address, "--http", s.HTTP(stranger).Address}} {
+	for _, command := range [][]string{{"init"}, {"restore", "--whole-store", file}, {"serve", "--listen", s.RESP(stranger).Address, "--http", s.HTTP(stranger).Address}} {
 		out, err := s.Format(victim, replicas, command...)
 		s.ledger.Of(70).Expect(err != nil, "%s accepts a folder that is in use: %s", command[0], out)
 	}
@@ -190,7 +190,7 @@ func differentBackups(s *Stage) {
 	defer s.Wipe(spares...)
 	odd := s.dice.IntN(len(spares))
 	file, ok := s.backUp(s.r[1])
-	s.Format(spares[odd], spares, "restore", file)
+	s.Format(spares[odd], spares, "restore", "--whole-store", file)
 	w := s.witness(replicas, 65, 67)
 	if _, again := s.backUp(s.r[1]); !ok || !again {
 		return
@@ -200,7 +200,7 @@ func differentBackups(s *Stage) {
 	defer s.Kill(spares...)
 	for _, id := range slices.Concat(spares[odd:], spares[:odd]) {
 		if id != spares[odd] {
-			s.Format(id, spares, "restore", file)
+			s.Format(id, spares, "restore", "--whole-store", file)
 		}
 		s.StartSpare(id, spares)
 		w.question(time.Second, spares...)
@@ -230,7 +230,7 @@ func damagedBackup(s *Stage) {
 		os.WriteFile(file, bad, 0o600)
 		_, verifying := s.Tool("backup", file, "--verify")
 		_, exporting := s.Tool("export", file)
-		_, restoring := s.Format(stranger, []int{stranger}, "restore", file)
+		_, restoring := s.Format(stranger, []int{stranger}, "restore", "--whole-store", file)
 		s.ledger.Of(100).Expect(verifying != nil && exporting != nil && restoring != nil,
 			"a backup of %d bytes is damaged at %d, and has %d: verify says %v, export %v and restore %v", len(whole), at, len(bad), verifying, exporting, restoring)
 		s.Wipe(stranger)

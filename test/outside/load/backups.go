@@ -109,7 +109,7 @@ func (ld *Load) RestoreBackups() {
 func (ld *Load) restore(b *backup, members []int) {
 	defer ld.cluster.Wipe(members...)
 	for _, id := range members {
-		out, err := ld.cluster.Format(id, members, "restore", b.file)
+		out, err := ld.cluster.Format(id, members, "restore", "--whole-store", b.file)
 		if !ld.ledger.Of(67).Expect(err == nil, "restore says: %s", out) {
 			return
 		}

@@ -53,7 +53,7 @@ func TestAccountsAreExportedAndRestored(t *testing.T) {
 
 	for _, flags := range [][]string{nil, {"--rewind=1h"}} {
 		must(t, p.Wipe())
-		tallyhouse(t, append([]string{"restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
+		tallyhouse(t, append([]string{"restore", "--whole-store", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
 		must(t, c.Start(ctx))
 		do("TH.GRANT acme payment 1000")
 		do("TH.END acme/lab ended cost 30")

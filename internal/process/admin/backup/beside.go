@@ -18,13 +18,17 @@ import (
 // A group's backup cannot tell which slots the group has given away since, or which plans have changed.
 // Only the groups that run on know that, so a restore takes both from new backups of theirs.
 
-// requireWordOnOthers leaves a promoted follower alone, which says for itself how much it lacks.
+// requireWordOnOthers is also for a cluster that was no group, whose backup looks the same whether or not a first split has followed.
 func (r Restore) requireWordOnOthers(s Summary) error {
 	switch {
 	case r.WholeStore && len(r.Beside) > 0:
 		return errors.New("--whole-store says that no other group runs on, and --beside names one")
-	case s.Group == nil || r.replaces != nil || r.WholeStore || len(r.Beside) > 0:
+	case r.WholeStore || len(r.Beside) > 0:
 		return nil
+	case s.Group == nil:
+		return errors.New("a backup cannot tell whether its cluster has been split since, and two groups with the same keys would grant the same money twice. " +
+			"If it has never been split, or no other group runs on, give --whole-store. " +
+			"Otherwise save the groups that have been split from it with 'backup FILE --alone', and name those files in --beside")
 	}
 	return errors.New("this group may have been split, and plans may have changed, since its backup was taken. " +
 		"Save the groups that have been split from it since, or else any other that runs, with 'backup FILE --alone', and name those files in --beside. " +

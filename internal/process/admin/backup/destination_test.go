@@ -156,7 +156,7 @@ func TestABackupGoesThroughStandardOutputAndInput(t *testing.T) {
 	p.Kill()
 	for _, sent := range append(streams, tallyhouse(t, "backup", "-", "--salvage", p.Dir)) {
 		must(t, p.Wipe())
-		restore := exec.Command(p.Binary, "restore", "-", "--id=0", "--peers", p.Peer, "--data", p.Dir)
+		restore := exec.Command(p.Binary, "restore", "--whole-store", "-", "--id=0", "--peers", p.Peer, "--data", p.Dir)
 		restore.Stdin = bytes.NewReader(sent)
 		if out, err := restore.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)

@@ -168,7 +168,7 @@ func TestAnExportAgreesWithTheLiveAnswersAfterARestoreThatMovesTime(t *testing.T
 			c := localtest.New(t, config)
 			p := c.Replicas[0]
 			must(t, p.Wipe())
-			_, err := backup.Restore{Dir: p.Dir, Replicas: 1, Rewind: &rewind}.FromFile(path)
+			_, err := backup.Restore{Dir: p.Dir, Replicas: 1, Rewind: &rewind, WholeStore: true}.FromFile(path)
 			must(t, err)
 			must(t, c.Start(localtest.Context(t)))
 			requireExportAsLive(t, p)

@@ -89,7 +89,7 @@ func wantRewound(t *testing.T, rewind time.Duration) {
 
 	must(t, p.Wipe())
 	must(t, os.WriteFile(offset, []byte("0s"), 0o600))
-	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind", rewind.String())
+	tallyhouse(t, "restore", "--whole-store", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind", rewind.String())
 	must(t, c.Start(ctx))
 	client := connect(t, c.Edges[0])
 	if ahead := time.Until(connect(t, p).Time(ctx).Val()); ahead.Abs() > time.Minute {

@@ -47,7 +47,7 @@ func TestTheToolsNeedNoMoreMemoryThanAReplica(t *testing.T) {
 	path, _ := save(t, c.Replicas[0])
 	c.Kill()
 	for _, args := range [][]string{
-		{"restore", path, "--id=0", "--peers=127.0.0.1:1", "--data", t.TempDir(), "--marker-dir", t.TempDir()},
+		{"restore", "--whole-store", path, "--id=0", "--peers=127.0.0.1:1", "--data", t.TempDir(), "--marker-dir", t.TempDir()},
 		{"backup", path, "--verify"},
 	} {
 		peak := peakBytes(t, exec.Command(binary, args...))

@@ -24,7 +24,7 @@ import (
 // restoreAndLoad returns the machine that a replica would start with, and the secrets in its folder.
 func restoreAndLoad(t *testing.T, file []byte, id int) (*quota.Machine, keyed.Secrets) {
 	dir, m := t.TempDir(), quota.NewMachine(quota.Config{Chunks: bounds.Chunks})
-	_, err := backup.Restore{Dir: dir, ID: id, Replicas: 3}.From(bytes.NewReader(file), unwatched)
+	_, err := backup.Restore{Dir: dir, ID: id, Replicas: 3, WholeStore: true}.From(bytes.NewReader(file), unwatched)
 	must(t, err)
 	var cover paxos.Cover
 	must(t, offline.Inspect(dir, func(store *checkpoint.Store) error {

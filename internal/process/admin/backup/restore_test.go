@@ -231,12 +231,12 @@ func TestARestoreAfterALagEndsNoKeyEarly(t *testing.T) {
 	}
 	command := func(flags ...string) func() {
 		return func() {
-			tallyhouse(t, append([]string{"restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
+			tallyhouse(t, append([]string{"restore", "--whole-store", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
 		}
 	}
 	inProcess := func() {
 		must(t, p.Reboot())
-		_, err := backup.Restore{Dir: p.Dir, Replicas: 1}.FromFile(path)
+		_, err := backup.Restore{Dir: p.Dir, Replicas: 1, WholeStore: true}.FromFile(path)
 		must(t, err)
 	}
 	for _, restore := range []func(){command(), inProcess} {
@@ -287,7 +287,7 @@ func TestOnlyTheCountersThatHaveAJointHoldExportAndRestoreIt(t *testing.T) {
 	p := c.Replicas[0]
 	c.Kill()
 	must(t, p.Wipe())
-	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=1s")
+	tallyhouse(t, "restore", "--whole-store", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=1s")
 	must(t, c.Start(localtest.Context(t)))
 	rewound, _ := save(t, p)
 	want := []string{"again,counter,6,", "again,hold,4,second,", "key,", long + ",counter,70,", long + ",hold,30,first,"}

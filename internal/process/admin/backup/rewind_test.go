@@ -31,14 +31,14 @@ func TestARewindStopsAtBooksThatDoNotReachSoFar(t *testing.T) {
 	must(t, p.Wipe())
 
 	dir, hour := t.TempDir(), time.Hour
-	_, err := backup.Restore{Dir: dir, Replicas: 1, Rewind: &hour}.FromFile(path)
+	_, err := backup.Restore{Dir: dir, Replicas: 1, Rewind: &hour, WholeStore: true}.FromFile(path)
 	if err == nil || !strings.Contains(err.Error(), `"every\nperiod" in database 0`) || strings.Contains(err.Error(), `"once"`) {
 		t.Errorf("the restore says: %v", err)
 	}
 	if files, _ := os.ReadDir(dir); len(files) > 0 {
 		t.Errorf("it has left %v", files)
 	}
-	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=1h", "--repeat-periods")
+	tallyhouse(t, "restore", "--whole-store", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=1h", "--repeat-periods")
 	must(t, c.Start(ctx))
 	must(t, connect(t, p).Do(ctx, "TH.SPEND", "once", 1, "PLAN", "quick").Err())
 }
@@ -62,7 +62,7 @@ func TestARewindStopsAtBooksThatHaveEndedAndAtDaysThatAreForgotten(t *testing.T)
 		day:       {`"acme/ann"`, `"daily"`},
 		365 * day: {`"monthly"`, `"acme/ann"`, `"daily"`},
 	} {
-		_, err := backup.Restore{Dir: t.TempDir(), Replicas: 1, Rewind: &by}.FromFile(path)
+		_, err := backup.Restore{Dir: t.TempDir(), Replicas: 1, Rewind: &by, WholeStore: true}.FromFile(path)
 		named := regexp.MustCompile(`"[^"]*"`).FindAllString(fmt.Sprint(err), -1)
 		if (err == nil) != (want == nil) || !slices.Equal(named, want) {
 			t.Errorf("a rewind by %v says: %v", by, err)

@@ -47,7 +47,7 @@ func TestASalvageOfAFolderThatHasNeverServedReplacesNoFile(t *testing.T) {
 	before, err := os.ReadFile(path)
 	must(t, err)
 	must(t, p.Wipe())
-	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	tallyhouse(t, "restore", "--whole-store", path, "--id=0", "--peers", p.Peer, "--data", p.Dir)
 	said, err := exec.Command(localtest.Binary(t), "backup", path, "--salvage", p.Dir).CombinedOutput()
 	if after, _ := os.ReadFile(path); err == nil || !bytes.Equal(after, before) {
 		t.Errorf("the file was replaced: %s", said)
@@ -138,7 +138,7 @@ func TestASalvageKeepsALagThatTheRestoringMachineBelieves(t *testing.T) {
 		tallyhouse(t, "backup", path, "--salvage", p.Dir)
 		must(t, p.Wipe())
 		must(t, p.Reboot())
-		_, err := backup.Restore{Dir: p.Dir, Replicas: 1}.FromFile(path)
+		_, err := backup.Restore{Dir: p.Dir, Replicas: 1, WholeStore: true}.FromFile(path)
 		if before == 0 {
 			if err == nil || !strings.Contains(err.Error(), "--rewind=0") {
 				t.Errorf("the restore of a fast machine's salvage gave %v", err)
