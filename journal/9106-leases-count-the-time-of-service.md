@@ -20,4 +20,6 @@ Each replica frees a record when it likes, once the agreed clock has passed its 
 
 **A wrong guess.** The mend passed its tests, and both cases on real processes still failed. They stop the cluster within its first second, before any barrier has set the agreed clock. To make all commands wait for that barrier changed the course of every simulated run, for the sake of accounts alone. Now the first customer asks for a barrier, which comes within a round trip.
 
+**The judge's first version gave up** on one customer in twelve rounds of long outages. A lost `END IFOPEN` had run after one, among other lost commands, and every length was tried before each of those. Now only a lost command on an open call supposes an outage, and only in the seconds in which that shows, until the last search, which leaves nothing out.
+
 **What it costs.** After an outage or a restore, abandoned calls hold their money for the rest of their leases. Replicas whose barriers are over 2 s apart keep calls and receipts up to twice as long. The judge now accepts a lapse that is late by whole seconds, and still none that is early. That a lapse is not late without an outage is left to the model's tests, which are exact.

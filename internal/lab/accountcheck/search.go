@@ -57,13 +57,14 @@ func Judge(history []Op, options Options) Finding {
 	ahead, blind := foresightOf(s.answered), foresight{}
 	for _, cuts := range []shortCuts{
 		// Nearly every history needs few lost commands in a row, and the long runs are where the time goes.
-		{1, true, ahead, 0}, {2, true, ahead, 0},
-		// Few outages meet an open call that is about to lapse.
-		{1, true, ahead, 1}, {2, true, ahead, 4}, {math.MaxInt, true, ahead, 0}, {math.MaxInt, true, ahead, 4},
+		{1, true, ahead, 0}, {2, true, ahead, 0}, {1, true, ahead, 1}, {2, true, ahead, 4}, {math.MaxInt, true, ahead, 0},
 		// A bound makes the search turn back sooner, which helps if it went wrong long before it got stuck.
-		{4, true, ahead, 0}, {4, true, ahead, math.MaxInt},
+		{4, true, ahead, 0},
 		// Foresight is misled by a lost command that has deleted the customer.
-		{2, true, blind, 0}, {2, true, blind, math.MaxInt}, {math.MaxInt, false, blind, 0}, {math.MaxInt, false, blind, math.MaxInt},
+		{2, true, blind, 0}, {math.MaxInt, false, blind, 0},
+		// Few outages meet an open call and many lost commands too.
+		{3, true, ahead, 1}, {4, true, ahead, 2}, {math.MaxInt, true, ahead, 1}, {math.MaxInt, true, ahead, math.MaxInt},
+		{2, true, blind, math.MaxInt}, {math.MaxInt, false, blind, math.MaxInt},
 	} {
 		if cuts.outages > 0 && !s.outageMayMatter {
 			continue

@@ -124,3 +124,23 @@ func TestAnOutageExplainsALateLapseAndNoEarlyOne(t *testing.T) {
 		}
 	}
 }
+
+// An outage strands some commands. Three run when it ends, one of them on a call that it has kept open, and nobody looks for a minute.
+func TestLostCommandsAreFoundAfterAnOutage(t *testing.T) {
+	d := record{model: NewModel()}
+	d.note(0, 0, "TH.TIER SET pro allowance 500")
+	d.note(1, 1, "TH.ACCOUNT SET acme tier pro lease 1000 every 2000")
+	d.note(600, 600, "TH.BEGIN acme/b c1 cost 9")
+	d.note(700, 700, "TH.BEGIN acme/a c2 cost 3")
+	d.model = d.model.postponed("acme", 3*second)
+	d.note(880, 4200, "TH.CHARGE acme/a ID c3 cost 11")
+	d.note(890, 4201, "TH.END acme/b c1 IFOPEN cost 6")
+	d.note(900, 4202, "TH.TIER SET pro allowance 600")
+	ran := d.model.fork()
+	for _, line := range []string{"TH.ACCOUNT SET acme suspended yes", "TH.END acme/a c4 cost 1", "TH.END acme/a c4 cost 9", "TH.BEGIN acme/a c5 cost 10"} {
+		d.note(920, 4300, line)
+	}
+	d.model = ran
+	d.note(minute, minute, "TH.ACCOUNT GET acme")
+	d.mustHold(t, 5000)
+}
