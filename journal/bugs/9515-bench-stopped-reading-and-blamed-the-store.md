@@ -6,7 +6,7 @@
 
 **The cause.** A thread that was behind sent up to 1,024 requests after each socket that it read, so one pass over its sockets took tens of seconds. It then timed out connections whose replies had long arrived, and dialled again. The guard against that was only for runs with `--give-up`.
 
-**The mend.** Those 1,024 are for a whole pass, with two more for each socket. A socket is read before it is timed out. Requests that are already 50 ms late go 16 to a connection, which is so much cheaper that the thread catches up.
+**The mend.** Those 1,024 are for a whole pass, with two more for each socket. A socket is read before it is timed out. While a thread sends or reads 50 ms late, requests go 16 to a connection, which is so much cheaper that it catches up. Our first try did that only for late sending, and left a median of 335 ms where others waited 32.
 We did not let late requests fail unsent, as runs with `--give-up` do: a hiccup of the generator's host would then look like failed requests.
 
 **The cost.** A generator that is behind sends bunches where gateways would send lone requests. Its report says how late it was.

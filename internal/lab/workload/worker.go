@@ -30,6 +30,8 @@ type worker struct {
 	poller   *poller
 	ready    []int
 	lookedAt int64
+	// lastPass is how long it took over the sockets that were ready at the look before.
+	lastPass int64
 	gateways []*gateway
 	turn     int
 	conns    []*conn
@@ -67,9 +69,10 @@ const (
 	offersBetweenReads = 2
 	// If its gateways give up, a request that it could not send within longestLag fails unsent, so that a storm ends when it should.
 	longestLag = 200 * time.Millisecond
-	// Otherwise requests that are bunchAfter late go in bunches of bunchRequests to a connection. That is so much
-	// cheaper that it catches up. They have missed any gateway's deadline already.
+	// Otherwise, while it sends or reads bunchAfter late, it gathers requests for bunchFor, and sends bunchRequests to
+	// a connection. That is so much cheaper that it catches up. Such requests miss a gateway's deadline anyway.
 	bunchAfter    = 50 * time.Millisecond
+	bunchFor      = 2 * time.Millisecond
 	bunchRequests = 16
 )
 
@@ -134,6 +137,7 @@ func (w *worker) readReplies(timeout time.Duration) {
 	w.ready = w.poller.wait(w.ready[:0], timeout)
 	after := w.now()
 	since := w.lookedAt + min(after-before, max(0, int64(timeout))) // a reply would have ended that sleep
+	w.lastPass = before - w.lookedAt
 	w.lookedAt = after
 	spare := offersInATurn // for the whole pass
 	if w.GiveUp > 0 && w.Tick == 0 {
@@ -170,7 +174,7 @@ func (w *worker) release(due int64) int64 {
 // offer sends the open loop's requests that have fallen due, in at most so many writes, and returns how
 // many those are. Gateways take turns, so that each one's requests are as lone as they can be.
 func (w *worker) offer(most int) (writes int) {
-	for ; w.hasDue() && writes < most; writes++ {
+	for ; w.hasDue() && writes < most && !w.gathers(); writes++ {
 		g := w.nextGateway()
 		w.offerOne(g)
 		for n := 1; n < bunchRequests && w.hasDue() && w.bunches(); n++ {
@@ -184,8 +188,11 @@ func (w *worker) hasDue() bool { return w.Depth == 0 && w.due < w.stopAt && w.re
 
 // bunches is false if a connection may owe only so many replies.
 func (w *worker) bunches() bool {
-	return w.GiveUp == 0 && w.Backlog == 0 && w.time-w.release(w.due) > int64(bunchAfter)
+	late := max(w.time-w.release(w.due), w.time-w.lookedAt, w.lastPass)
+	return w.GiveUp == 0 && w.Backlog == 0 && late > int64(bunchAfter)
 }
+
+func (w *worker) gathers() bool { return w.time-w.due < int64(bunchFor) && w.bunches() }
 
 func (w *worker) offerOne(g *gateway) {
 	if w.due >= w.start {
