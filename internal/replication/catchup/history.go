@@ -53,6 +53,9 @@ type reading struct {
 	// logEnd is where the donor's log is known to end.
 	logEnd  uint64
 	movedAt time.Duration
+	// At lookedAt so much of that log was left to read.
+	lookedAt   time.Duration
+	lookedLeft uint64
 	// alone means that peers have been asked to send no live traffic. Once they are asked to
 	// resume, all of it arrives from liveAt on. until is the peers' base at that time, and the
 	// stream is needed only up to there.
@@ -106,8 +109,9 @@ func (h *HistoryReader) Watch(now time.Duration, s Situation, send Send) {
 	if h.used != 0 && !s.Endless {
 		h.steerLiveTraffic(now, s, left)
 	}
+	losesGround := h.lookAtGap(now, s, left)
 	switch {
-	case s.DonorUnfit && len(h.queue) == 0:
+	case (s.DonorUnfit || losesGround) && len(h.queue) == 0:
 		h.Stop(send)
 	case h.until != 0 && (s.Base >= h.until || s.Base >= s.DonorBase && left <= uint64(h.PieceBytes)):
 		h.Stop(send) // live traffic goes on from here, or else some other donor must
@@ -128,6 +132,19 @@ func (h *HistoryReader) Watch(now time.Duration, s Situation, send Send) {
 	case h.grantable() >= h.grantedBytes+uint64(h.PieceBytes):
 		h.grant(send)
 	}
+}
+
+// gainsWithin is how many timeouts for a piece a stream gets to shorten the gap. That is two seconds or more.
+const gainsWithin = 10
+
+// lookAtGap reports that the stream has had the link to itself, that its pieces were used as they came, and that
+// the donor's log has still grown faster than it was read. The donor may then be slow, and another is worth a try.
+func (h *HistoryReader) lookAtGap(now time.Duration, s Situation, leftBytes uint64) (losesGround bool) {
+	waitsForDonor := h.alone && h.used != 0 && !s.Endless && !s.Busy && h.queuedBytes < uint64(h.ReadAheadBytes/2)
+	if h.lookedAt == 0 || !waitsForDonor || leftBytes < h.lookedLeft {
+		h.lookedAt, h.lookedLeft = now, leftBytes
+	}
+	return now-h.lookedAt > gainsWithin*h.timeout.limit()
 }
 
 // steerLiveTraffic stops live traffic while there would be no room to keep it, and resumes it

@@ -167,3 +167,37 @@ func TestAStreamEndsWhereLiveTrafficBegan(t *testing.T) {
 		t.Error("it goes on, or has not told its donor")
 	}
 }
+
+// readFor has a piece come every timeout, while the donor's log grows by so many bytes in that time. It reports whether the stream lasts.
+func (r *reader) readFor(pieces, growthBytes uint64) (lasts bool) {
+	r.Start(0, 5, everybody, r.send)
+	situation := behind
+	for i := range pieces {
+		now := time.Duration(i+1) * r.Timeout
+		piece := r.piece(i)
+		piece.LogEnd += i * growthBytes
+		situation.DonorLogEnd = piece.LogEnd
+		r.Hear(now, r.Donor(), piece)
+		r.Use(now, r, r.send)
+		r.Watch(now, situation, r.send)
+		if !r.Reading() {
+			return false
+		}
+	}
+	return true
+}
+
+func TestADonorIsLeftOnlyIfItsLogGrowsFasterThanItSends(t *testing.T) {
+	if lasts := newReader().readFor(80, pieceBytes*3/4); !lasts {
+		t.Error("a donor was left though the gap shrank")
+	}
+	r := newReader()
+	if lasts := r.readFor(80, pieceBytes*5/4); lasts {
+		t.Fatal("a donor was kept though the gap grew")
+	}
+	slow := r.Donor()
+	r.Start(time.Minute, 5, everybody, r.send)
+	if r.Donor() == slow {
+		t.Error("it has gone back to the same donor")
+	}
+}
