@@ -160,12 +160,20 @@ func (m *merge) image(s *Store) *segmentWriter {
 
 func (m *merge) endChunk(s *Store, digest uint64) error {
 	m.digests = append(m.digests, digest)
-	if m.committed = len(m.digests) == s.Chunks; !m.committed && m.writer.bytes() < s.segmentBytes() {
+	if m.committed = len(m.digests) == s.Chunks; !m.committed && !m.imageIsFull(s) {
 		return nil
 	}
 	full := m.writer
 	m.writer, m.lastImage = nil, full.span
 	return s.commitSegment(full, m.enter)
+}
+
+// roomySegments is the most room that an image takes, in segmentBytes. Room is counted uncompressed, and comes
+// free only when an image is committed. So a state that compresses well must not go into a single one.
+const roomySegments = 4
+
+func (m *merge) imageIsFull(s *Store) bool {
+	return m.writer.bytes() >= s.segmentBytes() || m.writer.roomBytes() >= roomySegments*s.segmentBytes()
 }
 
 // trailing returns the chunks that a backup may have sent. It stays one image behind, and gets a

@@ -173,3 +173,22 @@ func TestAStateThatIsBeingReplacedIsNotFolded(t *testing.T) {
 	stale.install()
 	c.requireLive(stale)
 }
+
+// Room is counted uncompressed, and a merge frees it only as it commits an image.
+func TestAMergeOfValuesThatCompressWellFreesRoomAsItGoes(t *testing.T) {
+	t.Parallel()
+	c := newCrafter(t, 1)
+	c.replace(0, len(c.byChunk)/2, func() []byte {
+		value := c.noise()
+		clear(value[len(value)/50:])
+		return value
+	})
+	n := newNode(t, c.history).merge(c.last())
+	c.requireLive(n)
+	view := n.View()
+	for _, s := range view.current {
+		if s.isImage() && s.roomFrom(s.first, n.blockBytes()) > view.imageBytes/2 {
+			t.Errorf("one image takes %d bytes of room, and all take %d", s.roomFrom(s.first, n.blockBytes()), view.imageBytes)
+		}
+	}
+}
