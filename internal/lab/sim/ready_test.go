@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func beatingShape() shape {
@@ -134,4 +136,43 @@ func TestAReplicasOwnStallCostsItNoMajority(t *testing.T) {
 		s.wantNotReady(health.NoMajority, s.machines[1])
 		s.do("resume 0234", "until ready *")
 	})
+}
+
+// Its peers' heartbeats are as late as all else that it gets, so it cannot tell from those that it is behind.
+func TestAReplicaWhoseMessagesAreEverLaterIsNotReadyWhileItsWritesFail(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	shape := beatingShape()
+	shape.realTimeouts, shape.deadline = true, timeouts.DefaultDeadline
+	shape.maxDiskBytes, shape.maxMemoryBytes = leastDiskBytes, 4<<30
+	w := newWorld(shape, rand.New(rand.NewPCG(1, 0)), nil)
+	w.heal(w.machines)
+	w.requireAnswers(w.machines)
+	far := w.machines[4]
+	var probes []*request
+	var wasReady []bool
+	for w.now < 50*time.Second {
+		for from := range far.id {
+			w.links[from][far.id].slow = min(w.links[from][far.id].slow+50*ms, 12*time.Second)
+		}
+		read, write := get("k"), add("k", int64(len(probes)+1))
+		w.dial(w.machines[0]).send(read.args, read.command)
+		probes = append(probes, w.dial(far).send(write.args, write.command))
+		wasReady = append(wasReady, far.ready())
+		w.runFor(100 * ms)
+	}
+	w.runFor(30 * time.Second)
+	failing := 0
+	for i, probe := range probes {
+		failing++
+		if probe.ran() || !wasReady[i] {
+			failing = 0
+		}
+		if lasted := time.Duration(failing) * 100 * ms; lasted > timeouts.Unready+2*time.Second {
+			t.Fatalf("it was ready for %v in which every write failed, the last with %v", lasted, probe.reply)
+		}
+	}
+	if w.err != nil || probes[len(probes)-1].ran() {
+		t.Errorf("its last write got %v, and the run %v", probes[len(probes)-1].reply, w.err)
+	}
 }

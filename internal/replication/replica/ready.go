@@ -44,8 +44,10 @@ func (r *readiness) watch() {
 	if r.shared.Totals.Syncs != r.syncs || !r.log.Syncing() {
 		r.syncedAt = r.shared.Now
 	}
+	// Over a very slow link, answers go on coming long after it has lost the time, and so stopped taking writes.
+	answers := r.shared.Totals.Path.Answered() != r.answered && r.beacons.Time.KeepsTime(r.shared.Now)
 	// An obstacle is a reason of its own, and a stall is counted from its end.
-	if r.shared.Totals.Path.Answered() != r.answered || r.idleAndAble() || r.obstacle() != health.None {
+	if answers || r.idleAndAble() || r.obstacle() != health.None {
 		r.workedAt = r.shared.Now
 	}
 	r.answered, r.syncs = r.shared.Totals.Path.Answered(), r.shared.Totals.Syncs
