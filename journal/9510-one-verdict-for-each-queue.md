@@ -27,6 +27,8 @@ It could share the first queue's verdict, but slow scripts would then get other 
 
 A call always waits for the job ahead of it and that job's commit, so the latest such round is taken off its age. A script's cost is not known when it comes, so whom to refuse goes by the calls that each user has waiting.
 
+At a replica's own port, our first version still never recovered on real processes. A connection's calls on one key wait for each other in the front end, and then go as one transaction. So the runner had only 200 of them, each for about half of its whole wait. It now counts their parts, and their age from when they reached the machine, and the front end does not send the younger parts again.
+
 An edge offers most refusals to the other replicas until the deadline. For scripts on one key that only makes the runners fail each other's commits. So this refusal has its own text, and edges of 0.5 pass it on at once.
 
 ## Cost

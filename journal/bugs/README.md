@@ -805,6 +805,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9706: [Three tools overlooked accounts](9706-three-tools-overlooked-accounts.md)
 - 9707: [A restore from before a first split granted the same money twice](9707-a-restore-from-before-a-first-split-granted-twice.md)
 - 9708: [A hold that 0.3 lost stays given back](9708-a-hold-that-0.3-lost-stays-given-back.md)
+- 9516: [A catch-up stayed with a slow donor](9516-a-catch-up-stayed-with-a-slow-donor.md)
+- 9517: [A merge freed no room until it ended](9517-a-merge-freed-no-room-until-it-ended.md)
+- 9518: [A replica was ready while its writes failed](9518-a-replica-was-ready-while-its-writes-failed.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)

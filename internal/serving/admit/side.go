@@ -20,7 +20,10 @@ type SideQueue struct {
 // Waiter is one command's place in a SideQueue.
 type Waiter struct {
 	source *Source
-	since  time.Duration
+	// It reached the machine at arrivedAt, and this queue at joinedAt.
+	arrivedAt, joinedAt time.Duration
+	// parts is how many commands it stands for. A front end joins those that wait for their connection.
+	parts int
 	// timeout is zero unless its caller waits for longer than the default.
 	timeout time.Duration
 	// counts means that it is still waiting, and was not patient when it came.
@@ -32,25 +35,25 @@ func (q *Queue) NewSideQueue() *SideQueue {
 	return &SideQueue{config: Config{Deadline: q.config.Deadline, StartingCredit: sideBacklog}}
 }
 
-// Join takes a command that begins to wait. Serve or Drop must follow.
-func (q *SideQueue) Join(now time.Duration, s *Source, deadline time.Duration) Waiter {
-	w := Waiter{source: s, since: now, counts: !s.patient}
-	if deadline-now > q.config.Deadline {
-		w.timeout = deadline - now
+// Join takes a command of so many parts that begins to wait. Serve or Drop must follow.
+func (q *SideQueue) Join(now time.Duration, c *Command, parts int) Waiter {
+	w := Waiter{source: c.Source, arrivedAt: c.ArrivedAt, joinedAt: now, parts: parts, counts: !c.Source.patient}
+	if c.Deadline-c.ArrivedAt > q.config.Deadline {
+		w.timeout = c.Deadline - c.ArrivedAt
 	}
 	if w.counts {
-		q.waiting++
-		q.standing.asked++
+		q.waiting += parts
+		q.standing.asked += parts
 	}
 	return w
 }
 
 // Serve takes a command whose wait ended at some time. It does nothing for one that has left already.
 func (q *SideQueue) Serve(at time.Duration, w *Waiter) {
-	q.current.answered++
+	q.current.answered += w.parts
 	if hurried := q.leave(w); hurried {
-		q.standing.note(1, q.waited(at, w), w.timeout, q.config.Deadline)
-		q.standing.taken++
+		q.standing.note(w.parts, max(at-w.arrivedAt-q.round, 0), w.timeout, q.config.Deadline)
+		q.standing.taken += w.parts
 	}
 }
 
@@ -59,9 +62,9 @@ func (q *SideQueue) Drop(now time.Duration, w *Waiter) {
 	if hurried := q.leave(w); !hurried {
 		return
 	}
-	q.standing.dropped++
-	if w.source.closed || isOverdue(now-w.since, w.timeout, q.config.Deadline) {
-		q.standing.noteMissed(1, now-w.since)
+	q.standing.dropped += w.parts
+	if w.source.closed || isOverdue(now-w.arrivedAt, w.timeout, q.config.Deadline) {
+		q.standing.noteMissed(w.parts, now-w.arrivedAt)
 	}
 }
 
@@ -70,20 +73,16 @@ func (q *SideQueue) leave(w *Waiter) (hurried bool) {
 		return false
 	}
 	w.counts = false
-	q.waiting--
+	q.waiting -= w.parts
 	return !w.source.patient
 }
 
 // Timed takes the time from when a command left until it had its outcome.
 func (q *SideQueue) Timed(round time.Duration) { q.round = round }
 
-func (q *SideQueue) waited(now time.Duration, w *Waiter) time.Duration {
-	return max(now-w.since-q.round, 0)
-}
-
 // Overstays reports that a command has waited longer than one may in an overload, if its user asks for too much.
 func (q *SideQueue) Overstays(now time.Duration, w *Waiter) bool {
-	return q.standing.overloaded && w.counts && !w.source.patient && q.waited(now, w) > mayWaitOverloaded(w.timeout)
+	return q.standing.overloaded && w.counts && !w.source.patient && now-w.joinedAt > q.round+mayWaitOverloaded(w.timeout)
 }
 
 // Tend keeps the verdict up to date. Call it in each turn.

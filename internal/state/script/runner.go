@@ -145,8 +145,15 @@ func (r *Runner) Add(request Request) {
 	t.user.tasks, r.held.tasks = t.user.tasks+t.bytes, r.held.tasks+t.bytes
 	t.user.callers.add(t.caller)
 	r.tasks++
-	t.waiter = r.backlog.Join(request.At, t.source, t.deadline)
+	t.waiter = r.backlog.Join(request.At, &admit.Command{Source: t.source, ArrivedAt: request.At - request.Age, Deadline: t.deadline}, countParts(t.command))
 	r.waiting.add(t)
+}
+
+func countParts(cmd command.Command) (parts int) {
+	for range cmd.Parts() {
+		parts++
+	}
+	return max(parts, 1)
 }
 
 // WouldRefuse reports whether Add has no room for a command.

@@ -20,6 +20,8 @@ type Request struct {
 	Tag     uint64
 	// At is the present time, and Deadline when to stop trying.
 	At, Deadline time.Duration
+	// Age is how long it has waited on this machine already.
+	Age time.Duration
 	// Date, unless zero, is as in admit.Command.
 	Date command.Time
 	// For is the user for whom an edge has sent a command that is no call. An edge may

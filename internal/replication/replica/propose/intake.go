@@ -332,7 +332,8 @@ func (in *intake) consult() bool {
 
 // run hands a command with a call in it to the runner of scripts.
 func (in *intake) run(c *admit.Command) {
-	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, At: in.host.TurnTime(), Deadline: c.Deadline, Date: c.Date, Caller: c.For})
+	now := in.host.TurnTime()
+	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, At: now, Age: now - c.ArrivedAt, Deadline: c.Deadline, Date: c.Date, Caller: c.For})
 	in.queue.Served(c.Cost)
 }
 

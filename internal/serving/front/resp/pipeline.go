@@ -130,6 +130,8 @@ func (p *pipeline) sift(t *order.Ticket, reply command.Reply) (refused []uint64)
 			s := p.slot(tag)
 			return cmd.MayReserve() && s.earliest <= lateUntil || cmd.MayHaveID() && s.arrivedAt-cmd.Doubt() <= lateUntil
 		})
+	case bytes.Equal(reply, command.RunnerOverloaded): // to send any of them again would feed that
+		return p.gate.Sift(t, func(uint64, command.Command) bool { return true })
 	case isPassingRefusal(reply) && p.isExpired != nil:
 		return p.gate.Sift(t, func(tag uint64, _ command.Command) bool { return p.isExpired(p.slot(tag).dates) })
 	}
