@@ -2,10 +2,9 @@ package command
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 )
 
 // A command on an account is one op of KindAccount, which stands alone. Package account makes and reads it. Here is
@@ -104,7 +103,11 @@ func (op *Op) AccountID() []byte {
 	if len(arguments) == 0 {
 		return nil
 	}
-	return wire.NewReader(arguments[1:]).Bytes()
+	length, size := binary.Uvarint(arguments[1:])
+	if size <= 0 || length > uint64(len(arguments)-1-size) {
+		return nil
+	}
+	return arguments[1+size:][:length]
 }
 
 // purgeOfAccount removes the record of that name. Its path is all that lies before two slashes, and rights go by that.
