@@ -67,7 +67,7 @@ func TestAKeysAlertsKeepTheirPlacesAmongItsOtherEvents(t *testing.T) {
 func TestAChildGoesOnInItsParentsFormat(t *testing.T) {
 	f := NewFeed(64 << 10)
 	f.AlertsShareRoom = true
-	if f.Forget(disk{}.save); !f.AlertsShareRoom {
+	if f.Forget(disk{}.save, false); !f.AlertsShareRoom {
 		t.Error("it would save pages that version 0.3 cannot read")
 	}
 }

@@ -355,8 +355,9 @@ func (f *Feed) unindex(lane int, p *page) {
 	}
 }
 
-// Forget empties the feed at a barrier, for a group that has been split off. Its parent goes on showing what has happened so far.
-func (f *Feed) Forget(save Saver) {
+// Forget empties the feed at a barrier, for a group that has been split off. Its parent goes on showing what has happened so far,
+// and if that is not all, the feed begins with a gap.
+func (f *Feed) Forget(save Saver, withGap bool) {
 	for i := range f.lanes {
 		for _, p := range f.lanes[i].pages {
 			save(pageName(i, p.first), nil)
@@ -367,4 +368,11 @@ func (f *Feed) Forget(save Saver) {
 	*f = *NewFeed(f.leastBytes)
 	f.AlertsShareRoom = alertsShareRoom
 	f.MissesTopUps = missesTopUps
+	if withGap {
+		for i := range markedLanes {
+			f.lanes[i].lostThrough = f.next
+		}
+		f.next++
+		f.saving.due = true
+	}
 }

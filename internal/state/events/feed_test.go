@@ -100,7 +100,7 @@ func TestNeitherOrderNorRestartsChangeTheFeed(t *testing.T) {
 				t.Fatalf("seed %d: one has %v, and the other %v", seed, disks[0], disks[1])
 			}
 		}
-		feeds[0].Forget(disks[0].save)
+		feeds[0].Forget(disks[0].save, false)
 		if feeds[0].SaveLoose(disks[0].save); len(disks[0]) > 0 {
 			t.Fatalf("seed %d: a feed that was forgotten leaves %v", seed, disks[0])
 		}

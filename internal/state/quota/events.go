@@ -18,9 +18,10 @@ func (m *Machine) closeEvents(clock command.Time) {
 }
 
 // ForgetEvents empties the feed just after a barrier, in a group that has been split off there.
-func (m *Machine) ForgetEvents() {
+// One that succeeds a lost child begins with a gap, since nobody shows what happened to its keys in between.
+func (m *Machine) ForgetEvents(succeeds bool) {
 	if m.store.Feed != nil {
-		m.store.Feed.Forget(m.changedEvents)
+		m.store.Feed.Forget(m.changedEvents, succeeds)
 	}
 }
 

@@ -154,9 +154,12 @@ func (a *applier) queue(c paxos.Chosen, fast bool) {
 // adopt takes on what the cluster's first Join decided.
 func (a *applier) adopt(identity paxos.Identity) {
 	if name := (lineage.Name{Founding: a.beacons.Names.Own().Founding, Cluster: identity.Cluster}); name.Complete() && !a.named {
-		a.named = true
 		a.beacons.Adopt(name)
-		a.shared.Label.Rename(name)
+		// The label may name a child that this replay has yet to found, and that decides whether it does.
+		a.named = a.shared.Standing != shared.Replaying || !a.shared.Label.Label().Name.Complete()
+		if a.named {
+			a.shared.Label.Rename(name)
+		}
 	}
 	if identity.Secrets != a.secrets {
 		a.secrets = identity.Secrets

@@ -139,6 +139,11 @@ func (m *Preparation) plan(n *Changer) (roster.Roster, error) {
 	if len(members)-len(away) < quorum.Majority(len(members)) {
 		return roster.Roster{}, fmt.Errorf("too few of the next voters could serve without %s", strings.Join(away, ","))
 	}
+	if m.Apart {
+		if err := n.refuseCopies(members); err != nil {
+			return roster.Roster{}, err
+		}
+	}
 	return roster.Arrange(n.shared.Membership.Voters.Epoch+1, members, n.shared.Membership.ID), nil
 }
 
