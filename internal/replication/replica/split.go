@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/members"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
@@ -75,6 +76,7 @@ func (a *Amendment) Advance(n *Node) error {
 func (a *Amendment) propose(n *Node) error {
 	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}}
 	step.KeepMembers = a.KeepMembers
+	step.KeepNumber = n.paxos.Format() >= format.Eleven
 	if a.Verb.NamesMembers() {
 		members, obstacle := a.gather(n)
 		if obstacle != nil {

@@ -89,6 +89,7 @@ func (r *Router) follow(parent *Group, child slot.Child) {
 		g.index, g.parent, g.claim.Born = i, parent, child.Born
 		g.parentName, g.firstName = parent.claim.Cluster, slot.ChildName(parent.claim.Cluster, child.Born)
 		g.claim.Cluster = g.firstName
+		g.claim.Succeeds = child.Succeeds
 	}
 	if child.State != slot.Planned {
 		r.groups[i].claim.Given = child.Ranges

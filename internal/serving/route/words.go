@@ -144,7 +144,7 @@ func (g *Group) meet(w word) {
 	}
 	g.member = session.Member{Cluster: w.cluster}
 	if w.ownership.IsGroup() && w.ownership.Version > 0 { // and so no edge
-		g.member.Rank = w.ownership.Rank()
+		g.member.Rank = w.ownership.Tag()
 	}
 }
 

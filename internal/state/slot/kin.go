@@ -62,7 +62,7 @@ func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
 		case len(left) == 0:
 			return o.besideChild(other), nil
 		case !slices.Equal(left, frozen):
-			return o.besideGrandchild(Child{Born: other.Born, State: Released, Ranges: theirs}, left), nil
+			return o.besideGrandchild(Child{Born: other.Born, Succeeds: other.Succeeds, State: Released, Ranges: theirs}, left), nil
 		}
 	}
 	if next.Provisional && other.HasReleased(o) {
@@ -84,7 +84,7 @@ func (o *Ownership) Beside(other *Ownership) (*Ownership, error) {
 	if next.Splitting() { // that child must stay the last
 		at--
 	}
-	next.Children = slices.Insert(slices.Clone(next.Children), at, Child{Born: other.Born, State: Released, Ranges: gift})
+	next.Children = slices.Insert(slices.Clone(next.Children), at, Child{Born: other.Born, Succeeds: other.Succeeds, State: Released, Ranges: gift})
 	return &next, nil
 }
 
@@ -123,6 +123,7 @@ func (o *Ownership) besideChild(child *Ownership) *Ownership {
 	next := *o
 	next.Version, next.Children = max(o.Version, child.Born)+1, slices.Clone(o.Children)
 	next.Leaving().Born = child.Born
+	next.Leaving().Succeeds = child.Succeeds
 	if !child.Provisional {
 		next.Leaving().State, next.Former = Released, nil
 	}

@@ -56,9 +56,24 @@ func (o *Ownership) ForClients() *Ownership {
 	return &shown
 }
 
-// writeUnfinished writes nothing once a split has ended.
+// ForOlderClients leaves out what those before version 0.5 cannot read.
+func (o *Ownership) ForOlderClients() *Ownership {
+	shown := *o
+	shown.Succeeds = 0
+	shown.Children = slices.Clone(o.Children)
+	for i := range shown.Children {
+		shown.Children[i].Succeeds = 0
+	}
+	return &shown
+}
+
+func (o *Ownership) hasSuccessors() bool {
+	return o.Succeeds != 0 || slices.ContainsFunc(o.Children, func(c Child) bool { return c.Succeeds != 0 })
+}
+
+// writeUnfinished writes nothing once a split has ended, unless a child was lost.
 func (o *Ownership) writeUnfinished(w *wire.Writer) {
-	if !o.Provisional && len(o.Former) == 0 {
+	if !o.Provisional && len(o.Former) == 0 && !o.hasSuccessors() {
 		return
 	}
 	w.Bool(o.Provisional)
@@ -66,6 +81,12 @@ func (o *Ownership) writeUnfinished(w *wire.Writer) {
 	for _, f := range o.Former {
 		w.Uint(f.Cluster)
 		w.Bytes([]byte(f.Members))
+	}
+	if o.hasSuccessors() {
+		w.Uint(o.Succeeds)
+		for _, c := range o.Children {
+			w.Uint(c.Succeeds)
+		}
 	}
 }
 
@@ -77,5 +98,13 @@ func (o *Ownership) readUnfinished(r *wire.Reader) {
 	for range r.Count(2) {
 		o.Former = append(o.Former, Former{r.Uint(), string(r.Bytes())})
 	}
-	r.Require(o.Provisional || len(o.Former) > 0)
+	if len(r.Rest()) == 0 {
+		r.Require(o.Provisional || len(o.Former) > 0)
+		return
+	}
+	o.Succeeds = r.Uint()
+	for i := range o.Children {
+		o.Children[i].Succeeds = r.Uint()
+	}
+	r.Require(o.hasSuccessors())
 }

@@ -15,9 +15,9 @@ type Claim struct {
 	Ownership *Ownership
 	// Cluster is the name of a running group. It lets the group's word give way to that of a child which has since taken some of its slots.
 	Cluster uint64
-	// Born and Given are its parent's word, which stands in until it has been heard.
-	Born  uint64
-	Given Set
+	// Born, Succeeds and Given are its parent's word, which stands in until it has been heard.
+	Born, Succeeds uint64
+	Given          Set
 }
 
 // Map says which group owns each slot. It never changes once made.
@@ -86,10 +86,20 @@ func (m *Map) number(claims []Claim) {
 	slices.SortFunc(m.order, func(a, b int) int { return cmp.Compare(claims[a].rank(), claims[b].rank()) })
 }
 
-func (c Claim) rank() uint64 { return cmp.Or(c.Ownership, &Ownership{Born: c.Born}).Rank() }
+func (c Claim) rank() uint64 {
+	return cmp.Or(c.Ownership, &Ownership{Born: c.Born, Succeeds: c.Succeeds}).Rank()
+}
 
 // Rank puts a store's groups in the order of their numbers. It counts the slots that a group has given away, so no split changes it.
 func (o *Ownership) Rank() uint64 {
+	if o.Succeeds != 0 {
+		return Count + o.Succeeds
+	}
+	return o.Tag()
+}
+
+// Tag tells a group from the store's others, and from a lost child that it succeeds. Clients of every version have the same.
+func (o *Ownership) Tag() uint64 {
 	if o.Born != 0 {
 		return Count + o.Born
 	}

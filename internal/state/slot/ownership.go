@@ -32,7 +32,9 @@ type Ownership struct {
 	Version uint64
 	// Born is the Version at which its parent planned it, and tells it from all others. It is zero for a group that was founded.
 	Born uint64
-	Rule Rule
+	// Succeeds is the Born of the first lost child whose slots it has been given, or zero. It takes that one's number.
+	Succeeds uint64
+	Rule     Rule
 	// Ranges are the slots that it serves.
 	Ranges Set
 	// Children are the groups that it has given slots to, oldest first. All but the last are Released.
@@ -134,7 +136,7 @@ func ParseOwnership(encoded string) (*Ownership, error) {
 		Version: r.Uint(), Born: r.Uint(), Rule: Rule(r.Below(int(rulesEnd))), Ranges: readSet(r),
 	}
 	for range r.Count(5) {
-		o.Children = append(o.Children, Child{r.Uint(), State(r.Below(int(statesEnd))), readSet(r), readTexts(r), string(r.Bytes())})
+		o.Children = append(o.Children, Child{r.Uint(), State(r.Below(int(statesEnd))), readSet(r), readTexts(r), string(r.Bytes()), 0})
 	}
 	o.readUnfinished(r)
 	if err := cmp.Or(r.End(), o.check()); err != nil {

@@ -39,6 +39,8 @@ type Child struct {
 	Addresses []string
 	// Members says which followers found it, and means nothing here. It is empty once the split has ended.
 	Members string
+	// Succeeds is as in its own Ownership.
+	Succeeds uint64
 }
 
 const (
@@ -151,6 +153,8 @@ type Step struct {
 	Child    Child
 	// KeepMembers is for VerbRelease.
 	KeepMembers bool
+	// KeepNumber is for VerbReplace, from format 11 on.
+	KeepNumber bool
 }
 
 // After returns the ownership that follows a step, or why that cannot be taken.
@@ -183,6 +187,9 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 		}
 	case VerbReplace:
 		next.Former = o.WithChildAsFormer(step.Cluster)
+		if step.KeepNumber {
+			child.Succeeds = cmp.Or(child.Succeeds, child.Born)
+		}
 		child.Born, child.Addresses, child.Members = next.Version, step.Child.Addresses, step.Child.Members
 	case VerbRelease:
 		child.State, next.Former = Released, nil
@@ -230,7 +237,7 @@ func (o *Ownership) OfChild() *Ownership {
 	if o.Stage() != StageCeded {
 		return nil
 	}
-	return &Ownership{Store: o.Store, Version: o.Version, Born: o.Leaving().Born, Ranges: o.Leaving().Ranges}
+	return &Ownership{Store: o.Store, Version: o.Version, Born: o.Leaving().Born, Succeeds: o.Leaving().Succeeds, Ranges: o.Leaving().Ranges}
 }
 
 // KeepsAll is what Kept returns for a cluster that has begun a split, and has yet to release a slot.
