@@ -140,6 +140,7 @@ func TestAChildOfFormat8IsNotTakenForLostByAParentThatVersion03Restored(t *testi
 	tool(t, false, oldChild, lost...)
 	restoreFrom(t, parent, backUpAlone(t, parent), "--whole-store")
 	tool(t, false, oldChild, lost...)
+	leadEdgeTo(t, c, moved)
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", moved.HTTP)...)
 }
 

@@ -117,6 +117,7 @@ func TestAChildThatIsRestoredFromBeforeItsReleaseIsReleasedAgain(t *testing.T) {
 	tool(t, false, "this group in --child-http", "status", "--http", restored.HTTP)
 	move := []string{"members", "set", addFollower(t, other, restored).Peer, "--http", restored.HTTP}
 	tool(t, false, "the split that made this group is unfinished", move...)
+	leadEdgeTo(t, c, restored)
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", restored.HTTP)...)
 	tool(t, true, "", move...)
 }
@@ -168,6 +169,7 @@ func TestARestoredChildServesOnceItsSplitHasEnded(t *testing.T) {
 	child.Kill()
 	_, restored := restoreChild(t, file, "--beside", backUpAlone(t, parent))
 	tool(t, false, "the new group is not lost", splitOf(c.Replicas, "--child-lost", "--child-http", restored.HTTP)...)
+	leadEdgeTo(t, c, restored)
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", restored.HTTP)...)
 	connect(t, restored).await("GET {a}", "70")
 }

@@ -3,8 +3,11 @@ package split
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -29,6 +32,36 @@ func (s *run) whoLacksTheChild(ctx context.Context) error {
 				return fmt.Errorf("%s does not reach the follower at %s: check its --listen and --users, the firewalls and the certificates",
 					status.DescribeCaller(c), members.Members[i-1].Clients)
 			}
+		}
+	}
+	return nil
+}
+
+// requireCallers is for a child that has been restored or promoted. Its parent knows only where it began, and so leads nobody to it.
+func (s *run) requireCallers(ctx context.Context, child *group) error {
+	if s.Force || child.state.Cluster == slot.ChildName(s.parent.state.Cluster, child.ownership.Born) {
+		return nil
+	}
+	err := s.parent.await(ctx, timeouts.SplitMuster, func() error { return s.whoLacks(ctx, child) })
+	if err != nil {
+		return fmt.Errorf("the new group has its slots for good, but %w: restart the edges with that group's --listen addresses in --replicas, after a slash, "+
+			"do the same for Go clients that connect to replicas, and run this again", err)
+	}
+	return nil
+}
+
+// whoLacks finds an edge or a Go client of the parent that is connected to none of a child's replicas.
+func (s *run) whoLacks(ctx context.Context, child *group) error {
+	answers := s.parent.client.Gather(ctx, append([]string{s.parent.speaker}, child.knownAddrs()...), 0)
+	if a := answers[0]; a.Err != nil {
+		return s.parent.client.Explain(fmt.Errorf("%s: %w", a.HTTP, a.Err))
+	}
+	for _, c := range answers[0].Report.Callers {
+		serves := func(a status.Answer) bool {
+			return a.Err == nil && a.Report.Cluster == lineage.Name{Cluster: child.state.Cluster}.String() && a.Report.Serves(c)
+		}
+		if !slices.ContainsFunc(answers[1:], serves) {
+			return fmt.Errorf("%s does not reach it", status.DescribeCaller(c))
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -53,11 +54,7 @@ func (s *run) choose() (c choice, err error) {
 	if s.parent.ownership.IsGroup() {
 		c.Ownership = s.parent.ownership
 	}
-	for _, prefix := range store.Prefixes {
-		if err == nil && !c.KeepsTogether([]byte(prefix)) {
-			err = fmt.Errorf("the keys under %q are in many slots, and a store that has groups cannot change what it keeps together: %q", prefix, c.Prefixes)
-		}
-	}
+	err = cmp.Or(err, requireTogether(c.Ownership, store.Prefixes))
 	switch {
 	case err != nil:
 	case s.Slots != "":
@@ -66,10 +63,39 @@ func (s *run) choose() (c choice, err error) {
 		c.gift = slot.SetOf(func(at slot.Slot) bool {
 			return slices.ContainsFunc(prefixes, func(prefix string) bool { return c.OfKey([]byte(prefix)) == at })
 		})
+		err = c.requireAccountsOf(prefixes)
 	default:
 		return c, nil
 	}
 	return c, cmp.Or(err, c.CheckGift(c.gift))
+}
+
+func requireTogether(o *slot.Ownership, prefixes []string) error {
+	for _, prefix := range prefixes {
+		if !o.KeepsTogether([]byte(prefix)) {
+			return fmt.Errorf("the keys under %q are in many slots, and a store that has groups cannot change what it keeps together: %q", prefix, o.Prefixes)
+		}
+	}
+	return nil
+}
+
+// checkTogether is for every run, also one that only finishes a split.
+func (s *run) checkTogether() error {
+	if !s.parent.ownership.IsGroup() {
+		return nil
+	}
+	return requireTogether(s.parent.ownership, s.Together)
+}
+
+// requireAccountsOf refuses a gift that has a tenant's keys without its accounts, which go by their customer.
+func (c choice) requireAccountsOf(prefixes []string) error {
+	for _, prefix := range prefixes {
+		if customer := account.CustomerOf([]byte(prefix)); len(customer) > 0 && !c.gift.Has(c.OfKey(customer)) {
+			return fmt.Errorf("the accounts under %q would stay with their customer: give --tenant %q to move all of that, or --together %[1]q --slots %[3]d to move only the keys",
+				prefix, customer, c.OfKey([]byte(prefix)))
+		}
+	}
+	return nil
 }
 
 // noteScattered names the tenants that a first split would spread over the slots for good.

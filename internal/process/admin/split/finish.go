@@ -49,6 +49,9 @@ func (s *run) conclude(ctx context.Context, child *group) error {
 	if err := child.await(ctx, timeouts.SplitNews, child.whoIsAway); err != nil {
 		s.say("in the new group, %v: start it, or replace it as any lost machine", err)
 	}
+	if err := s.requireCallers(ctx, child); err != nil {
+		return err
+	}
 	s.say(`The split is done, and edges and Go clients use the new group.
 Backups fail until you add this to their --http. Add it to that of status too:
   /%s
@@ -71,6 +74,7 @@ func (s *run) confirm(ctx context.Context, child *group) error {
 		case !s.parent.ownership.HasReleased(child.ownership):
 			return fmt.Errorf("%s is of no group that has been split from this one", child.speaker)
 		case child.ownership.Provisional:
+			child.adopt()
 			return child.step(ctx, replica.SplitStep{Verb: slot.VerbConfirm})
 		}
 		return nil

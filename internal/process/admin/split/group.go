@@ -33,6 +33,8 @@ type group struct {
 	speaker   string
 	state     replica.SplitState
 	ownership *slot.Ownership
+	// own is the version that this run has judged or made, and asked that of its last step. Any other is a rival's.
+	own, asked uint64
 	// inDoubt means that a step was asked for, and not seen to be taken or refused.
 	inDoubt bool
 }
@@ -99,6 +101,12 @@ func (g *group) believe(addr string, state replica.SplitState) error {
 
 func (g *group) version() uint64 { return g.ownership.VersionOrZero() }
 
+// adopt lets the next step follow what was last seen, whoever has made that.
+func (g *group) adopt() { g.own = g.version() }
+
+// hasRival reports that another run has taken a step.
+func (g *group) hasRival() bool { return g.version() != g.own && g.version() != g.asked }
+
 // await looks again and again, until there is no obstacle.
 func (g *group) await(ctx context.Context, patience time.Duration, obstacle func() error) error {
 	for until := time.Now().Add(patience); ; {
@@ -114,8 +122,13 @@ func (g *group) await(ctx context.Context, patience time.Duration, obstacle func
 
 // step may ask several times, which is safe since each names the version that it follows.
 func (g *group) step(ctx context.Context, step replica.SplitStep) error {
-	step.From, g.inDoubt = g.version(), true
+	if g.version() != g.own {
+		return errRival
+	}
+	step.From = g.own
 	step.Version = max(step.From+1, g.state.Now)
+	g.asked = step.Version
+	g.inDoubt = true
 	encoded, _ := json.Marshal(step)
 	return g.await(ctx, timeouts.SplitStep, func() error {
 		if g.version() == step.From {
@@ -134,6 +147,7 @@ func (g *group) step(ctx context.Context, step replica.SplitStep) error {
 		if g.inDoubt = false; g.version() != step.Version {
 			return errRival
 		}
+		g.adopt()
 		return nil
 	})
 }
@@ -146,10 +160,21 @@ type findings struct {
 // survey needs every voter that is at work. It begins again if one fails, unless that is to go unnoticed for too long.
 func (g *group) survey(ctx context.Context, d, linger time.Duration) (seen *findings, err error) {
 	err = g.await(ctx, d+timeouts.SplitStep, func() error {
+		if g.hasRival() {
+			return errRival
+		}
 		seen, err = g.surveyOnce(ctx, d, linger)
 		return err
 	})
-	return seen, err
+	if err != nil {
+		return nil, err
+	}
+	return seen, g.await(ctx, timeouts.SplitStep, func() error {
+		if g.hasRival() { // then the commands were judged by its prefixes and slots
+			return errRival
+		}
+		return nil
+	})
 }
 
 // surveyOnce ends as soon as any voter has had to refuse a command on trial.

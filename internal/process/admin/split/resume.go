@@ -37,9 +37,13 @@ func (s *run) asksForOtherThan(given slot.Set, followers []string) bool {
 
 // confirmLate is for a split of which only the child knows that it is unfinished, as after a restore of either side.
 func (s *run) confirmLate(ctx context.Context) error {
-	err := s.confirm(ctx, &group{client: s.parent.client, addrs: s.ChildHTTP})
-	if err == nil {
-		s.say("The split is done.")
+	child := &group{client: s.parent.client, addrs: s.ChildHTTP}
+	if err := s.confirm(ctx, child); err != nil {
+		return err
 	}
-	return err
+	if err := s.requireCallers(ctx, child); err != nil {
+		return err
+	}
+	s.say("The split is done.")
+	return nil
 }

@@ -43,11 +43,19 @@ func (r Request) Run(ctx context.Context, client status.Client, out io.Writer) e
 	if err := s.parent.look(ctx); err != nil {
 		return err
 	}
+	s.parent.adopt()
+	if err := s.checkTogether(); err != nil {
+		return err
+	}
 	switch stage := s.parent.ownership.Stage(); {
-	case stage == slot.StageCeded && (r.Undo || r.Check):
+	case stage == slot.StageCeded && (r.Undo || r.Check), r.Undo && s.parent.ownership.Unconcluded():
 		return errors.New("the slots of the last split are its child's already, which cannot be undone: run 'tallyhouse split' alone to finish it")
 	case stage != slot.StageCeded && r.ChildLost:
 		return errors.New("this group keeps no keys for a child; a group that is lost after its split has ended is restored from its backup")
+	case r.Check && s.parent.mayUndo():
+		return errors.New("another split or check is under way, and this would stop it: wait for it, or if it was interrupted, run 'tallyhouse split --undo'")
+	case r.Undo && !s.parent.mayUndo():
+		return s.undoNothing()
 	case r.Undo:
 		return s.undo(ctx)
 	case stage == slot.StageCeded, s.parent.ownership.Unconcluded() && !r.Check:
@@ -55,7 +63,7 @@ func (r Request) Run(ctx context.Context, client status.Client, out io.Writer) e
 	case len(r.ChildHTTP) > 0 && !r.Check && r.Slots == "" && r.Tenant == "" && len(r.To) == 0:
 		return s.confirmLate(ctx)
 	}
-	if err := s.begin(ctx); s.parent.ownership.Stage() != slot.StageCeded {
+	if err := s.begin(ctx); err != nil || r.Check {
 		return err
 	}
 	return s.finish(ctx)
@@ -65,32 +73,20 @@ func (s *run) say(format string, args ...any) { fmt.Fprintf(s.out, format+"\n", 
 
 // begin cedes the slots, or else leaves the group as it was. To undo also settles a step that is in doubt.
 func (s *run) begin(ctx context.Context) error {
-	before := s.parent.version()
+	before := s.parent.own
 	err := s.cede(ctx)
-	if err == nil && !s.Check || errors.Is(err, errRival) || s.parent.version() == before && !s.parent.inDoubt {
+	if err == nil && !s.Check || errors.Is(err, errRival) || s.parent.own == before && !s.parent.inDoubt {
 		return err
 	}
-	if undoing := s.undo(context.WithoutCancel(ctx)); undoing != nil {
+	switch undoing := s.undo(context.WithoutCancel(ctx)); {
+	case undoing == nil:
+		return err
+	case errors.Is(undoing, errCeded): // this run's cede was in doubt, and has been taken
+		return nil
+	case errors.Is(undoing, errRival):
+		return errors.Join(err, undoing)
+	default:
 		return errors.Join(err, fmt.Errorf("the split is unfinished, so run it again, or with --undo: %w", undoing))
-	}
-	return err
-}
-
-func (s *run) undo(ctx context.Context) error {
-	for {
-		if err := s.parent.await(ctx, timeouts.SplitStep, func() error { return nil }); err != nil {
-			return err
-		}
-		switch s.parent.ownership.Stage() {
-		case slot.StageCeded:
-			return errors.New("the slots have been given away")
-		case slot.StageWhole, slot.StageSettled:
-			s.say("no split is under way, and nothing has been changed")
-			return nil
-		}
-		if err := s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbUndo}); err != nil && !errors.Is(err, errRival) {
-			return err
-		}
 	}
 }
 
@@ -124,10 +120,14 @@ func (s *run) cede(ctx context.Context) error {
 	if err := s.parent.await(ctx, timeouts.SplitMuster, func() error { return s.whoLacksTheChild(ctx) }); err != nil && !s.Force {
 		return err
 	}
-	if err = s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbCede, Followers: followers}); err == nil {
-		s.say("slots %s now belong to %s", gift, strings.Join(followers, ","))
+	if err := s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbCede, Followers: followers}); err != nil {
+		return err
 	}
-	return err
+	if s.parent.ownership.Stage() != slot.StageCeded {
+		return errRival
+	}
+	s.say("slots %s now belong to %s", gift, strings.Join(followers, ","))
+	return nil
 }
 
 // count returns the slots to give, unless the split would break commands that it has seen.
