@@ -34,13 +34,19 @@ cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 			if err != nil {
 				return err
 			}
-			if err := offline.InitGroup(self.dir, self.id, len(self.peers), ownership); ifEmpty && errors.Is(err, offline.ErrNotEmpty) {
+			found := offline.InitGroup
+			if ifEmpty {
+				found = offline.InitUnattended
+			}
+			if err := found(self.dir, self.id, len(self.peers), ownership); ifEmpty && errors.Is(err, offline.ErrNotEmpty) {
 				fmt.Printf("%s is in use, and has been left as it is\n", self.dir)
 				return nil
 			} else if err != nil {
 				return err
 			}
-			self.markFounded()
+			if !ifEmpty { // without a marker the first start waits for the other founders, who may know of an earlier disk
+				self.markFounded()
+			}
 			fmt.Printf("%s is ready for replica %d of %d\n", self.dir, self.id, len(self.peers))
 			if ownership != nil {
 				fmt.Printf("its group owns slots %s of store %s\n", ownership.Slots(), ownership.Name)
@@ -53,7 +59,7 @@ cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 	// This lets init run before every start of a pod that is being founded. It is off because a second init is usually a
 	// mistake that should be heard of; turn it on only in a step that may be repeated. The gain was not measured
 	// (journal/bugs/250).
-	cmd.Flags().BoolVar(&ifEmpty, "if-empty", false, "succeed, and change nothing, if the folder is in use")
+	cmd.Flags().BoolVar(&ifEmpty, "if-empty", false, "succeed, and change nothing, if the folder is in use; this founds no lone replica, and the first start waits for all founders")
 	return cmd
 }
 

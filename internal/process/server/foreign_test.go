@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
@@ -212,6 +213,33 @@ func TestInitIfEmptyLeavesAFolderInUseAlone(t *testing.T) {
 	tallyhouse(t, "init", "--if-empty", "--id=0", "--peers", p.Peer, "--data", p.Dir)
 	must(t, c.Start(localtest.Context(t)))
 	wantBudget(t, 1, p)
+}
+
+// Such a step cannot tell a new cluster from the lost disk of one that has grown since.
+func TestInitIfEmptyFoundsNoLoneReplica(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	out, err := exec.Command(localtest.Binary(t), "init", "--if-empty", "--id=0", "--peers", "127.0.0.1:1", "--data", dir).CombinedOutput()
+	if _, formatted := os.Stat(filepath.Join(dir, "label")); err == nil || formatted == nil || !strings.Contains(string(out), "without --if-empty") {
+		t.Errorf("it ends with %v: %s", err, out)
+	}
+}
+
+func TestFoundersThatInitIfEmptyHasFormattedWaitForAll(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	c.Kill()
+	formatAgain(t, c, []int{0, 1, 2}, "init", "--if-empty")
+	must(t, c.Replicas[0].Start())
+	must(t, c.Replicas[1].Start())
+	for until := time.Now().Add(4 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		if s, _ := c.Replicas[0].Status(t.Context()); s.Ready {
+			t.Fatal("two new disks serve an empty store, and the third may have the real one")
+		}
+	}
+	must(t, c.Start(localtest.Context(t)))
+	set(t, connect(t, c.Replicas[0]), "budget", 1)
 }
 
 func TestAClientThatIsToldItsClusterStartsWithOneOfTwoAddresses(t *testing.T) {

@@ -22,7 +22,7 @@ func TestInitAndRestoreCanBeRepeatedAfterTheyEndAtAnyFile(t *testing.T) {
 	ctx, p := localtest.Context(t), c.Replicas[0]
 	must(t, connect(t, p).Set(ctx, "budget", 7, 0).Err())
 	path, _ := save(t, p)
-	for want, tool := range map[string][]string{"": {"init", "--if-empty"}, "7": {"restore", "--whole-store", path}} {
+	for want, tool := range map[string][]string{"": {"init"}, "7": {"restore", "--whole-store", path}} {
 		tool = append(tool, "--id=0", "--peers", p.Peer, "--data", p.Dir)
 		must(t, p.Wipe())
 		tallyhouse(t, tool...)

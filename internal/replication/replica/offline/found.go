@@ -39,6 +39,24 @@ func InitGroup(dir string, id, replicas int, ownership *slot.Ownership) error {
 	})
 }
 
+// InitUnattended is InitGroup for a step that runs before every start, and so also on a disk that replaces a lost one.
+// Only other founders can tell that from a new cluster's, so it refuses to format a lone replica.
+func InitUnattended(dir string, id, replicas int, ownership *slot.Ownership) error {
+	if replicas > 1 {
+		return InitGroup(dir, id, replicas, ownership)
+	}
+	folder, err := disk.OpenOS(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := requireEmpty(dir, folder); err != nil {
+		return err
+	}
+	return fmt.Errorf("%s is empty, and a lone replica cannot tell a new cluster from a lost disk: for a new cluster, run init once without --if-empty; "+
+		"otherwise start 'serve' on the empty folder if the cluster has other voters, or restore a backup", dir)
+}
+
 // Restore formats a founding replica's folder with a state of format f, which fill puts in
 // its store. Run for every replica with the same state, it founds a new cluster.
 // origin must differ for any two states, since it keeps their folders apart.
