@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -244,5 +245,48 @@ func TestAReplicaThatMisreadsACommandGivesNoWrongAnswer(t *testing.T) {
 			return errors.New(got)
 		}
 		return nil
+	})
+}
+
+// refillBesideADispute has replica 2 fetch the state from two that differ in many chunks.
+func (s *story) refillBesideADispute() {
+	s.do("crash 2")
+	for key := range 12 {
+		s.do("miscount 0", fmt.Sprint("ask via 1 TH.ADD k", key, " 5"), "wait 20ms")
+	}
+	s.do("checkpoint 1", "until someone disputed a state", "wait 1s", "wipe 2", "start 2")
+}
+
+func TestADisputeOfTwoEndsOnceTheThirdHasFetchedTheState(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.refillBesideADispute()
+		s.do("wait 5s")
+		knownbug.Expect(t, "K101", "no replica answers", func() error {
+			if !slices.ContainsFunc(s.machines, (*machine).ready) {
+				return errors.New("no replica answers")
+			}
+			return nil
+		})
+		s.do("wipe 0", "start 0", "wait 3s")
+	})
+}
+
+func TestAStateIsNotPiecedTogetherFromDonorsThatDiffer(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.refillBesideADispute()
+		s.waitForDispute()
+		digests := map[string]bool{}
+		for _, m := range s.machines {
+			digests[m.process.node.Status().CheckpointDigest] = true
+		}
+		if len(digests) != 2 {
+			s.failf("the replicas have the digests %v, though only two states were ever made", digests)
+		}
+		s.do("wipe 0", "start 0", "wait 3s")
+		s.wantEverywhere("k0", "5")
 	})
 }

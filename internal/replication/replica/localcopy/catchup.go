@@ -107,8 +107,22 @@ func (f *Fetcher) needsAState() bool {
 	return f.shared.Standing == shared.Hollow || f.paxos.Base() < f.shared.Handover.HaltedAt
 }
 
-// offerOf returns a peer's offer, or none if that would be of no use.
+// offerOf leaves out a peer whose state differs from an earlier donor's. Chunks from both would make a state that no replica ever had.
 func (f *Fetcher) offerOf(peer int) catchup.Offer {
+	offer := f.usefulOffer(peer)
+	if offer.Head == 0 {
+		return offer
+	}
+	for earlier := range peer {
+		if f.usefulOffer(earlier).Head != 0 && f.donors.differ(earlier, peer) {
+			return catchup.Offer{}
+		}
+	}
+	return offer
+}
+
+// usefulOffer returns a peer's offer, or none if that would be of no use.
+func (f *Fetcher) usefulOffer(peer int) catchup.Offer {
 	offer := f.donors.offer(peer)
 	if offer.Head < f.leastCut() {
 		return catchup.Offer{}

@@ -1,6 +1,8 @@
 package localcopy
 
 import (
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -8,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 )
 
 // donors is what a fetcher knows of those from whom it can fetch, by their links: a voter's fellows, and its Sources.
@@ -57,6 +60,21 @@ func (d donors) offer(peer int) catchup.Offer {
 		return catchup.Offer{}
 	}
 	return d.beacons.News(peer).Offer
+}
+
+// differ reports that two peers have merged one checkpoint to different digests.
+func (d donors) differ(a, b int) bool {
+	theirs := d.checkpoints(b)
+	return slices.ContainsFunc(d.checkpoints(a), func(ours checkpoint.Name) bool {
+		return slices.ContainsFunc(theirs, func(other checkpoint.Name) bool { return other.ID == ours.ID && other != ours })
+	})
+}
+
+func (d donors) checkpoints(peer int) []checkpoint.Name {
+	if d.isFellow(peer) {
+		return d.beacons.News(peer).Checkpoints
+	}
+	return d.sources.Watch.Voter(d.shared.Now, peer).Checkpoints
 }
 
 // lacksChosen reports proof that this Node's state is not the newest, without which it may not be replaced.
