@@ -237,3 +237,16 @@ func TestAMoveToAStandbyWithOtherSecretsIsRefused(t *testing.T) {
 		return strings.Contains(string(out), "does not reach "+next.listen) && strings.Contains(string(out), "401")
 	})
 }
+
+func TestAFounderFollowsOnlyOnceItHasBeenReplaced(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	f := newFleet(t, 3, 1, "")
+	away, next := f.machines[2], []*host{f.machines[0], f.machines[1], f.machines[3]}
+	away.kill()
+	away.start(away.following(next[0].peer+","+next[1].peer), "replica0")
+	away.exitsWith("the voters have not changed")
+	f.set(next[0], next)
+	away.start(away.following(next[0].peer+","+next[1].peer), "replica0")
+	f.await("it follows", func() bool { return away.info("role") == "follower" && away.info("ready") == "1" })
+}

@@ -80,12 +80,24 @@ func (l Label) IsFor(id, replicas int) bool {
 // checkOwner goes by the flags until the voters have changed. From then on a voter is known by its address.
 func (l Label) checkOwner(id, replicas int, address string) error {
 	switch r := l.Roster(); {
+	case r.Epoch == 0 && (id == FollowerID) != (l.ID == FollowerID) && l.Name.Complete() && !l.Retired:
+		return &RoleError{l}
 	case r.Epoch == 0 && !l.IsFor(id, replicas):
 		return fmt.Errorf("the folder belongs to %s, not to %s", OwnerName(l.ID, l.Replicas), OwnerName(id, replicas))
 	case r.Epoch != 0 && address != l.Address && max(r.Find(address), r.Find(l.Address)) != roster.Nobody:
 		return fmt.Errorf("the folder belongs to the process at %s, not to one at %s; to move a voter, start a follower there and run 'tallyhouse members set'", l.Address, address)
 	}
 	return nil
+}
+
+// RoleError refuses a founder's folder to a follower, or the reverse. The folder has heard of no change of voters, but it may have missed one.
+type RoleError struct{ Label Label }
+
+func (e *RoleError) Error() string {
+	if e.Label.ID == FollowerID {
+		return "the folder belongs to a follower, and no majority of --peers has a voter at this address: start it with --follow, or promote it"
+	}
+	return fmt.Sprintf("the folder belongs to %s, not to a follower, and the voters have not changed: start it with --id and --peers", OwnerName(e.Label.ID, e.Label.Replicas))
 }
 
 // OwnerName is for messages.

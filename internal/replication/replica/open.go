@@ -47,6 +47,9 @@ func Open(s shared.Settings, env shared.Env) (*Node, error) {
 	if n.shared.Panicked != nil {
 		return openAfterPanic(n, s, env)
 	}
+	if doubt, hasOtherRole := errors.AsType[*label.RoleError](err); hasOtherRole {
+		return openToAskVoters(doubt, s, env), nil
+	}
 	if n.shared.Label == nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) && !datadir.HoldsALog(s.Folder)) {
 		if err := datadir.RequireOnlyOurFiles(s.Folder); err != nil {
 			return nil, err
@@ -209,6 +212,19 @@ func openAfterPanic(failed *Node, s shared.Settings, env shared.Env) (*Node, err
 	}
 	failed.shared.Halted, s.Handover.HaltedAt = failed.shared.Halt(), failed.paxos.Base()
 	return openHalted(failed, s, env), nil
+}
+
+// openToAskVoters returns a blank Node that finds out whether the folder's role has changed while it was away.
+func openToAskVoters(doubt *label.RoleError, s shared.Settings, env shared.Env) *Node {
+	s.Log.Info("the folder and the flags are for different roles; asking the voters which is right")
+	name := doubt.Label.Name
+	if doubt.Label.ID == label.FollowerID {
+		name.Cluster = 0 // a split may have given it to a child
+	}
+	n := newNode(s, env)
+	n.beacons.Adopt(name)
+	n.search.DoubtRole(doubt)
+	return n
 }
 
 func openHalted(failed *Node, s shared.Settings, env shared.Env) *Node {

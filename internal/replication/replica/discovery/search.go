@@ -35,6 +35,9 @@ type Search struct {
 	HoldsAChild bool
 	// Uncalled ends a Node whose folder is damaged and whose flags name no other voter, unless some call it soon.
 	Uncalled error
+	// otherRole is set, at doubtedAt, if the folder is sound and the flags are for another role.
+	otherRole *label.RoleError
+	doubtedAt time.Duration
 	// strangersAt is when it first heard of voters that it is not among, or zero.
 	strangersAt     time.Duration
 	toldOfStrangers bool
@@ -124,14 +127,24 @@ func (s *Search) AwaitCluster(name lineage.Name, canRefill bool) {
 	}
 	switch {
 	case s.shared.Busy > 0 || s.shared.Err != nil:
+	case s.otherRole != nil:
+		s.settleRole(name, canRefill)
 	case canRefill:
-		l := s.newLabel(name)
-		s.shared.Background(shared.StateWorker, func() error { return datadir.Reformat(s.shared.Folder, l) }, func() { s.shared.Stop(shared.ErrReopen) })
+		s.reformat(name)
 	case s.shared.Now >= s.RereadAt:
 		s.shared.Stop(shared.ErrReopen)
 	case s.shared.Lone() && s.Uncalled != nil && s.shared.Now-s.sources.HeardAt > s.shared.Protocol.Timeouts.Stuck():
 		s.shared.Stop(s.Uncalled)
 	}
+}
+
+func (s *Search) reformat(name lineage.Name) {
+	l := s.newLabel(name)
+	s.reopenAfter(func() error { return datadir.Reformat(s.shared.Folder, l) })
+}
+
+func (s *Search) reopenAfter(work func() error) {
+	s.shared.Background(shared.StateWorker, work, func() { s.shared.Stop(shared.ErrReopen) })
 }
 
 func (s *Search) newLabel(name lineage.Name) label.Label {
