@@ -808,6 +808,18 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9516: [A catch-up stayed with a slow donor](9516-a-catch-up-stayed-with-a-slow-donor.md)
 - 9517: [A merge freed no room until it ended](9517-a-merge-freed-no-room-until-it-ended.md)
 - 9518: [A replica was ready while its writes failed](9518-a-replica-was-ready-while-its-writes-failed.md)
+- 9600: [Followers on copies of one folder made a split erase the parent](9600-copied-followers-made-a-split-erase-the-parent.md)
+- 9601: [`split --undo` said that nothing had changed after the keys had left](9601-undo-said-that-nothing-had-changed.md)
+- 9602: [Two runs of `split` took each other's steps for their own](9602-two-runs-of-split-took-each-others-steps.md)
+- 9603: [A resumed `split` ignored `--together`](9603-a-resumed-split-ignored-together.md)
+- 9604: [A split was done, and no edge found the salvaged group](9604-a-split-was-done-and-no-edge-found-the-group.md)
+- 9605: [A split for a tenant below a customer moved none of its accounts](9605-a-split-for-a-tenant-below-a-customer-moved-no-accounts.md)
+- 9606: [`init --if-empty` on a voter's new disk served an empty store](9606-init-if-empty-served-an-empty-store.md)
+- 9607: [A fetch mixed two states that differed](9607-a-fetch-mixed-two-states.md)
+- 9608: [A replica that has just answered joins old copies](9608-a-replica-that-answered-joins-old-copies.md)
+- 9609: [A process exited at each start if its flags were newer than its folder](9609-flags-that-were-newer-than-their-folder.md)
+- 9610: [After `--child-lost`, a listing skipped a healthy group](9610-a-lost-child-made-a-listing-skip-a-group.md)
+- 9611: [After `--child-lost`, the feed hid lapses](9611-a-lost-child-hid-lapses-from-the-feed.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)

@@ -39,7 +39,7 @@ func TestADiskThatHasJustAnsweredWhatCopiesLack(t *testing.T) {
 	err := returnBesideCopies(t, func(w *world, returning *machine) {
 		w.insist(returning, func() spoken { return add("paid", 500) })
 	})
-	knownbug.Expect(t, "A5", "it has joined the copies", func() error { return err })
+	knownbug.Expect(t, "K100", "it has joined the copies", func() error { return err })
 }
 
 // returnBesideCopies cuts the power after one more command, runs copies of all disks from before that, and puts one original back.
