@@ -12,4 +12,4 @@
 
 **What it costs.** Version 6 of the frames. Edges and Go clients of 0.4 could not read the new field, so they are not sent it, and number the groups as before. Sessions still tell groups apart by birth, so that all versions agree on that.
 
-**The test.** `groups.TestAListingGoesOnInTheSuccessorOfALostChild`.
+**The tests.** `groups.TestAListingGoesOnInTheSuccessorOfALostChild` and `slot.TestASuccessorKeepsItsNumberAndOlderClientsAreNotTold`.

@@ -131,3 +131,30 @@ func TestARestoredParentGivesNoSlotOfAGrandchildAgain(t *testing.T) {
 		t.Errorf("the next child gets slots %s", got)
 	}
 }
+
+func TestASuccessorKeepsItsNumberAndOlderClientsAreNotTold(t *testing.T) {
+	ownerships := map[bool]*Ownership{}
+	for _, keep := range []bool{false, true} {
+		var o *Ownership
+		for _, verb := range []Verb{VerbCount, VerbTry, VerbPlan, VerbCede, VerbReplace, VerbReplace} {
+			next, err := o.After(Step{Verb: verb, Version: o.VersionOrZero() + 1, Child: Child{Ranges: Set{Part(1, 2)}}, KeepNumber: keep})
+			if err != nil {
+				t.Fatal(err)
+			}
+			o = next
+		}
+		ownerships[keep] = o
+	}
+	stored, err := ParseOwnership(ownerships[true].Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	const planned = 3
+	child, err := ParseOwnership(stored.OfChild().Encode())
+	if err != nil || child.Rank() != Count+planned || child.Tag() == child.Rank() {
+		t.Errorf("the second successor is %+v: %v", child, err)
+	}
+	if stored.ForOlderClients().Encode() != ownerships[false].Encode() || child.ForOlderClients().Encode() != ownerships[false].OfChild().Encode() {
+		t.Error("an older client is sent what it cannot read")
+	}
+}
