@@ -820,6 +820,13 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9609: [A process exited at each start if its flags were newer than its folder](9609-flags-that-were-newer-than-their-folder.md)
 - 9610: [After `--child-lost`, a listing skipped a healthy group](9610-a-lost-child-made-a-listing-skip-a-group.md)
 - 9611: [After `--child-lost`, the feed hid lapses](9611-a-lost-child-hid-lapses-from-the-feed.md)
+- 9700: [A statement fell between two exports](9700-a-statement-fell-between-two-exports.md)
+- 9701: [A rewind brought back older tiers and plans, or dropped a tier](9701-a-rewind-brought-back-older-tiers.md)
+- 9702: [A rewind granted a day's limit, or a period's allowance, twice](9702-a-rewind-granted-a-day-or-a-period-twice.md)
+- 9703: [No backup restored a new group](9703-no-backup-restored-a-new-group.md)
+- 9704: [A restored group was activated alone](9704-a-restored-group-was-activated-alone.md)
+- 9705: [The tools failed on a full store](9705-the-tools-failed-on-a-full-store.md)
+- 9706: [Three tools overlooked accounts](9706-three-tools-overlooked-accounts.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)
