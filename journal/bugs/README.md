@@ -796,15 +796,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9513: [A load stood still beside its own user's requests](9513-a-load-stood-still-beside-its-own-users-requests.md)
 - 9514: [Refused reads got UNKNOWN long after an outage](9514-refused-reads-got-unknown-long-after-an-outage.md)
 - 9515: [bench stopped reading, and blamed the store](9515-bench-stopped-reading-and-blamed-the-store.md)
-- 9700: [A statement fell between two exports](9700-a-statement-fell-between-two-exports.md)
-- 9701: [A rewind brought back older tiers and plans, or dropped a tier](9701-a-rewind-brought-back-older-tiers.md)
-- 9702: [A rewind granted a day's limit, or a period's allowance, twice](9702-a-rewind-granted-a-day-or-a-period-twice.md)
-- 9703: [No backup restored a new group](9703-no-backup-restored-a-new-group.md)
-- 9704: [A restored group was activated alone](9704-a-restored-group-was-activated-alone.md)
-- 9705: [The tools failed on a full store](9705-the-tools-failed-on-a-full-store.md)
-- 9706: [Three tools overlooked accounts](9706-three-tools-overlooked-accounts.md)
-- 9707: [A restore from before a first split granted the same money twice](9707-a-restore-from-before-a-first-split-granted-twice.md)
-- 9708: [A hold that 0.3 lost stays given back](9708-a-hold-that-0.3-lost-stays-given-back.md)
 - 9516: [A catch-up stayed with a slow donor](9516-a-catch-up-stayed-with-a-slow-donor.md)
 - 9517: [A merge freed no room until it ended](9517-a-merge-freed-no-room-until-it-ended.md)
 - 9518: [A replica was ready while its writes failed](9518-a-replica-was-ready-while-its-writes-failed.md)
@@ -827,6 +818,8 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9704: [A restored group was activated alone](9704-a-restored-group-was-activated-alone.md)
 - 9705: [The tools failed on a full store](9705-the-tools-failed-on-a-full-store.md)
 - 9706: [Three tools overlooked accounts](9706-three-tools-overlooked-accounts.md)
+- 9707: [A restore from before a first split granted the same money twice](9707-a-restore-from-before-a-first-split-granted-twice.md)
+- 9708: [A hold that 0.3 lost stays given back](9708-a-hold-that-0.3-lost-stays-given-back.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)
