@@ -354,7 +354,7 @@ func TestANameStaysTextInASpreadsheet(t *testing.T) {
 		cell := asText(name)
 		encoded, isMarked := strings.CutPrefix(cell, "'%")
 		decoded, _ := url.PathUnescape(encoded)
-		if !isMarked || decoded != name || strings.ContainsAny(cell, ";\t\r\n\x1b\x9b") {
+		if !isMarked || decoded != name || strings.ContainsAny(cell, ";\t\r\n\x1b") || strings.Contains(cell, "\x9b") {
 			t.Errorf("%q becomes %q", name, cell)
 		}
 	}
