@@ -13,4 +13,4 @@ To mark whatever is below zero would be simpler. But then a refused `SPEND` woul
 
 **What is left.** A key that no `SPEND` meets before it expires: K67. It cannot be marked at the activation. `SET k 100 PX ..` with a `SPEND` of 500 that ends in `THEN k`, and with a settle of 500, leave the same counter in format 9, and no books name it.
 
-**Test.** `TestASpendMarksADebtFromBeforeItsFormat`.
+**Test.** `TestASpendMarksADebtFromBeforeItsFormat`. The case that first showed the bug activates format 10, where it stays. With format 11 in its place it holds.

@@ -51,7 +51,7 @@ func TestHoldsAgainstAPlainMap(t *testing.T) {
 	random, m := rand.New(rand.NewPCG(1, 2)), NewMachine(worldConfig)
 	pool, now, most := plainPool{balance: 20_000, holds: map[int]record.Hold{}, settled: map[int]command.Time{}}, epoch, 0
 	apply(m, parse("set k 20000"), now)
-	for i := range 20_000 {
+	for i := range 60_000 { // about 50 seconds, so that tombstones end too
 		now += command.Time(random.IntN(2)) * command.Millisecond
 		if random.IntN(2000) == 0 {
 			now += 700 * command.Millisecond // hundreds lapse together
