@@ -206,7 +206,7 @@ func TestAFullStoreOrShareServesTheAccountsThatItHas(t *testing.T) {
 		if ofTenant {
 			withAcme(l.m)
 		}
-		tellAccounts(t, l.m, "0 th.tier set pro => OK\n0 th.account set acme every 1000 => OK\n0 th.account set acme/set => OK\n0 th.begin acme/lab/key open cost 0 => [1")
+		tellAccounts(t, l.m, "0 th.tier set pro => OK\n0 th.account set acme every 1000 => OK\n0 th.account set acme/set => OK\n0 th.charge acme/leaked => [1\n0 th.begin acme/lab/key open cost 0 => [1")
 		refusal := func(line string, args ...any) command.Code {
 			defer l.land()
 			return l.offerPatiently(0, onAccount(line, args...)).Refusal.Code()
@@ -221,6 +221,14 @@ func TestAFullStoreOrShareServesTheAccountsThatItHas(t *testing.T) {
 				t.Errorf("%q gets %v", line, got)
 			}
 		}
+		if got := refusal("th.account set acme/leaked suspended yes"); got != 0 {
+			t.Errorf("the suspension of a level in use gets %v", got)
+		}
+		for line, want := range map[string]string{"th.begin acme/leaked/new x": `[0 "suspended"`, "th.charge acme/new cost 1": `[0 "money"`, "th.begin nobody/k x": `[0 "unknown"`} {
+			if got := l.do(onAccount("%s", line)).String(); !strings.HasPrefix(got, want) {
+				t.Errorf("%q gets %s", line, got)
+			}
+		}
 		for _, line := range []string{
 			"th.charge acme/lab/key cost 9", "th.begin acme/lab/key open tokens 7", "th.end acme/new/key new ifopen", "th.end acme/lab/key open cost 5", "th.end acme/lab/key open",
 			"th.account set acme tokens/second 5 requests/hour 9", "th.account set acme/set members pro", "th.account get acme", "th.account del acme/set",
@@ -228,14 +236,6 @@ func TestAFullStoreOrShareServesTheAccountsThatItHas(t *testing.T) {
 			before := l.m.store.Accounts.Footprint
 			if got := refusal("%s", line); got != 0 || !l.m.store.Accounts.Footprint.Within(before) {
 				t.Errorf("%q gets %v, and takes %+v", line, got, l.m.store.Accounts.Footprint.Minus(before))
-			}
-		}
-		if got := refusal("th.account set acme/lab suspended yes"); got != 0 {
-			t.Errorf("the suspension of a level in use gets %v", got)
-		}
-		for line, want := range map[string]string{"th.begin acme/lab/new x": `[0 "suspended"`, "th.charge acme/new cost 1": `[0 "money"`, "th.begin nobody/k x": `[0 "unknown"`} {
-			if got := l.do(onAccount("%s", line)).String(); !strings.HasPrefix(got, want) {
-				t.Errorf("%q gets %s", line, got)
 			}
 		}
 	}
