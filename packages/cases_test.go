@@ -20,13 +20,14 @@ import (
 // These tables run against Python's plain client, its async one, and Node's.
 
 func TestEveryClient(t *testing.T) {
-	drivers := newDrivers(t)
+	drivers, _ := newDrivers(t)
 	playAll(t, drivers, slices.Concat(storiesOfTries, storiesOfEnds, storiesOfHolds, storiesOfInput))
 	playAll(t, drivers[1:], storiesOfMiddleware)
 }
 
 func TestTenThousandCallsInOneProcess(t *testing.T) {
-	playAll(t, newDrivers(t), []story{{name: "none lapses, and close charges all", play: func(g *gateway) {
+	drivers, _ := newDrivers(t)
+	playAll(t, drivers, []story{{name: "none lapses, and close charges all", play: func(g *gateway) {
 		const calls, lease = 10_000, 15 * time.Second
 		g.url = "redis://" + g.edge
 		g.set("allowance", strconv.Itoa(calls), "lease", fmt.Sprint(lease.Milliseconds()))

@@ -34,18 +34,19 @@ type driver struct {
 }
 
 // newDrivers starts a cluster, and installs both packages.
-func newDrivers(t *testing.T) []driver {
+func newDrivers(t *testing.T) ([]driver, *local.Cluster) {
 	p := newPython(t, newRepository(t))
 	n := newNode(t, newRepository(t))
 	env := []string{"PYTHONPATH=" + p.installWheel()}
 	script := filepath.Join(p.repository, "packages/python/tests/driver.py")
 	module := filepath.Join(n.install(n.pack()), "dist/driver.mjs")
-	edge := localtest.Start(t, local.Config{Replicas: 3, Edges: 1}).Edges[0].Addr
+	cluster := localtest.Start(t, local.Config{Replicas: 3, Edges: 1})
+	edge := cluster.Edges[0].Addr
 	return []driver{
 		{"plain", []string{p.program, script, "plain"}, env, edge},
 		{"async", []string{p.program, script, "async"}, env, edge},
 		{"node", []string{"node", module}, nil, edge},
-	}
+	}, cluster
 }
 
 // object is settings, with Python's names and in seconds, or options.
@@ -57,7 +58,6 @@ type gateway struct {
 	*proxy
 	driver  driver
 	acme    string
-	store   connection
 	process *exec.Cmd
 	stdin   io.WriteCloser
 	replies chan string
@@ -70,10 +70,7 @@ type gateway struct {
 func newGateway(t *testing.T, d driver) *gateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	store, err := dial(d.edge)
-	must(t, err)
-	t.Cleanup(func() { store.Close() })
-	g := &gateway{T: t, proxy: newProxy(t, listener, d.edge), driver: d, acme: rand.Text(), store: store}
+	g := &gateway{T: t, proxy: newProxy(t, listener, d.edge), driver: d, acme: rand.Text()}
 	g.set("allowance", "1000", "lease", "600000", "keep", "600000")
 	return g
 }
@@ -179,12 +176,19 @@ func (g *gateway) wantExit(status string) {
 	}
 }
 
-// ask goes straight to the edge. It repeats what has surely not run.
+var isOutage = regexp.MustCompile("^(TRYAGAIN|CLUSTERDOWN|LOADING|UNKNOWN)")
+
+// ask goes straight to the edge. It repeats until it has an answer, so a write must be safe to repeat.
 func (g *gateway) ask(t try) (words []string) {
 	g.Helper()
 	g.until("the store has answered", func() bool {
-		_, words = g.store.ask(t)
-		return len(words) > 0 && !strings.HasPrefix(words[0], "TRYAGAIN")
+		store, err := dial(g.edge)
+		if err != nil {
+			return false
+		}
+		defer store.Close()
+		_, words = store.ask(t)
+		return len(words) > 0 && !isOutage.MatchString(words[0])
 	})
 	return words
 }
@@ -200,7 +204,12 @@ func (g *gateway) set(options ...string) {
 // number returns a field of the customer, by the names that lead to it.
 func (g *gateway) number(names ...string) int {
 	g.Helper()
-	words := g.ask(try{"TH.ACCOUNT", "GET", g.acme})
+	return g.numberOf(g.acme, names...)
+}
+
+func (g *gateway) numberOf(path string, names ...string) int {
+	g.Helper()
+	words := g.ask(try{"TH.ACCOUNT", "GET", path})
 	for _, name := range names {
 		words = words[slices.Index(words, name)+1:]
 	}

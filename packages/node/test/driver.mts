@@ -46,7 +46,8 @@ const methods: Record<string, (...args: never[]) => unknown> = {
 
 async function serve(path: string): Promise<string> {
   const app = express().set("env", "test");
-  app.use(metered(th, () => ({ path, cost: 400 }), { graceMs: 600_000 }));
+  // A request's query names a level below the path.
+  app.use(metered(th, (req) => ({ path: [path, ...req.url!.split("?").slice(1)].join("/"), cost: 400 }), { graceMs: 600_000 }));
   app.get("/methods", (_, res) => void res.end());
   app.get(["/fails", "/fails-later"], async (req, res) => {
     res.flushHeaders();

@@ -17,7 +17,7 @@ from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
 from tallyhouse import AsyncTallyhouse, Lost, Rejected, Tallyhouse, Unavailable
-from tallyhouse.asgi import Metered
+from tallyhouse.asgi import Metered, Scope
 
 
 def say(line: str) -> None:
@@ -44,6 +44,11 @@ class Driver:
 
     async def charge(self, path: str, cost: int, id: str | None = None) -> None:
         await self.run(self.th.charge, path, id=id, cost=cost)
+
+    async def call(self, path: str, cost: int) -> None:
+        await self.begin(path, cost)
+        await self.end()
+        self.calls.clear()
 
     async def begin(self, path: str, cost: int, count: int = 1) -> None:
         for start in range(0, count, 50):
@@ -81,7 +86,7 @@ class Driver:
 
     async def serve(self, path: str) -> str:
         app = Starlette(routes=[Route("/{how}", answer, methods=["GET", "OPTIONS"])])
-        app.add_middleware(Metered, call_for=lambda _: self.th.call(path, cost=400), grace=600)
+        app.add_middleware(Metered, call_for=lambda scope: self.th.call(level(path, scope), cost=400), grace=600)
         listener = socket.create_server(("127.0.0.1", 0))
         self.tasks.append(asyncio.create_task(uvicorn.Server(uvicorn.Config(app, log_level="critical")).serve([listener])))
         return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -95,6 +100,11 @@ class Driver:
             return f"Rejected {error.code}"
         except Exception as error:
             return type(error).__name__
+
+
+def level(path: str, scope: Scope) -> str:
+    """A request's query names a level below the path."""
+    return f"{path}/{scope['query_string'].decode()}".rstrip("/")
 
 
 async def answer(request: Request) -> Response:
