@@ -16,15 +16,79 @@ export class Overslept extends Miss {
   }
 }
 
-function open(url: string, options: Required<Settings>["redis"]) {
-  const socket = { ...options.socket, reconnectStrategy: false as const };
-  // The notifications' handshake looks an IPv6 address up as a name, and fails.
-  const client = createClient({ ...options, url, socket, RESP: 3, disableOfflineQueue: true, maintNotifications: "disabled" });
-  client.on("error", () => {}); // each try gets its own
-  return { client, connected: client.connect(), heardAt: performance.now() };
+/** More tries wait unsent, so that in a burst their windows do not pass in a socket's buffer. */
+const maxOnTheirWay = 1000;
+
+/** One try, which ends with the first outcome that it is given. */
+interface Turn {
+  tries: Tries;
+  deadline: number;
+  isOver: boolean;
+  finish(outcome: unknown): void;
 }
 
-type Link = ReturnType<typeof open>;
+/** One socket's life. */
+class Link {
+  readonly #client;
+  /** Two stacks make a queue. It may have turns that are over. */
+  readonly #arrived: Turn[] = [];
+  #next: Turn[] = [];
+  #onTheirWay = 0;
+  heardAt = performance.now();
+
+  constructor(url: string, options: Required<Settings>["redis"]) {
+    const socket = { ...options.socket, reconnectStrategy: false as const };
+    // The notifications' handshake looks an IPv6 address up as a name, and fails.
+    this.#client = createClient({ ...options, url, socket, RESP: 3, disableOfflineQueue: true, maintNotifications: "disabled" });
+    this.#client.on("error", () => {}); // each try gets its own
+    this.#client.connect().then(
+      () => this.#sendMore(),
+      (error: unknown) => this.drop(failureOf(error)),
+    );
+  }
+
+  get isOpen(): boolean {
+    return this.#client.isOpen;
+  }
+
+  add(turn: Turn): void {
+    this.#arrived.push(turn);
+    this.#sendMore();
+  }
+
+  drop(outcome: Miss | Rejected = new Miss("the connection has closed")): void {
+    if (this.#client.isOpen) this.#client.destroy();
+    for (const turn of [...this.#next.splice(0), ...this.#arrived.splice(0)]) turn.finish(outcome);
+  }
+
+  #sendMore(): void {
+    while (this.#client.isReady && this.#onTheirWay < maxOnTheirWay) {
+      if (this.#next.length === 0) this.#next = this.#arrived.splice(0).reverse();
+      const turn = this.#next.pop();
+      if (!turn) return;
+      if (!turn.isOver) this.#send(turn);
+    }
+  }
+
+  #send(turn: Turn): void {
+    const words = turn.tries.start(turn.deadline - performance.now());
+    if (words instanceof Miss) return turn.finish(words);
+    this.#onTheirWay++;
+    const answered = (outcome: unknown) => {
+      this.heardAt = performance.now();
+      this.#onTheirWay--;
+      turn.finish(outcome);
+      this.#sendMore();
+    };
+    this.#client.sendCommand(words, { typeMapping }).then(
+      (reply) => answered(exact(reply)),
+      (error: unknown) => {
+        if (!isOfCommand(error)) this.drop();
+        answered(failureOf(error));
+      },
+    );
+  }
+}
 
 export class Connection {
   readonly #url: string;
@@ -38,55 +102,43 @@ export class Connection {
 
   /** Returns the reply, a Rejected or a Miss. */
   send(tries: Tries, ms: number): Promise<unknown> {
-    if (!this.#link?.client.isOpen) this.#link = open(this.#url, this.#settings.redis);
+    if (!this.#link?.isOpen) {
+      this.#link?.drop();
+      this.#link = new Link(this.#url, this.#settings.redis);
+    }
     const link = this.#link;
     const deadline = performance.now() + ms;
     return new Promise((resolve) => {
-      let isOver = false;
       const finish = (outcome: unknown) => {
-        isOver = true;
+        turn.isOver = true;
         clearTimeout(timer);
         resolve(outcome);
       };
       const giveUp = () => {
-        if (isOver) return;
+        if (turn.isOver) return;
         finish(new Overslept(Math.max(0, performance.now() - deadline)));
         // A connection that still answers is only slow, and to close it would fail all the other tries on it.
-        if (link.heardAt <= deadline - ms) drop(link);
+        if (link.heardAt <= deadline - ms) link.drop();
       };
+      const turn = { tries, deadline, isOver: false, finish };
       // Timers run before sockets are read, so the reply may be here already.
       const timer = setTimeout(() => setImmediate(giveUp), ms);
-      const converse = async () => {
-        if (!link.client.isReady) await link.connected;
-        if (isOver || !link.client.isReady) return new Miss("the connection has closed");
-        const words = tries.start(deadline - performance.now());
-        if (words instanceof Miss) return words;
-        const reply = await link.client.sendCommand(words, { typeMapping });
-        link.heardAt = performance.now();
-        return exact(reply);
-      };
-      converse().then(finish, (error: unknown) => finish(failureOf(error, link)));
+      link.add(turn);
     });
   }
 
   close(): void {
-    if (this.#link) drop(this.#link);
+    this.#link?.drop();
   }
 }
 
-function drop({ client, connected }: Link): void {
-  if (!client.isOpen) return;
-  client.destroy();
-  connected.catch(() => {});
+function isOfCommand(error: unknown): error is ErrorReply {
+  return error instanceof ErrorReply && !error.message.startsWith("ERR max number of clients");
 }
 
-function failureOf(error: unknown, link: Link): Miss | Rejected {
+function failureOf(error: unknown): Miss | Rejected {
   const message = error instanceof Error ? error.message || String((error as NodeJS.ErrnoException).code) : String(error);
-  if (!(error instanceof ErrorReply) || message.startsWith("ERR max number of clients")) {
-    drop(link);
-    return new Miss(message);
-  }
-  link.heardAt = performance.now();
+  if (!isOfCommand(error)) return new Miss(message);
   const code = message.split(/[ :]/, 1)[0]!;
   if (code === "UNKNOWN") return new Miss(message);
   if (["TRYAGAIN", "LOADING", "CLUSTERDOWN"].includes(code)) return new Miss(message, code);
