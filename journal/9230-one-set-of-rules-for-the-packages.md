@@ -26,6 +26,25 @@ Both packages ran a loop of every kind of write while a real cluster of 0.4 was 
 | At `SIGTERM`, a new thread closes the clients. | The handler itself would deadlock if it had interrupted the holder of a lock. So the program runs on for that moment, and finds its client closed. |
 | Late usage is charged under a new id. | To hand it to `on_lost` is true, but leaves the charging to a person. |
 
+## The cost
+
+This is the client's processor time for a call, in µs, with many callers at once. There were three runs of each in turn, on three cores of a very crowded machine.
+
+| | 0.4 | now |
+|---|---|---|
+| Python | 879, 829, 708 | 972, 1,018, 755 |
+| Python, async | 541, 542, 477 | 665, 738, 483 |
+| Node | 113, 109, 102 | 143, 158, 128 |
+
+Node began 10,000 calls at one moment, with the default timeout, and served all in each run, as before. Of 20,000 it served 6,426, 9,910 and all, where 0.4 served all, 18,161 and all. A try that has waited too long no longer runs, so its retry has all the work to do. But 0.4 then gave up 9,211 to 17,877 ends at a `close` of 1.5 s, and now none was lost. In Python a burst of 10,000 begins outlasts the timeout, and nearly all get `Unavailable`, as in 0.4.
+
+*The first version wrote every try to Node's socket at once,* so that windows passed in its buffer. In one run it served 1,585 of 10,000. Now 1,000 are on their way at most.
+
+## The checks
+
+`TestEachRequestIsChargedOnceThroughFaults` keeps a ledger of every request, through hang-ups, lost and held tries, and killed and paused processes. Give it `-rounds` for a longer run.
+The tests run on Python 3.11 with the oldest redis-py and node-redis that are allowed, which are also the newest today. The table and each package's own tests also passed once, by hand, on Python 3.15.1 with hiredis, and on Node 26.10.
+
 **Not done:** a file of waiting ends, which would outlast `SIGKILL`. It needs a folder that outlives the process, and a later process that takes it over. A gateway in a container has neither, and its open calls would still be lost.
 
 **A limit that stays.** Replies come in order. A group that answers only after more than a try's time delays the news of other customers' ends in the same batch, until its edge says `CLUSTERDOWN`.

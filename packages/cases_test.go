@@ -1,6 +1,7 @@
 package packages
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -442,7 +443,7 @@ var storiesOfMiddleware = []story{
 			method, path string
 			cost         int
 		}{
-			{"GET", "/307", 0}, {"GET", "/404", 0}, {"OPTIONS", "/methods", 0}, {"GET", "/fails", 0},
+			{"GET", "/307", 0}, {"GET", "/404", 0}, {"OPTIONS", "/methods", 0}, {"GET", "/fails", 0}, {"GET", "/fails-upstream", 0},
 			{"GET", "/silent", 400}, {"OPTIONS", "/silent", 400}, {"GET", "/204", 400}, {"GET", "/304", 400},
 		} {
 			g.Log(row)
@@ -453,6 +454,20 @@ var storiesOfMiddleware = []story{
 		readAll(request("GET", "/fails-later"))
 		g.ok("close", 60)
 		g.wantBooks(total + 400)
+	}},
+	{name: "a caller who hangs up before the first byte pays the estimate", play: func(g *gateway) {
+		g.start(nil)
+		address := g.want("127.+", "serve", g.acme)[0]
+		for _, linger := range []int{-1, 0} { // a close, and a reset
+			conn, err := net.Dial("tcp", address)
+			must(g, err)
+			io.WriteString(conn, "GET /waits HTTP/1.1\r\nHost: test\r\n\r\n")
+			_, err = http.ReadResponse(bufio.NewReader(conn), nil)
+			must(g, errors.Join(err, conn.(*net.TCPConn).SetLinger(linger), conn.Close()))
+		}
+		time.Sleep(time.Second) // for a wrong waiver to show
+		g.ok("close", 60)
+		g.wantBooks(800)
 	}},
 	{name: "a report after a hang-up is charged", play: func(g *gateway) {
 		response := g.serve()("GET", "/endless")

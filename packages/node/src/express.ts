@@ -74,12 +74,16 @@ function endWithResponse(call: Call, res: Response, graceMs: number): void {
   });
   whenClosed(res, () => {
     isClosed = true;
-    const hasCallerLeft = !res.errored && (socket.readableEnded || Boolean(socket.errored));
-    const isFree = res.writableEnded ? servesNothing(res) : !hasBody && !hasCallerLeft;
+    const isFree = res.writableEnded ? servesNothing(res) : !hasBody && isCutByUs(res, socket);
     if (isFree && !call.hasReported) call.waive();
     if (res.writableEnded || isFree) setImmediate(() => void call.end()); // a handler may report just after it has ended the response
     else endAfterGrace(call, res, graceMs);
   });
+}
+
+/** Otherwise its caller has hung up. HTTP/2 does not tell. */
+function isCutByUs(res: Response, socket: Socket): boolean {
+  return res.req.httpVersionMajor === 1 && !socket.readableEnded && (!socket.errored || socket.errored === res.errored);
 }
 
 function servesNothing(res: Response): boolean {

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { writeSync } from "node:fs";
 import type { AddressInfo } from "node:net";
 import { createInterface } from "node:readline";
+import { PassThrough, pipeline } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import express from "express";
@@ -54,6 +55,13 @@ async function serve(path: string): Promise<string> {
     if (req.path === "/fails-later") res.write("Once");
     await sleep(10);
     throw new Error("expected");
+  });
+  app.get("/waits", (_, res) => res.flushHeaders());
+  app.get("/fails-upstream", (_, res) => {
+    res.flushHeaders();
+    const source = new PassThrough();
+    pipeline(source, res, () => {});
+    setTimeout(() => source.destroy(new Error("expected")), 10);
   });
   app.get("/endless", async (_, res) => {
     res.write("more");

@@ -112,6 +112,10 @@ async def answer(request: Request) -> Response:
         yield b"Once" if how == "fails-later" else b""
         raise KeyError
 
+    async def waiting() -> AsyncIterator[bytes]:
+        await asyncio.Event().wait()
+        yield b"Never"
+
     def endless() -> Iterator[bytes]:
         loop.call_soon_threadsafe(loop.create_task, report_after_the_hang_up())
         while True:
@@ -130,6 +134,8 @@ async def answer(request: Request) -> Response:
         request.state.call.used(cost=7)
     if how.startswith("fails"):
         return StreamingResponse(failing())
+    if how == "waits":
+        return StreamingResponse(waiting())
     if how == "endless":
         return StreamingResponse(endless())
     if how == "methods":
