@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** Both packages' tests of TLS now use a secret with slashes. In Python's `test_process.py`: `test_no_error_shows_a_secret`.
+**Tests.** Both packages' tests of TLS now use a secret with slashes. In Python's `test_process.py`: `test_no_error_shows_a_secret`. The script that showed it held before the READMEs named `password`, which now makes it return at once.
