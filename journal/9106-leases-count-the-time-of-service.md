@@ -23,3 +23,5 @@ Each replica frees a record when it likes, once the agreed clock has passed its 
 **The judge's first version gave up** on one customer in twelve rounds of long outages. A lost `END IFOPEN` had run after one, among other lost commands, and every length was tried before each of those. Now only a lost command on an open call supposes an outage, and only in the seconds in which that shows, until the last search, which leaves nothing out.
 
 **What it costs.** After an outage or a restore, abandoned calls hold their money for the rest of their leases. Replicas whose barriers are over 2 s apart keep calls and receipts up to twice as long. The judge now accepts a lapse that is late by whole seconds, and still none that is early. That a lapse is not late without an outage is left to the model's tests, which are exact.
+
+**Speed.** On a crowded machine, three alternate runs of `BenchmarkReplay/accounts` took 2,107, 2,056 and 1,800 ns a command in 0.4, and 2,490, 2,222 and 1,695 with all of 0.5's mends of accounts. The steps that did not change varied as much, so that shows only that the cost is not large.
