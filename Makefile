@@ -218,7 +218,7 @@ storms: build
 interfaces: build
 	go run ./test/interfaces $(ARGS)
 
-# One of those that still last, as a test that is expected to fail. It takes a minute, and needs a calm machine.
+# What is still wrong at the limits, as tests that are expected to fail. It takes five minutes, and needs 32 calm cores.
 storms-known:
 	go test -tags calm -count 1 -v ./test/storms
 

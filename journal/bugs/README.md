@@ -811,6 +811,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9609: [A process exited at each start if its flags were newer than its folder](9609-flags-that-were-newer-than-their-folder.md)
 - 9610: [After `--child-lost`, a listing skipped a healthy group](9610-a-lost-child-made-a-listing-skip-a-group.md)
 - 9611: [After `--child-lost`, the feed hid lapses](9611-a-lost-child-hid-lapses-from-the-feed.md)
+- 9519: [A tenant had a turn for each of its users](9519-a-tenant-had-a-turn-for-each-of-its-users.md)
 - 9700: [A statement fell between two exports](9700-a-statement-fell-between-two-exports.md)
 - 9701: [A rewind brought back older tiers and plans, or dropped a tier](9701-a-rewind-brought-back-older-tiers.md)
 - 9702: [A rewind granted a day's limit, or a period's allowance, twice](9702-a-rewind-granted-a-day-or-a-period-twice.md)

@@ -56,6 +56,7 @@ func readTenants(list form.Field, users []entry) (*tenant.Set, error) {
 		for _, user := range users {
 			if spends := user.rights.spendsUnder(); len(spends) > 0 && !slices.ContainsFunc(spends, outside) {
 				t.IDSpaces = append(t.IDSpaces, personalIDSpace(user.name))
+				user.rights.tenant = t.Name
 			}
 		}
 		tenants = append(tenants, t)

@@ -46,6 +46,9 @@ func TestATenantHasItsKeysAndItsUsersIdempotencyKeys(t *testing.T) {
 		if ids != want.ids || !slices.Equal(sees, want.sees) {
 			t.Errorf("%s's ids belong to %d, and it sees %v; want %v", name, ids, sees, want)
 		}
+		if turns := map[int]string{0: "acme"}[want.ids]; user.Tenant() != turns {
+			t.Errorf("%s takes the turns of %q, want %q", name, user.Tenant(), turns)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -56,38 +57,53 @@ func (q *Queue) judge(w *interval) {
 }
 
 // blame has the users refused who ask for more than a fair share of an overloaded queue, and are kept waiting.
+// Shares go by tenant, and then by user.
 // A light user's commands are old because of a heavy one. To refuse those would cure nothing.
 func (q *Queue) blame(w *interval) {
-	var share float64
+	tenantsShare := math.Inf(1)
 	if q.standing.overloaded {
-		share = fairShare(q.known.all, q.credit.rate)
+		tenantsShare = fairShare(q.known.tenants, sharedPart*min(q.credit.rate, askedBy(q.known.tenants)))
 	}
-	for _, u := range q.known.all {
-		u.overloaded = q.standing.overloaded && u.demand.perSecond > share && w.began < u.demand.waitingUntil
-		if u.overloaded {
-			u.calmFor.Store(0)
-			q.credit.waryUntil = w.ended + wary
-		} else {
-			u.calmFor.Add(int64(w.length()))
+	for _, t := range q.known.tenants {
+		share := math.Inf(1)
+		if q.standing.overloaded && t.asks() > tenantsShare {
+			share = fairShare(t.members, tenantsShare)
+		}
+		for _, u := range t.members {
+			u.overloaded = u.asks() > share && w.began < u.demand.waitingUntil
+			if u.overloaded {
+				u.calmFor.Store(0)
+				q.credit.waryUntil = w.ended + wary
+			} else {
+				u.calmFor.Add(int64(w.length()))
+			}
 		}
 	}
 }
 
-// fairShare divides what is served equally, and gives what the light users leave to the others.
-// It is always less than the heaviest asks for.
-func fairShare(users []*user, served float64) (share float64) {
-	var asked float64
-	for _, u := range users {
-		asked += u.demand.perSecond
+// An asker is a tenant or a user, and asks for so much cost in a second.
+type asker interface{ asks() float64 }
+
+func (u *user) asks() float64 { return u.demand.perSecond }
+
+func (t *tenant) asks() float64 { return askedBy(t.members) }
+
+func askedBy[T asker](all []T) (asked float64) {
+	for _, each := range all {
+		asked += each.asks()
 	}
-	shared := sharedPart * min(served, asked)
-	for before := len(users) + 1; ; {
+	return asked
+}
+
+// fairShare divides less than is asked for equally, and gives what the light ones leave to the others.
+func fairShare[T asker](all []T, shared float64) (share float64) {
+	for before := len(all) + 1; ; {
 		left, heavy := shared, 0
-		for _, u := range users {
-			if u.demand.perSecond > share {
+		for _, each := range all {
+			if asked := each.asks(); asked > share {
 				heavy++
 			} else {
-				left -= u.demand.perSecond
+				left -= asked
 			}
 		}
 		if heavy == 0 || heavy >= before {

@@ -4,7 +4,7 @@
 //
 // What is inside the cluster can be neither refused nor overtaken. So a backlog is kept here:
 //
-//   - queue.go, turns.go: it holds each submission as one [Run]. Users take turns, and within a user its connections do.
+//   - queue.go, turns.go: it holds each submission as one [Run]. Tenants take turns, then their users, and then their connections.
 //   - credit.go: so much may be in flight that it queues further on for a few milliseconds, by what the replies say.
 //     By part.go each user is sure of an equal part of that, and on an edge calls.go limits the scripts of patient callers as well.
 //   - standing.go: a queue whose commands keep leaving it old is overloaded, unless the cluster is in arrears.go with it.

@@ -55,8 +55,8 @@ type flight struct {
 
 // group is callers of one kind.
 type group struct {
-	user  string
-	conns []*conn
+	user, tenant string
+	conns        []*conn
 	// Gateways send rate(now) a second. Loaders keep depth unanswered on each connection.
 	rate  func(now time.Duration) float64
 	depth int
@@ -305,7 +305,7 @@ func (m *model) arrival(c *conn, i int) time.Duration { return m.attempts[c.sock
 // readOnce takes up to so many commands from a socket.
 func (m *model) readOnce(g *group, c *conn, commands int) (passed, refused int) {
 	commands = min(commands, m.pipeline-len(c.owed))
-	terms := submit.Terms{User: g.user, Age: m.now - m.arrival(c, 0)}
+	terms := submit.Terms{User: g.user, Tenant: g.tenant, Age: m.now - m.arrival(c, 0)}
 	if g.declare {
 		terms.Timeout = g.giveUp
 	}

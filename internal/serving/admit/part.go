@@ -27,14 +27,31 @@ type Holding struct {
 // the turn to a user who holds less than an equal part of both, and reports whether
 // there is one. That user's next command may leave, so nobody waits for what another holds.
 func (q *Queue) Favour(most Holding) bool {
-	users, cost := len(q.known.all), min(q.credit.limit(), most.Cost)
-	for range q.users.length {
-		u := q.users.front
-		if u.queued > 0 && u.holding.Cost*users < cost && u.holding.Bytes*users < most.Bytes {
+	most.Cost = min(q.credit.limit(), most.Cost)
+	for range q.tenants.length {
+		t := q.tenants.front
+		if found := t.favour(len(q.known.tenants), &most); found {
+			t.spent = 0
+			return true
+		}
+		q.tenants.join(q.tenants.leave())
+	}
+	return false
+}
+
+// favour divides the part of one of so many tenants among its users.
+func (t *tenant) favour(tenants int, most *Holding) bool {
+	parts := tenants * len(t.members)
+	if len(t.members) > 1 && parts > most.Cost {
+		return false // with one command each, they would hold more than its part
+	}
+	for range t.users.length {
+		u := t.users.front
+		if u.queued > 0 && u.holding.Cost*parts < most.Cost && u.holding.Bytes*parts < most.Bytes {
 			u.spent = 0
 			return true
 		}
-		q.users.join(q.users.leave())
+		t.users.join(t.users.leave())
 	}
 	return false
 }

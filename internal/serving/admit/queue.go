@@ -13,7 +13,7 @@ type Config struct {
 	Deadline time.Duration
 	// Bytes bounds the commands that wait, but for those of patient callers, which their front ends pay for.
 	Bytes int
-	// Turn is the cost that a user, or a source, sends before the next one does.
+	// Turn is the cost that a tenant, a user or a source sends before the next one does.
 	Turn int
 	// StartingCredit is the least that may be in flight unless a queue stands. It
 	// lets a quiet process take a clump of requests in one round trip.
@@ -26,8 +26,8 @@ type Config struct {
 type Queue struct {
 	config Config
 	known  users
-	// users have commands waiting, or had until their last turn.
-	users     line[*user]
+	// tenants have commands waiting, or had until their last turn.
+	tenants   line[*tenant]
 	postponed []*Source
 	lent      []*queuedRun
 	// queued leaves out the postponed. charge is the sum of the runs'.
@@ -49,7 +49,7 @@ type Queue struct {
 // New returns an empty queue.
 func New(config Config) *Queue {
 	return &Queue{
-		config: config, known: users{identity: new(identity), byName: map[string]*user{}},
+		config: config, known: users{identity: new(identity), byName: map[string]*user{}, tenantsByName: map[string]*tenant{}},
 		credit: credit{starting: config.StartingCredit, window: float64(config.StartingCredit)}, spares: spares{most: config.Bytes},
 	}
 }
@@ -85,7 +85,7 @@ func (q *Queue) Resubmit(now time.Duration, s *Source, commands submit.Pack) {
 	if s.closed {
 		return
 	}
-	q.known.assign(now, s, s.user.name)
+	q.known.assign(now, s, s.user.name, s.user.tenant.name)
 	if r := q.enqueue(now, s, commands, commands.Count(), &submit.Terms{Patient: s.patient}); r != nil {
 		r.own(&q.spares)
 	}
@@ -93,7 +93,7 @@ func (q *Queue) Resubmit(now time.Duration, s *Source, commands submit.Pack) {
 
 // accept returns the new run, which still points at the caller's bytes, or nil if there is none.
 func (q *Queue) accept(now time.Duration, s *Source, commands submit.Pack, terms *submit.Terms) *queuedRun {
-	q.known.assign(now, s, terms.User)
+	q.known.assign(now, s, terms.User, terms.Tenant)
 	count := 0
 	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
 		if count++; terms.Ranked {
@@ -140,7 +140,8 @@ func (q *Queue) push(s *Source, r *queuedRun) {
 // line gives a source a turn, unless it is waiting for one.
 func (q *Queue) line(s *Source) {
 	s.user.sources.join(s)
-	q.users.join(s.user)
+	s.user.tenant.users.join(s.user)
+	q.tenants.join(s.user.tenant)
 }
 
 // fit refuses the end of a pack that there is no room for, and returns the rest.
@@ -168,27 +169,38 @@ func (q *Queue) fit(s *Source, commands submit.Pack, count int) (submit.Pack, in
 // replies have been delivered. They keep their order and their times of arrival.
 func (q *Queue) Adopt(now time.Duration, old *Queue) {
 	old.Keep()
-	for old.users.length > 0 {
-		for u := old.users.leave(); u.sources.length > 0; {
-			s := u.sources.leave()
-			q.known.assign(now, s, u.name)
-			r := s.first
-			for s.first, s.queued = nil, 0; r != nil; r = r.next {
-				q.push(s, r)
-			}
-			q.line(s)
+	for old.tenants.length > 0 {
+		for t := old.tenants.leave(); t.users.length > 0; {
+			q.adoptUser(now, t.users.leave())
 		}
 	}
 	q.Hold(now)
+}
+
+func (q *Queue) adoptUser(now time.Duration, u *user) {
+	for u.sources.length > 0 {
+		s := u.sources.leave()
+		q.known.assign(now, s, u.name, u.tenant.name)
+		r := s.first
+		for s.first, s.queued = nil, 0; r != nil; r = r.next {
+			q.push(s, r)
+		}
+		q.line(s)
+	}
 }
 
 // NextRun returns the run whose turn it is, or nil, and leaves it in the queue. It refuses those
 // before it that are late, and may Postpone the patient. The run is valid until the next call that may change what waits.
 func (q *Queue) NextRun(now time.Duration) *Run {
 	for turn := q.config.Turn; q.queued > 0; {
-		u := q.users.next(turn)
+		t := q.tenants.next(turn)
+		if t.users.length == 0 {
+			q.tenants.endTurn(turn)
+			continue
+		}
+		u := t.users.next(turn)
 		if u.queued == 0 {
-			q.users.endTurn(turn)
+			t.users.endTurn(turn)
 			continue
 		}
 		s := u.sources.next(turn)
@@ -197,7 +209,7 @@ func (q *Queue) NextRun(now time.Duration) *Run {
 			continue
 		}
 		r := s.first
-		r.Turn = min(q.users.leftOf(turn), u.sources.leftOf(turn))
+		r.Turn = min(q.tenants.leftOf(turn), t.users.leftOf(turn), u.sources.leftOf(turn))
 		r.Deadline, r.Patient, r.Holding = q.deadline(r), r.isPatient(), &u.holding
 		if r.Patient {
 			if r.Turn = min(r.Turn, q.roomForPatient(now, u)); r.Turn <= 0 {
@@ -214,7 +226,8 @@ func (q *Queue) NextRun(now time.Duration) *Run {
 // TakeRun removes the first commands of the run that NextRun has just returned.
 // bytes is their length in its Commands, with their tags.
 func (q *Queue) TakeRun(count, bytes, cost int) {
-	u := q.users.front
+	t := q.tenants.front
+	u := t.users.front
 	s := u.sources.front
 	r := s.first
 	if s.waited = q.movedAt - r.ArrivedAt; !r.Patient {
@@ -228,12 +241,16 @@ func (q *Queue) TakeRun(count, bytes, cost int) {
 		u.bulk.add(&q.credit, cost)
 	}
 	q.credit.boarding += cost
-	q.users.spend(cost)
+	q.tenants.spend(cost)
+	t.users.spend(cost)
 	u.sources.spend(cost)
 	if q.remove(s, count, bytes); s.empty() {
 		u.sources.endTurn(q.config.Turn)
 		if u.queued == 0 {
-			q.users.endTurn(q.config.Turn)
+			t.users.endTurn(q.config.Turn)
+		}
+		if t.users.length == 0 {
+			q.tenants.endTurn(q.config.Turn)
 		}
 	}
 }
@@ -255,7 +272,7 @@ func (q *Queue) remove(s *Source, count, bytes int) {
 // Postpone leaves the run that NextRun has just returned where it is, and hides its source until Resume.
 // It is for commands that the owner has no room for yet. They are refused as usual if that makes them late.
 func (q *Queue) Postpone() {
-	s := q.users.front.sources.leave()
+	s := q.tenants.front.users.front.sources.leave()
 	s.user.queued, q.queued = s.user.queued-s.queued, q.queued-s.queued
 	q.postponed = append(q.postponed, s)
 }
@@ -281,8 +298,18 @@ func (q *Queue) Close(s *Source) {
 
 // sweep visits every source in line, and keeps the order of those that stay.
 func (q *Queue) sweep(visit func(*Source)) {
-	for range q.users.length {
-		u := q.users.leave()
+	for range q.tenants.length {
+		t := q.tenants.leave()
+		t.sweep(visit)
+		if t.users.length > 0 {
+			q.tenants.join(t)
+		}
+	}
+}
+
+func (t *tenant) sweep(visit func(*Source)) {
+	for range t.users.length {
+		u := t.users.leave()
 		for range u.sources.length {
 			s := u.sources.leave()
 			if visit(s); !s.empty() {
@@ -290,7 +317,7 @@ func (q *Queue) sweep(visit func(*Source)) {
 			}
 		}
 		if u.queued > 0 {
-			q.users.join(u)
+			t.users.join(u)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,7 @@ type user struct {
 	name string
 	// of is nil once the queue has forgotten the user.
 	of      *identity
+	tenant  *tenant
 	sources line[*Source]
 	// charge is the sum of its runs'.
 	queued, charge int
@@ -83,6 +85,15 @@ type user struct {
 	place[*user]
 }
 
+// tenant holds the users of one tenant that have commands waiting. A user of no tenant is one by itself, with no name.
+type tenant struct {
+	name  string
+	users line[*user]
+	// members are all its users that the queue knows.
+	members []*user
+	place[*tenant]
+}
+
 // longCalm is longer than any input waits.
 const longCalm = int64(time.Hour)
 
@@ -92,13 +103,15 @@ type identity byte
 
 // users are those that have lately had commands in one queue.
 type users struct {
-	identity *identity
-	all      []*user
-	byName   map[string]*user
+	identity      *identity
+	all           []*user
+	byName        map[string]*user
+	tenants       []*tenant
+	tenantsByName map[string]*tenant
 }
 
-// assign changes a source's user only while it has nothing queued.
-func (k *users) assign(now time.Duration, s *Source, name string) {
+// assign changes a source's user, or a user's tenant, only while it has nothing queued. With no tenant's name, a user stays where it is.
+func (k *users) assign(now time.Duration, s *Source, name, tenant string) {
 	if u := s.user; u == nil || !s.inLine && (u.of != k.identity || u.name != name) {
 		if s.user = k.byName[name]; s.user == nil {
 			s.user = &user{name: name, holding: Holding{User: name}, of: k.identity}
@@ -107,7 +120,30 @@ func (k *users) assign(now time.Duration, s *Source, name string) {
 		}
 		s.calmFor.Store(&s.user.calmFor)
 	}
-	s.user.activeAt = now
+	u := s.user
+	if u.tenant == nil || tenant != "" && tenant != u.tenant.name && u.name == name && !u.inLine {
+		k.enrol(u, tenant)
+	}
+	u.activeAt = now
+}
+
+func (k *users) enrol(u *user, name string) {
+	if u.tenant != nil {
+		u.tenant.remove(u)
+	}
+	u.tenant = k.tenantsByName[name]
+	if u.tenant == nil {
+		u.tenant = &tenant{name: name}
+		k.tenants = append(k.tenants, u.tenant)
+	}
+	if name != "" {
+		k.tenantsByName[name] = u.tenant
+	}
+	u.tenant.members = append(u.tenant.members, u)
+}
+
+func (t *tenant) remove(u *user) {
+	t.members = slices.DeleteFunc(t.members, func(member *user) bool { return member == u })
 }
 
 func (k *users) forgetIdle(now time.Duration) {
@@ -118,9 +154,16 @@ func (k *users) forgetIdle(now time.Duration) {
 			continue
 		}
 		delete(k.byName, u.name)
+		u.tenant.remove(u)
 		u.of = nil
 		u.calmFor.Store(longCalm)
 	}
 	clear(k.all[len(kept):])
 	k.all = kept
+	k.tenants = slices.DeleteFunc(k.tenants, func(t *tenant) bool {
+		if len(t.members) == 0 {
+			delete(k.tenantsByName, t.name)
+		}
+		return len(t.members) == 0
+	})
 }

@@ -125,3 +125,48 @@ func TestALoadMovesBesideItsOwnUsersRequests(t *testing.T) {
 		t.Errorf("it loaded %v", loader.good[:30])
 	}
 }
+
+func TestATenantGetsNoMoreTurnsForHavingMoreUsers(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.pipeline = 8192
+	for _, g := range m.addCrowd(200, false, during(second, 3*second, 3.0*capacity, capacity/4), 250*ms) {
+		g.tenant = "stormy"
+	}
+	calm := m.add(8, &group{user: "calm", tenant: "calm", rate: steady(0.3 * capacity)})
+	m.run(4 * second)
+	if calm.refusals > 0 || sum(&calm.missed, 1500*ms, 4*second) > 0 {
+		t.Errorf("%d were refused, and these missed: %v", calm.refusals, calm.missed[:40])
+	}
+}
+
+func TestTenantsTakeTurnsAndThenTheirUsers(t *testing.T) {
+	q := New(Config{Deadline: second, Bytes: 1 << 20, Turn: 1, StartingCredit: 128})
+	for _, terms := range []submit.Terms{{User: "a", Tenant: "one"}, {User: "b", Tenant: "one"}, {User: "c"}} {
+		q.Submit(0, new(Source), packOf(3, terms.User), terms)
+	}
+	if order := drain(q, 0); order != "acbcacbab" {
+		t.Errorf("they left in the order %s", order)
+	}
+	q.Served(9)
+	q.Tend(2*memory, Overloaded)
+	q.Tend(4*memory, Overloaded)
+	if len(q.known.tenants)+len(q.known.tenantsByName) > 0 {
+		t.Errorf("%d idle tenants are known, and %d by name", len(q.known.tenants), len(q.known.tenantsByName))
+	}
+}
+
+func TestATenantsManyUsersAreNotEachSureOfAPart(t *testing.T) {
+	q := New(Config{Deadline: second, Bytes: 1 << 20, Turn: 1, StartingCredit: 128})
+	for i := range 200 {
+		q.Submit(0, new(Source), packOf(1, "a"), submit.Terms{User: fmt.Sprint(i), Tenant: "many"})
+	}
+	most := Holding{Cost: 128, Bytes: 1 << 20}
+	if q.Favour(most) {
+		t.Error("one of 200 users may pass a credit of 128")
+	}
+	q.Submit(0, new(Source), packOf(1, "b"), submit.Terms{User: "lone"})
+	if !q.Favour(most) || drain(q, 0)[0] != 'b' {
+		t.Error("the other tenant does not go first")
+	}
+}

@@ -66,6 +66,8 @@ type Reporter interface {
 type Terms struct {
 	// User is the unit of fairness above the source.
 	User string
+	// Tenant is the one above that, if the user spends only under one tenant's prefixes.
+	Tenant string
 	// For is the user for whom that one acts, as an edge does, or command.Nobody. It
 	// decides whose turn a command takes if it turns out to need a runner.
 	For command.Owner

@@ -96,7 +96,7 @@ func RunUnder(ctx context.Context, terms submit.Terms, backend submit.Backend, u
 
 // Terms returns those of a request: the context's deadline, or else the user's. Either counts from the request's arrival.
 func Terms(ctx context.Context, user *auth.User) submit.Terms {
-	terms := submit.Terms{User: user.Name(), Timeout: user.Deadline(), At: time.Now()}
+	terms := submit.Terms{User: user.Name(), Tenant: user.Tenant(), Timeout: user.Deadline(), At: time.Now()}
 	if arrived, ok := ctx.Value(arrivalKey{}).(time.Time); ok {
 		terms.Age = terms.At.Sub(arrived)
 	}

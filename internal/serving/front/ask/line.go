@@ -122,7 +122,7 @@ func (l *Line) submit() {
 	}
 	user := l.caller.User
 	l.source.Submit(l.unsent, submit.Terms{
-		User: user.Name(), Timeout: cmp.Or(l.caller.Timeout, user.Deadline()), Age: time.Since(l.caller.Arrived),
+		User: user.Name(), Tenant: user.Tenant(), Timeout: cmp.Or(l.caller.Timeout, user.Deadline()), Age: time.Since(l.caller.Arrived),
 		Patient: l.caller.Timeout == 0 && user.Patient(), Persistent: l.caller.Persistent,
 	})
 	if l.unsent = l.unsent[:0]; cap(l.unsent) > keptBytes {

@@ -87,6 +87,7 @@ func (a *admission) termsUnder(deadline time.Duration, user *auth.User, arrivedA
 	now := sinceStart()
 	terms := submit.Terms{Timeout: deadline, Age: now - arrivedAt, At: started.Add(now)}
 	if user != nil {
+		terms.Tenant = user.Tenant()
 		if terms.User = user.Name(); terms.Timeout == 0 {
 			terms.Timeout = user.Deadline()
 		}
