@@ -799,6 +799,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9516: [A catch-up stayed with a slow donor](9516-a-catch-up-stayed-with-a-slow-donor.md)
 - 9517: [A merge freed no room until it ended](9517-a-merge-freed-no-room-until-it-ended.md)
 - 9518: [A replica was ready while its writes failed](9518-a-replica-was-ready-while-its-writes-failed.md)
+- 9519: [A tenant had a turn for each of its users](9519-a-tenant-had-a-turn-for-each-of-its-users.md)
 - 9600: [Followers on copies of one folder made a split erase the parent](9600-copied-followers-made-a-split-erase-the-parent.md)
 - 9601: [`split --undo` said that nothing had changed after the keys had left](9601-undo-said-that-nothing-had-changed.md)
 - 9602: [Two runs of `split` took each other's steps for their own](9602-two-runs-of-split-took-each-others-steps.md)
@@ -811,7 +812,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9609: [A process exited at each start if its flags were newer than its folder](9609-flags-that-were-newer-than-their-folder.md)
 - 9610: [After `--child-lost`, a listing skipped a healthy group](9610-a-lost-child-made-a-listing-skip-a-group.md)
 - 9611: [After `--child-lost`, the feed hid lapses](9611-a-lost-child-hid-lapses-from-the-feed.md)
-- 9519: [A tenant had a turn for each of its users](9519-a-tenant-had-a-turn-for-each-of-its-users.md)
 - 9700: [A statement fell between two exports](9700-a-statement-fell-between-two-exports.md)
 - 9701: [A rewind brought back older tiers and plans, or dropped a tier](9701-a-rewind-brought-back-older-tiers.md)
 - 9702: [A rewind granted a day's limit, or a period's allowance, twice](9702-a-rewind-granted-a-day-or-a-period-twice.md)

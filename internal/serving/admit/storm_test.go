@@ -43,7 +43,7 @@ func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
 							t.Error(err)
 						}
 					}
-					if missed := sum(&g.missed, to+second/2, 5*second); missed > 0 || m.Overloaded() {
+					if missed := sum(&g.missed, to+second/2, 5*second); missed > 0 || m.standing.overloaded {
 						t.Errorf("%d missed from half a second after the burst: %v", missed, g.missed[:50])
 					}
 				})
@@ -64,7 +64,7 @@ func keptGoodput(g *group, from time.Duration, percent int) error {
 func wantRecovery(t *testing.T, m *model, g *group, end time.Duration) {
 	t.Helper()
 	m.run(end + 3*second)
-	if missed := sum(&g.missed, end+2*second, m.now); missed > 0 || m.Overloaded() {
+	if missed := sum(&g.missed, end+2*second, m.now); missed > 0 || m.standing.overloaded {
 		t.Errorf("%d missed from two seconds after the storm: %v", missed, g.missed[:tenth(m.now)])
 	}
 }
