@@ -43,7 +43,7 @@ Node began 10,000 calls at one moment, with the default timeout, and served all 
 ## The checks
 
 `TestEachRequestIsChargedOnceThroughFaults` keeps a ledger of every request, through hang-ups, lost and held tries, and killed and paused processes. Give it `-rounds` for a longer run.
-The tests run on Python 3.11 with the oldest redis-py and node-redis that are allowed, which are also the newest today. The table and each package's own tests also passed once, by hand, on Python 3.15.1 with hiredis, and on Node 26.10.
+The tests run on Python 3.11 with the oldest redis-py and node-redis that are allowed, which are also the newest today. The table and each package's own tests also passed once, by hand, on Python 3.15.1 with hiredis, and on Node 26.10. The table passed on Node 20.5.1.
 
 **Not done:** a file of waiting ends, which would outlast `SIGKILL`. It needs a folder that outlives the process, and a later process that takes it over. A gateway in a container has neither, and its open calls would still be lost.
 

@@ -205,7 +205,7 @@ func (n node) install(what string) string {
 		os.Symlink(n.tools, filepath.Join(dir, "node_modules")), // for what only the tests need
 		os.WriteFile(filepath.Join(project, "package.json"), []byte("{}"), 0o644)))
 	n.run(project, []string{"npm_config_prefer_offline=true"}, "npm", "install", "--no-audit", "--no-fund", what)
-	n.run(project, nil, filepath.Join(n.tools, ".bin/tsc"))
+	n.run(project, nil, "node", filepath.Join(n.tools, "typescript/lib/tsc.js"))
 	return project
 }
 
