@@ -756,6 +756,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9218: [A secret with a slash broke the packages' URL](9218-a-secret-with-a-slash-broke-the-packages-url.md)
 - 9219: [With redis-py 8.0 or 8.1, the async client froze over TLS](9219-with-redis-py-8-0-or-8-1-the-async-client-froze-over-tls.md)
 - 9220: [A command outlasted its timeout, and a WebSocket got 403 for an outage](9220-a-command-outlasted-its-timeout-and-a-websocket-got-403-for-an-outage.md)
+- 9221: [The Node package could not be built on Node 20.5](9221-the-node-package-could-not-be-built-on-node-20-5.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
 - 9302: [A crossing command let a write overtake](9302-a-crossing-command-let-a-write-overtake.md)
