@@ -17,7 +17,9 @@
 | **that, and any group is enough for input that has gathered for 20 ms** | 11.8 and 13.4 s | 5,700 and 2,700 | |
 | 0.4 with one group, as the control | 18.9 and 15.6 s | 5,000 and 1,100 | Its two cores were shared, and could not even refuse that much. |
 
-**The mend** is the last build, with the lag taken off the round trips. While the oldest submission has waited over 20 ms for the loop, the caller's own thread refuses the commands for a group in which its user is overloaded, and keeps the count for later. So the inbox is bounded by age, and a mere pause refuses nothing. An edge with groups then does what one without does.
+**The mend** is the last build, with the lag taken off the round trips. While the oldest submission has waited over 20 ms for the loop, the caller's own thread refuses the commands for a group in which its user is overloaded, and keeps the count for later. So the inbox is bounded by age, and a mere pause refuses nothing. In those runs an edge with groups then did what one without does.
+
+**What is not shown.** The case that first showed this has not been seen to pass, since it needs twelve calm cores. At its full rate it failed with the mend too, once with a wait of 43 s, in which the edge got so little of its shared cores that it refused only 100,000 commands in some seconds. With the edge on quieter cores the load itself was starved. The longest wait was then 1.1 s and the credit 7,700, against 5.2 s and 175,000 for 0.4, which was also sent more. So K65 stays open until this has been run on a calm machine.
 
 **The cost.** A connection that uses an overloaded group can have its other keys refused too, but only while the edge is over 20 ms behind with reading it. Each delivery takes a lock that is hardly ever contended.
 
