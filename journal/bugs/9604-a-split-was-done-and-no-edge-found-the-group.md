@@ -12,4 +12,4 @@
 
 **What it costs.** The operator still restarts the edges. The check sees connections, and not whether an edge accepts the group. The lists that `split` prints for a restored group still have `HOST:PORT` for ports that it does not know.
 
-**The tests.** The finder's script requires `split` to succeed, and so now stops at its refusal with no verdict. In its place is `groups.TestASplitIsNotDoneUntilTheEdgesReachItsSalvagedChild`. Three older tests ended such a split while their edge could not reach the child, and now restart it with the new list first.
+**The tests.** The finder's script requires `split` to succeed, and so now stops at its refusal with no verdict. In its place is `groups.TestASplitIsNotDoneUntilTheEdgesReachItsSalvagedChild`. Three older tests ended such a split while their edge could not reach the child, and now restart it with the new list first. A fourth sometimes restored the parent before its edge had heard of the child, and now waits for that.

@@ -86,6 +86,7 @@ func TestAParentIsRestoredBesideTheSuccessorOfItsChild(t *testing.T) {
 	c, parent, first := unfinishedSplit(t)
 	file := backUpAlone(t, parent)
 	second := replaceChild(t, c, first)
+	connect(t, c.Edges[0]).await("GET {a}", "70") // a restored parent no longer says where its child is
 	restoreFrom(t, parent, file, "--beside", backUpAlone(t, second))
 	tool(t, true, "is done", splitOf(c.Replicas, "--child-http", second.HTTP)...)
 
