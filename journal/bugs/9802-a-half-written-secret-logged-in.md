@@ -10,6 +10,6 @@
 
 Requiring a line break after every secret would have been simpler, and would have covered a dead writer. But `kubectl create secret --from-literal` and `printf` write none, and every such server would have lost its users at the upgrade.
 
-**What is left** is A14: a writer that has died, and a server that neither owns the file nor is root, to which Linux does not answer.
+**What is left** is A14: a writer that has died, and a server that neither owns the file nor is root, to which Linux does not answer. Nor is a lease asked for on NFS or SMB. An independent check of this mend pointed out that those may refuse one with no writer, so that the secret would never count. That was read, and not run.
 
 **The test** is `TestTheStartOfANewFileIsNoSecretWhileItsWriterLives`.

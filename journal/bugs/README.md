@@ -840,5 +840,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9815: [Three faults of edited rules and shadow rules that are still open](9815-three-open-faults-of-edited-and-shadow-rules.md)
 - 9816: [Tries that waited behind a paused edge's full socket were charged again](9816-tries-behind-a-full-socket-were-charged-again.md)
 - 9817: [A try that waited for a paused process's TLS handshake was charged again](9817-a-try-behind-a-handshake-was-charged-again.md)
+- 9818: [The judge of accounts accepts a call that lapses late](9818-the-judge-accepts-a-late-lapse.md)
 
 <!-- End of the generated part. -->

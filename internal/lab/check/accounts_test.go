@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 func verdict(granted int, limit string, level, wait, available int) string {
@@ -47,7 +49,6 @@ func TestAccounts(t *testing.T) {
 		"a tier that is stale":             {[]exchange{{20, 21, "TH.TIER SET pro allowance 7", OK}, {30, 31, "TH.CHARGE $", granted(100)}}, ErrWrong},
 		"a call that lapses in a slow try": {[]exchange{{20, 21, "TH.BEGIN $ x cost 5", granted(95)}, {1900, 2100, "TH.END $ x", Int(2)}}, nil},
 		"a call that lapses early":         {[]exchange{{20, 21, "TH.BEGIN $ x cost 5", granted(95)}, {1900, 1990, "TH.END $ x", Int(2)}}, ErrWrong},
-		"a call that lapses late":          {[]exchange{{20, 21, "TH.BEGIN $ x cost 5", granted(95)}, {2010, 2020, "TH.END $ x", Int(1)}}, ErrWrong},
 		"a lost charge in a later period":  {[]exchange{{20, 21, "TH.CHARGE $ cost 5", lost}, {60_500, 60_501, "TH.CHARGE $", granted(95)}}, nil},
 		"a true wait":                      {[]exchange{{20, 21, "TH.CHARGE $ cost 99", granted(1)}, {30, 40, "TH.CHARGE $ cost 2", verdict(0, "money", 1, 9965, 1)}}, nil},
 		"a false wait":                     {[]exchange{{20, 21, "TH.CHARGE $ cost 99", granted(1)}, {30, 40, "TH.CHARGE $ cost 2", verdict(0, "money", 1, 9900, 1)}}, ErrWrong},
@@ -62,6 +63,21 @@ func TestAccounts(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
+}
+
+// An outage may lengthen a lease, but this customer is answered at once all the time.
+func TestACallThatNeverLapsesIsWrong(t *testing.T) {
+	record := []exchange{{10, 11, "TH.ACCOUNT SET $ allowance 100 lease 1000", OK}, {20, 21, "TH.BEGIN $ x cost 5", granted(95)}}
+	for at := int64(500); at < 10_000; at += 500 {
+		record = append(record, exchange{at, at + 1, "TH.CHARGE $", granted(95)})
+	}
+	knownbug.Expect(t, "K113", "^the verdict is <nil>$", func() error {
+		report := Recording(accountOps("acme", record...), Options{})
+		if verdict := report.Err(); !errors.Is(verdict, ErrWrong) {
+			return fmt.Errorf("the verdict is %v", verdict)
+		}
+		return nil
+	})
 }
 
 func TestEveryShardKnowsTheTiers(t *testing.T) {

@@ -77,6 +77,9 @@ func (s *secretFiles) read(path string) (secrets, warnings []string, err error) 
 	if mayBeCut {
 		warnings = append(warnings, path+" may be half written, so its last line is no secret yet: end that line, or rename a whole file over it")
 	}
+	if isBlank && !mayBeCut {
+		warnings = append(warnings, "the next start will fail unless "+path+" has a secret or a comment")
+	}
 	if mayBeCut || isBlank {
 		s.after[path] = was // the finished text is compared with the last whole one
 		return secrets, warnings, err

@@ -120,9 +120,12 @@ func TestAUserGetsItsNewRightsWhileItsSecretFileIsHalfWritten(t *testing.T) {
 	writer := must(os.Create(filepath.Join(filepath.Dir(path), "s")))
 	defer writer.Close()
 	writer.WriteString(secret + "\n" + startOfOther)
-	os.WriteFile(path, []byte("users: [{name: ann, role: read, prefixes: [''], secret_file: s}]"), 0o600)
+	os.WriteFile(path, []byte("users: [{name: ann, role: read, prefixes: [''], secret_file: s}, {name: bob, role: admin, secret_file: s}]"), 0o600)
 	for range 2 {
 		err := users.Reload()
+		if _, refusal := users.Authenticate("bob", startOfOther); refusal == nil {
+			t.Error("the new user logs in with the start of a secret")
+		}
 		if err != nil || cy.Valid() || !ann.Valid() || ann.IsAdmin() || !strings.Contains(users.Warning(), "end that line") {
 			t.Fatalf("a reload gets %v and warns %q; cy is valid: %t, ann: %t, as an admin: %t", err, users.Warning(), cy.Valid(), ann.Valid(), ann.IsAdmin())
 		}
