@@ -31,6 +31,12 @@ At a replica's own port, our first version still never recovered on real process
 
 An edge offers most refusals to the other replicas until the deadline. For scripts on one key that only makes the runners fail each other's commits. So this refusal has its own text, and edges of 0.5 pass it on at once.
 
+## On real processes
+
+The independent checks' storms ended on a calm machine: 500 users three times of three, scripts through an edge twice of two, and scripts at a replica once. They judge from 14 s after the stall, so the two seconds are shown only in the models.
+
+`accounts` at 300,000 a second, with users and on 64 connections, had 188,000 to 378,000 of 12 million refused in three runs. With the earlier rules it had 187,000 and 370,000, and 1.4 million on a disturbed host. So this neither mends K90 nor makes it worse.
+
 ## Cost
 
 - Callers who wait for their answers, and together keep half a second of slow commands waiting, are now refused unless they declare patience. Before, that took a whole second.
