@@ -14,3 +14,5 @@ To have each narrower rule write into the wider records was rejected: a record h
 **What is left.** If no edge sees the change at a reload, nobody knows of it (K111).
 
 **Test.** `envoy.TestACountOutlastsTheRemovalAndTheReturnOfAValuesOwnRule`.
+
+**Later,** this mend [was undone](9430-removing-one-values-rule-refused-the-others.md), and its test with it.

@@ -10,4 +10,4 @@ Noting every narrower shape in the wider record does not fit: a record has four 
 
 **K112. Refusals that refused nobody.** A shadow rule's check, and a raise that loses its race, are ordinary checks to the store, so it raises `limited` or `refused`. They need a flag that says "this cannot refuse", under a format, and the edge must send it only once that is in force.
 
-**Later,** [K110](9414-a-carried-count-lasted-two-periods.md) was mended with no new format, and so were [K111 at a reload](9415-a-removed-rule-forgot-its-count.md) and [the raise's part of K112](9417-an-edit-raised-events-of-no-refusal.md).
+**Later,** [K110](9414-a-carried-count-lasted-two-periods.md) was mended with no new format, and so were [K111 at a reload](9415-a-removed-rule-forgot-its-count.md), for a while, and [the raise's part of K112](9417-an-edit-raised-events-of-no-refusal.md).

@@ -791,6 +791,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9417: [After an edit, the feed told of refusals that did not happen](9417-an-edit-raised-events-of-no-refusal.md)
 - 9418: [Behind Envoy, a look at an account admitted without end](9418-a-look-at-an-account-admitted-without-end.md)
 - 9420: [The last releases of a long outage were dropped](9420-the-last-releases-of-an-outage-were-dropped.md)
+- 9430: [Removing one value's own rule got everybody else refused](9430-removing-one-values-rule-refused-the-others.md)
+- 9431: [After an edit to a bucket, a refund of 1 forgave the old rule's whole count](9431-a-refund-after-an-edit-forgave-the-old-count.md)
+- 9432: [The manifests for Kubernetes stopped a roll back](9432-the-manifests-stopped-a-roll-back.md)
 - 9501: [Two slow replicas held back the majority](9501-two-slow-replicas-held-back-the-majority.md)
 - 9511: [A storm of many users never ended](9511-a-storm-of-many-users-never-ended.md)
 - 9512: [A storm of scripts never ended](9512-a-storm-of-scripts-never-ended.md)

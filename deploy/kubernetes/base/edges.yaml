@@ -40,7 +40,8 @@ spec:
             - {name: settings, mountPath: /settings}
             - {name: secrets, mountPath: /secrets}
             - {name: rules, mountPath: /rules}
-            - {name: reports, mountPath: /reports}
+            # The default of --reports-dir in the image. Version 0.4 would not start with that setting.
+            - {name: reports, mountPath: /.local/state/tallyhouse}
       volumes:
         - {name: settings, configMap: {name: tallyhouse}}
         - {name: secrets, secret: {secretName: tallyhouse-edge}}

@@ -7,7 +7,6 @@ listen: :7379
 http: :8379
 grpc: :9379
 rules: /rules
-reports-dir: /reports
 
 data: /data
 marker-dir: /memory/markers

@@ -82,7 +82,12 @@ func TestACountOutlastsTheRemovalOfItsOwnRule(t *testing.T) {
 	e := startEdited(t, start(t, "{domain: shop, descriptors: ["+everybody+", "+own+"]}", Config{}))
 	e.admits(5)
 	e.load("{domain: shop, descriptors: [" + everybody + "]}")
-	e.expect("under the wider rule", 0)
+	knownbug.Expect(t, "K111", "^5 more", func() error {
+		if admitted := e.admits(20); admitted != 0 {
+			return fmt.Errorf("%d more are admitted", admitted)
+		}
+		return nil
+	})
 }
 
 func TestARuleThatCannotRefuseRaisesNoRefusal(t *testing.T) {

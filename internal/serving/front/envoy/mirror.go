@@ -1,7 +1,6 @@
 package envoy
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -22,8 +21,6 @@ type mirror struct {
 	// binds means that its count is still carried. It may then grow to bound, which is by what the new rule had left at the look.
 	binds bool
 	bound int64
-	// uncarried is the rest of its count, which would take the place of hits that are refunded.
-	uncarried int64
 }
 
 func haveRoomForMirrors(checks []*check, carries []carry) bool {
@@ -47,7 +44,6 @@ func (c carry) setMirrors(counts []int64, now time.Time) {
 		if now.Before(former.Until) {
 			m.binds = true
 			m.bound = count + c.Rule.Capacity() - used
-			m.uncarried = count - c.carried(former, count)
 		}
 		c.check.mirrors = append(c.check.mirrors, m)
 	}
@@ -59,9 +55,6 @@ func (c *check) mirrorsOf(own command.Op) (ops []command.Op) {
 		if own.N > 0 {
 			op := unboundedOp(m.Before, m.Key, own.N)
 			op.Flags = own.Flags
-			if c.refund {
-				op.N += min(m.uncarried, math.MaxInt64-op.N)
-			}
 			ops = append(ops, op)
 		}
 		if m.binds {

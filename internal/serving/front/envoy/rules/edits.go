@@ -56,11 +56,9 @@ type History struct {
 	// Names are those of the rule's record, and then of the records of wider rules, under which its descriptors may have come.
 	Names []string
 
-	rule *Rule
-	// handovers never change once the rules are loaded.
-	handovers []handover
-	formers   atomic.Pointer[[]Former] // without keys
-	sinceMs   atomic.Int64             // when the rule got its present shape
+	rule    *Rule
+	formers atomic.Pointer[[]Former] // without keys
+	sinceMs atomic.Int64             // when the rule got its present shape
 	// confirmed is when the record was last known to be up to date, and asked when an edge last set out to see.
 	confirmed, asked atomic.Pointer[time.Time]
 }
@@ -107,9 +105,6 @@ func (h *History) Learn(record Record, now time.Time) Record {
 		sinceMs = max(now.UnixMilli(), newestMs+1)
 	}
 	record[place] = Use{shape, sinceMs, now.Truncate(timeouts.RuleRecordRenewal).UnixMilli()}
-	if h.confirmed.Load() == nil {
-		h.enterHandovers(&record, place, now)
-	}
 	own := &record[place]
 	formers := h.formersIn(record, own.SinceMs, now)
 	if own.SinceMs < newestMs || slices.ContainsFunc(formers, func(f Former) bool { return now.Before(f.InUseUntil) }) {

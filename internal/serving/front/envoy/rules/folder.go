@@ -1,9 +1,6 @@
 package rules
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "sync/atomic"
 
 // Folder keeps the rules of a folder current.
 //
@@ -55,7 +52,6 @@ func (f *Folder) judge() error {
 	}
 	set.Warnings = append(set.Warnings, f.seen.skipped...)
 	if before := f.set.Load(); before != nil {
-		set.noteHandovers(before, time.Now())
 		set.noteRetired(before)
 	}
 	f.set.Store(set)
