@@ -54,11 +54,19 @@ func all[T any](objects []runtime.Object) (found []T) {
 	return found
 }
 
-// pods are keyed by their component: replica or edge.
+// sets are keyed by their component: replica or edge.
+func sets(objects []runtime.Object) map[string]apps.StatefulSetSpec {
+	found := map[string]apps.StatefulSetSpec{}
+	for _, set := range all[*apps.StatefulSet](objects) {
+		found[set.Spec.Template.Labels["app.kubernetes.io/component"]] = set.Spec
+	}
+	return found
+}
+
 func pods(objects []runtime.Object) map[string]core.PodTemplateSpec {
 	return map[string]core.PodTemplateSpec{
-		"replica": all[*apps.StatefulSet](objects)[0].Spec.Template,
-		"edge":    all[*apps.Deployment](objects)[0].Spec.Template,
+		"replica": sets(objects)["replica"].Template,
+		"edge":    sets(objects)["edge"].Template,
 	}
 }
 
@@ -85,13 +93,14 @@ func TestEveryPortHasAServiceAndEveryMountAVolume(t *testing.T) {
 			if !maps.Equal(listening, served) {
 				t.Errorf("%s: the %s listens on %v, but its services have %v", overlay, name, listening, served)
 			}
-			checkVolumes(t, objects, pod.Spec)
+			checkVolumes(t, objects, sets(objects)[name])
 		}
 	}
 }
 
-func checkVolumes(t *testing.T, objects []runtime.Object, pod core.PodSpec) {
-	volumes := []string{all[*apps.StatefulSet](objects)[0].Spec.VolumeClaimTemplates[0].Name}
+func checkVolumes(t *testing.T, objects []runtime.Object, set apps.StatefulSetSpec) {
+	pod := set.Template.Spec
+	volumes := []string{set.VolumeClaimTemplates[0].Name}
 	for _, v := range pod.Volumes {
 		volumes = append(volumes, v.Name)
 		if v.ConfigMap != nil && !slices.ContainsFunc(all[*core.ConfigMap](objects), func(m *core.ConfigMap) bool { return m.Name == v.ConfigMap.Name }) {
