@@ -25,7 +25,7 @@ patches:
                   - {name: memory, mountPath: /memory}
                   - {name: settings, mountPath: /settings}
 replacements:
-  - source: {kind: StatefulSet, fieldPath: spec.template.spec.containers.0.image}
+  - source: {kind: StatefulSet, name: tallyhouse, fieldPath: spec.template.spec.containers.0.image}
     targets:
-      - select: {kind: StatefulSet}
+      - select: {kind: StatefulSet, name: tallyhouse}
         fieldPaths: [spec.template.spec.initContainers.0.image]
