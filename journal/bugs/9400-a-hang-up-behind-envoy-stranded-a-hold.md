@@ -11,3 +11,5 @@
 **Cost.** A receipt of 30 seconds for each refused request. Those who copied the rule must change it.
 
 **Test.** `examples.TestEnvoysLedgerThroughFaults`, on a real Envoy, whose fleeting callers leave calls open under the old rule.
+
+**Later,** that receipt turned out [to last for `keep`](9433-refused-requests-filled-a-share-with-receipts.md).

@@ -794,6 +794,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9430: [Removing one value's own rule got everybody else refused](9430-removing-one-values-rule-refused-the-others.md)
 - 9431: [After an edit to a bucket, a refund of 1 forgave the old rule's whole count](9431-a-refund-after-an-edit-forgave-the-old-count.md)
 - 9432: [The manifests for Kubernetes stopped a roll back](9432-the-manifests-stopped-a-roll-back.md)
+- 9433: [Refused requests behind Envoy filled a share with receipts](9433-refused-requests-filled-a-share-with-receipts.md)
+- 9434: [A paused edge ran begins after their release](9434-a-paused-edge-ran-begins-after-their-release.md)
+- 9435: [An edge that restarted in an outage of several groups dropped ends](9435-a-restarted-edge-dropped-the-ends-of-several-groups.md)
 - 9501: [Two slow replicas held back the majority](9501-two-slow-replicas-held-back-the-majority.md)
 - 9511: [A storm of many users never ended](9511-a-storm-of-many-users-never-ended.md)
 - 9512: [A storm of scripts never ended](9512-a-storm-of-scripts-never-ended.md)

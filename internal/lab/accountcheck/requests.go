@@ -78,6 +78,14 @@ func (c *customer) request(o order) any {
 	return c.verdict(o, refusal)
 }
 
+// keepOfRelease is the life of the receipt of a release whose call is not open.
+const keepOfRelease = 30 * second
+
+// isRelease is true of an END that charges nothing.
+func (o order) isRelease() bool {
+	return o.verb == "END" && !slices.ContainsFunc(meters, func(meter string) bool { return o.amounts[meter] > 0 })
+}
+
 func (c *customer) end(o order) any {
 	id := key{o.path, o.id}
 	_, isOpen := c.calls[id]
@@ -87,6 +95,9 @@ func (c *customer) end(o order) any {
 	delete(c.calls, id)
 	c.charge(o.path, o.amounts)
 	c.leaveReceipt(id)
+	if !isOpen && o.isRelease() {
+		c.receipts[id] = c.now + keepOfRelease
+	}
 	return 2 - flag(isOpen)
 }
 

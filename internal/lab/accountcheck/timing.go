@@ -34,6 +34,9 @@ func timingOf(steps []*step) timing {
 		if st.verb == "ACCOUNT SET" && placeOf(st.path) == ofCustomer {
 			keep = min(keep, st.options.number("keep", 30*second))
 		}
+		if st.isRelease() {
+			keep = min(keep, keepOfRelease)
+		}
 		if st.amounts != nil && st.Copy == nil {
 			firstRequest = min(firstRequest, st.Call)
 		} else if st.options != nil || st.verb == "ACCOUNT DEL" {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -129,5 +130,42 @@ func FuzzDecode(f *testing.F) {
 		if _, err := s.Reloaded(); err != nil {
 			t.Fatalf("after %+v: %v", c, err)
 		}
+	})
+}
+
+func TestOnlyAnEndThatDoesSomethingKeepsItsReceiptForLong(t *testing.T) {
+	for inForce, afterRelease := range map[format.Number]string{format.Ten: "0", format.Eleven: "2"} {
+		s := accounttest.New()
+		s.Format = inForce
+		const start = 1_000_000
+		do(s, start, "th.account set acme allowance 100 keep 86400000")
+		do(s, start, "th.begin acme open")
+		for _, end := range []string{"open", "paid cost 1", "refused"} {
+			do(s, start, "th.end acme "+end)
+		}
+		if got := do(s, start+29_000, "th.begin acme refused"); got.Code() != command.CodeErr {
+			t.Errorf("in format %d, a begin that follows its release gets %s", inForce, got)
+		}
+		for id, want := range map[string]string{"open": "0", "paid": "0", "refused": afterRelease} {
+			if got := do(s, start+40_000, "th.end acme "+id).String(); got != want {
+				t.Errorf("in format %d, a late repeat of the end of %q gets %s", inForce, id, got)
+			}
+		}
+	}
+}
+
+func TestTheReleasesOfRefusedCallsTakeBoundedRoom(t *testing.T) {
+	s := accounttest.New()
+	const now, calls = 1_000_000, 1000
+	do(s, now, "th.account set acme allowance 0")
+	for i := range calls {
+		do(s, now, fmt.Sprint("th.begin acme ", i, " cost 1"))
+		do(s, now, fmt.Sprint("th.end acme ", i))
+	}
+	knownbug.Expect(t, "K131", "records are kept", func() error {
+		if len(s.Records) >= calls {
+			return fmt.Errorf("%d records are kept", len(s.Records))
+		}
+		return nil
 	})
 }

@@ -58,10 +58,10 @@ func (m *Machine) saveWithCall(id []byte) error {
 }
 
 // chargeWithReceipt charges some amounts, beyond any limit.
-func (m *Machine) chargeWithReceipt(amounts *Amounts, id []byte) error {
+func (m *Machine) chargeWithReceipt(amounts *Amounts, id []byte, keep int64) error {
 	ch := &m.chain
 	ch.charge(*amounts)
-	m.call = call{end: ch.served + ch.service.doubt(ch.now()) + ch.customer.number(optionKeep), receipt: true}
+	m.call = call{end: ch.served + ch.service.doubt(ch.now()) + keep, receipt: true}
 	return m.saveWithCall(id)
 }
 
@@ -107,7 +107,7 @@ func (m *Machine) charge(c *Command) (refusal, error) {
 	if r := m.chain.judge(&amounts, Amounts{}, false); r.refuses() {
 		return r, nil
 	}
-	return refusal{}, m.chargeWithReceipt(&amounts, c.ID)
+	return refusal{}, m.chargeWithReceipt(&amounts, c.ID, m.chain.customer.number(optionKeep))
 }
 
 // begin opens a call, or raises an open one. Only what it adds is judged, so a repeat is always granted.
@@ -167,6 +167,7 @@ func (m *Machine) end(dst []byte, c *Command, now int64) (command.Reply, error) 
 		return nil, err
 	}
 	reply := int64(endedUnknownCall)
+	keep := m.chain.customer.number(optionKeep)
 	switch state := m.findCall(c.ID); {
 	case state == callOpen:
 		m.chain.release(&m.call)
@@ -176,8 +177,10 @@ func (m *Machine) end(dst []byte, c *Command, now int64) (command.Reply, error) 
 		return command.AppendInt(dst, endedNothing), nil
 	case state == callInDoubt:
 		return nil, errHeldUp
+	case c.Amounts == Amounts{} && !m.chain.customer.inFormat10:
+		keep = defaults[optionKeep] // the least: it only shuts out a late begin, and each refused request may bring one
 	}
-	return command.AppendInt(dst, reply), m.chargeWithReceipt(&c.Amounts, c.ID)
+	return command.AppendInt(dst, reply), m.chargeWithReceipt(&c.Amounts, c.ID, keep)
 }
 
 func (m *Machine) recordRefusal(r refusal) {

@@ -65,7 +65,7 @@ func (b *backlog) add(s *sum) bool {
 	case holder != nil && holder.Op.N <= math.MaxInt64-s.Op.N:
 		holder.add(s)
 		b.noteAdded(s, holder)
-	case b.hasRoom(s):
+	case b.hasRoom(s), s.ID.inherited && b.bytes+s.bytes() <= maxBacklogBytes: // owners look alike until the groups are known
 		b.admit(s)
 	case s.isRelease() && !s.isRefused:
 		b.overflow.push(s)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
@@ -26,6 +27,7 @@ const checkBytes, keyCopies = 1 << 10, 4
 
 var (
 	errNoSuchMethod = status.Error(codes.Unimplemented, "unknown method")
+	errAbandoned    = status.Error(codes.DeadlineExceeded, "the call may have waited unread for too long; nothing was charged")
 	errNoRoom       = &ask.Error{Code: command.CodeTryAgain, Text: "too many calls are in progress; this one did not run"}
 
 	// A storm ends only if shedding a call costs far less than serving it.
@@ -160,6 +162,10 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	}
 	reports := countReports(checks)
 	hasReports := reports > 0
+	if !hasReports && mayBeAbandoned(call) && slices.ContainsFunc(checks, (*check).limited) {
+		h.finish(call, nil, errAbandoned)
+		return
+	}
 	if hasReports {
 		h.countReporting(domain, reports)
 	}
@@ -196,6 +202,12 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	} else {
 		c.prepare(now, c.start)
 	}
+}
+
+// mayBeAbandoned is true if a call may have lain in its socket, through a pause, beyond its timeout or the receipt of its release.
+func mayBeAbandoned(call *rpc.Call) bool {
+	isPastTimeout := call.Timeout > 0 && call.Unread >= max(call.Timeout, timeouts.LateUsage)
+	return isPastTimeout || call.Unread >= timeouts.RepeatOfEnd
 }
 
 // shed answers a call of which no check will be run, by what its rules make of that.

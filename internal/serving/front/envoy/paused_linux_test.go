@@ -17,6 +17,10 @@ import (
 
 // pausedPort returns a port that nobody serves yet, at which so many clients have each left a call.
 func pausedPort(t *testing.T, clients int, descriptors ...string) net.Listener {
+	return pausedPortWith(t, clients, nil, descriptors...)
+}
+
+func pausedPortWith(t *testing.T, clients int, headers [][2]string, descriptors ...string) net.Listener {
 	port, err := poll.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -29,7 +33,7 @@ func pausedPort(t *testing.T, clients int, descriptors ...string) net.Listener {
 		}
 		t.Cleanup(func() { conn.Close() })
 		conn.Write(greetingAndReports(0))
-		writeCall(http2.NewFramer(conn, nil), 0, shouldRateLimit, makeRequest("shop", descriptors...))
+		writeCall(http2.NewFramer(conn, nil), 0, shouldRateLimit, makeRequest("shop", descriptors...), headers...)
 		conn.(*net.TCPConn).CloseWrite()
 		go io.Copy(io.Discard, conn)
 	}
@@ -69,5 +73,22 @@ func TestAPauseCostsABucketsReportOnlyWhatMayHaveBeenRefilled(t *testing.T) {
 	f.awaitReports(t)
 	if got := callAs(conn, "", "shop", "flow=ann hits=0"); !strings.HasPrefix(got, "OVER_LIMIT") {
 		t.Errorf("the next look got %s", got)
+	}
+}
+
+func TestABeginThatHasOutwaitedItsTimeoutAtAPausedEdgeHoldsNothing(t *testing.T) {
+	t.Parallel()
+	for timeout, available := range map[string]int64{"1S": 1000, "60S": 800} {
+		t.Run(timeout, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, withAccounts, Config{})
+			f.onAccount(t, "TH.ACCOUNT SET acme allowance 1000")
+			port := pausedPortWith(t, 1, [][2]string{{"grpc-timeout", timeout}}, "step=begin,level=acme,call=a hits=100")
+			time.Sleep(timeouts.LateUsage * 11 / 10)
+			stopped, stop := context.WithCancel(t.Context())
+			stop()
+			f.server.Serve(stopped, port)
+			selling{fixture: f, t: t}.expectAvailable(available)
+		})
 	}
 }

@@ -135,3 +135,20 @@ func TestTheFirstAndTheLastReleasesOfAnOutageFreeTheirHolds(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAnEdgeThatKnowsNoGroupsYetTakesOverTheEndsOfAll(t *testing.T) {
+	t.Parallel()
+	first := start(t, withAccounts, Config{GroupOf: acmeApart})
+	for _, customer := range []string{"acme", "other"} {
+		for i := 0; first.keepEnd(fmt.Sprintf("step=end,level=%s,call=%d", customer, i), command.CodeClusterDown); i++ {
+		}
+	}
+	left := first.server.reports.backlog.snapshot()
+	second := start(t, withAccounts, Config{})
+	for i := range left {
+		second.server.reports.adopt(&left[i])
+	}
+	if waiting := second.server.reports.backlog.waiting(); waiting != len(left) {
+		t.Errorf("%d of %d ends wait", waiting, len(left))
+	}
+}

@@ -75,9 +75,9 @@ func writeHeaders(frames *http2.Framer, number int, method string, more ...[2]st
 	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
 }
 
-func writeCall(frames *http2.Framer, number int, method string, message *rls.RateLimitRequest) {
+func writeCall(frames *http2.Framer, number int, method string, message *rls.RateLimitRequest, headers ...[2]string) {
 	request, _ := proto.Marshal(message)
-	writeHeaders(frames, number, method)
+	writeHeaders(frames, number, method, headers...)
 	frames.WriteData(uint32(2*number+1), true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...))
 }
 
