@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -55,16 +56,24 @@ func TestALargeCloseOfABudgetTakesNoMoreMemoryThanItFrees(t *testing.T) {
 	}
 }
 
-// closeInAShareWithoutRoom holds 100 of each check, lets the limits end, lowers the share below its use, and closes the hold for 110.
-func closeInAShareWithoutRoom(wrapper, checks string) error {
+// holdInAShareWithoutRoom holds 100 of each check in a format, lets the limits end, and lowers the share below its use.
+func holdInAShareWithoutRoom(f format.Number, checks string) *lanes {
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.m.SetFormat(f)
+	l.do(parse("plan set pro 1000 0 month1"))
 	l.do(parse("set a:budget 1000"))
-	l.do(parse("hold a:call 999999 debit a:budget 100, " + strings.ReplaceAll(checks, "N", "100")))
+	l.do(parse("hold a:call 999999 " + strings.ReplaceAll(checks, "N", "100")))
 	l.now += 3 * command.Second
 	l.m.Barrier(l.now)
 	l.m.SweepAll()
 	l.grab("long keys", "a:", new(int))
 	l.m.SetTenants(sharing(testShareBytes/2, "a:"))
+	return l
+}
+
+// closeInAShareWithoutRoom closes such a hold for 110.
+func closeInAShareWithoutRoom(wrapper, checks string) error {
+	l := holdInAShareWithoutRoom(format.Eleven, "debit a:budget N, "+checks)
 	reply := l.do(parse(wrapper + "close a:call 30000 debit a:budget 110, " + strings.ReplaceAll(checks, "N", "110")))
 	if left := l.do(parse("get a:budget")).String(); left != `"890"` {
 		return fmt.Errorf("the close gets %v, and the budget has %s", reply, left)
@@ -87,6 +96,30 @@ func TestACloseNeedsNoRoomForLimitsThatHaveEnded(t *testing.T) {
 			if err := closeInAShareWithoutRoom(wrapper, checks); err != nil {
 				t.Errorf("%s%.60s: %v", wrapper, checks, err)
 			}
+		}
+	}
+}
+
+func TestACloseForLessThanItHeldNeedsNoRoomHoweverManyLimitsComeFirst(t *testing.T) {
+	for _, f := range []format.Number{format.Ten, format.Eleven} {
+		for _, windows := range []string{manyWindows(4, 500), manyWindows(32, 60), manyWindows(63, 100), manyWindows(24, 512)} {
+			checks := windows + ", spend N a:month=pro"
+			l := holdInAShareWithoutRoom(f, checks)
+			if reply := l.do(parse("close a:call 30000 " + strings.ReplaceAll(checks, "N", "50"))); !strings.HasPrefix(reply.String(), "[1 ") {
+				t.Errorf("in format %d, with %d bytes of checks, the close gets %v", f, len(checks), reply)
+			}
+		}
+	}
+}
+
+// The last three are just within the bound that the known issues give.
+func TestACloseNeedsNoRoomForTheBooksOfALongKey(t *testing.T) {
+	spend := fmt.Sprintf("spend N a:m%0497d=pro, ", 0)
+	for _, limits := range []string{manyWindows(1, 500), manyWindows(14, 500), manyWindows(49, 100), strings.ReplaceAll(manyWindows(10, 500), "window", "slide")} {
+		checks := spend + limits
+		l := holdInAShareWithoutRoom(format.Eleven, checks)
+		if reply := l.do(parse("close a:call 30000 " + strings.ReplaceAll(checks, "N", "110"))); !strings.HasPrefix(reply.String(), "[1 ") {
+			t.Errorf("with %d bytes of limits, the close gets %v", len(limits), reply)
 		}
 	}
 }

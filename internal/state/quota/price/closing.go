@@ -17,17 +17,14 @@ func ClosingRoom(holdBytes, budgets int) int64 {
 	return closingFactor * (OnceMemoryBytes + int64(holdBytes) + int64(budgets)*BudgetDrawMemoryBytes)
 }
 
-// LeastHoldBytes is the size of a hold whose ClosingRoom has all the keys of its checks. For most it is below zero.
-// No record is large enough for over 10 KB of keys.
+// LeastHoldBytes is the size of a hold whose ClosingRoom has all the keys and books of its checks. For most it is
+// below zero. The largest record pays for 9,300 bytes, and for 420 more with each budget.
 func LeastHoldBytes(checks command.Parts) int {
 	var keys int64
 	var budgets int
 	for i := range checks {
-		keys += KeyMemoryBytes + int64(len(checks[i].Key))
-		switch checks[i].Kind {
-		case command.KindSlide:
-			keys += SlidingFootprint.MemoryBytes
-		case command.KindDebit:
+		keys += OpGrowth(&checks[i].Op).MemoryBytes
+		if checks[i].Kind == command.KindDebit {
 			budgets++
 		}
 	}

@@ -10,20 +10,31 @@ import (
 )
 
 // prepayClose amends the Finding of the checks of a close, whose hold is open. See price/closing.go.
+// It must come last, so that no room goes to what is paid for in another way. Budgets come before
+// limits, which may lie in another share.
 func (fd *Finder) prepayClose(f Finding, once command.Parts) {
 	held := record.DecodeRemembered(fd.store.Get(fd.store.Lookahead.KeyOf(&once[0].Op)))
 	budgets, _ := held.Draws()
 	left := price.ClosingRoom(len(held.Reply), budgets)
-	for op := range once[1:].Ops {
+	left = prepayChecks(f, once[1:], false, left)
+	prepayChecks(f, once[1:], true, left)
+}
+
+// prepayChecks hands room out to the limits or to the budgets, and returns what is left of it.
+func prepayChecks(f Finding, body command.Parts, limits bool, left int64) int64 {
+	for op := range body.Ops {
 		if !price.MayCreate(op) {
 			continue
 		}
-		unpaid := price.OpGrowth(op).MemoryBytes - int64(f[0].PaidBytes+f[0].PrepaidBytes)
-		prepaid := max(min(unpaid, left), 0)
-		f[0].PrepaidBytes += int32(prepaid)
-		left -= prepaid
+		if op.Kind.IsLimit() == limits {
+			unpaid := price.OpGrowth(op).MemoryBytes - int64(f[0].PaidBytes+f[0].PrepaidBytes)
+			prepaid := max(min(unpaid, left), 0)
+			f[0].PrepaidBytes += int32(prepaid)
+			left -= prepaid
+		}
 		f = f[1:]
 	}
+	return left
 }
 
 // payForHeldLimits amends the Finding of a raise or a close, which makes no limit of which it holds enough. The
@@ -45,7 +56,6 @@ func (fd *Finder) payForHeldLimits(f Finding, p command.Parts, now command.Time)
 		f = f[1:] // the first is the name's
 		if ops[i].Kind.IsLimit() && ops[i].N <= draws[i].Amount {
 			f[0].PaidBytes = int32(price.OpGrowth(&ops[i].Op).MemoryBytes)
-			f[0].PrepaidBytes = 0
 		}
 	}
 }

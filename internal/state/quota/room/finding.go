@@ -67,10 +67,22 @@ func (fd *Finder) FindEach(dst Finding, cmds []command.Command, stamp command.Ti
 
 // find appends no need greater than most, but for needCrowded.
 func (fd *Finder) find(dst Finding, p command.Parts, stamp command.Time, most store.Need) Finding {
-	from := len(dst)
-	dst = fd.findPart(dst, p, stamp, most)
 	if p[0].Kind == command.KindOnce {
-		fd.payForHeldLimits(dst[from:], p, max(fd.store.Clock, stamp))
+		return fd.findOnce(dst, p, stamp, most, true)
+	}
+	return fd.findPart(dst, p, stamp, most)
+}
+
+// findOnce is for an id and the command behind it, which may stand alone or be a part of another.
+func (fd *Finder) findOnce(dst Finding, p command.Parts, stamp command.Time, most store.Need, isAlone bool) Finding {
+	from, now := len(dst), max(fd.store.Clock, stamp)
+	ofID, ofBody := fd.findID(p, now, most)
+	dst = fd.findPart(append(dst, ofID), p[1:], stamp, min(most, ofBody))
+	if isAlone {
+		fd.payForHeldLimits(dst[from:], p, now)
+	}
+	if ofBody == store.NeedForHold && p[1].Kind == command.KindClose {
+		fd.prepayClose(dst[from+1:], p)
 	}
 	return dst
 }
@@ -78,12 +90,7 @@ func (fd *Finder) find(dst Finding, p command.Parts, stamp command.Time, most st
 func (fd *Finder) findPart(dst Finding, p command.Parts, stamp command.Time, most store.Need) Finding {
 	switch op := &p[0].Op; {
 	case op.Kind == command.KindOnce:
-		ofID, ofBody := fd.findID(p, max(fd.store.Clock, stamp), most)
-		body := len(dst) + 1
-		dst = fd.findPart(append(dst, ofID), p[1:], stamp, min(most, ofBody))
-		if ofBody == store.NeedForHold && p[1].Kind == command.KindClose {
-			fd.prepayClose(dst[body:], p)
-		}
+		dst = fd.findOnce(dst, p, stamp, most, false)
 	case op.Kind.IsGroup():
 		for inside := range p.Inside {
 			dst = fd.findPart(dst, inside, stamp, most)
