@@ -140,6 +140,12 @@ func TestARefundGivesNothingOfAnExpiredCreditToALaterOne(t *testing.T) {
 	})
 }
 
+func TestARefundGivesNothingOfAnExpiredCreditToAKeyThatAChargeHasMade(t *testing.T) {
+	knownbug.Expect(t, "K66", `get k gets "99"`, func() error {
+		return tellStory(promotion+`spend 100 k=p; at 3000; incrby k -1; spend 100 k=p refund; get k -> "-1"`, untouched)
+	})
+}
+
 func TestListingsAndTheSavedStateSeeALapseEndADebt(t *testing.T) {
 	var m *Machine
 	if err := tellStory(heldPromotion+"get k", func(told *Machine, _ command.Time) *Machine { m = told; return m }); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/collection"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/eval"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
@@ -93,7 +94,8 @@ func (k *keyspace) Get(name []byte) values.Value {
 	if k.work += len(data); t >= 0 {
 		wide := kind == record.KindString && k.draft.IsWideCounter(k.stored(name))
 		held := (kind == record.KindString || kind == record.KindNothing) && k.draft.HasOpenHolds(k.stored(name))
-		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide, Held: held}
+		parked := kind == record.KindString && k.draft.HasParkedExpiry(k.stored(name))
+		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide, Held: held, Parked: parked}
 	}
 	return values.Value{Type: values.Other, ExpiresMs: expiresMs}
 }
@@ -102,13 +104,21 @@ func (k *keyspace) Put(name []byte, v values.Value) {
 	switch k.work += len(v.Data); {
 	case v.ExpiresMs < 0:
 		k.Delete(name)
-	case v.Held:
+	case v.Held, v.Parked && spellsInt(v.Data):
+		if !v.Parked {
+			k.draft.EndParkedExpiry(k.stored(name))
+		}
 		k.draft.Amend(k.stored(name), v.Data, v.ExpiresMs)
 	case v.Type.IsCollection():
 		k.draft.Collections.Put(k.stored(name), entryKinds[v.Type], v.Pages, v.ExpiresMs)
 	default:
 		k.draft.Put(k.stored(name), entryKinds[v.Type], v.Data, v.ExpiresMs)
 	}
+}
+
+func spellsInt(data []byte) bool {
+	_, ok := eval.SpelledInt(data)
+	return ok
 }
 
 func (k *keyspace) Delete(name []byte)       { k.draft.Delete(k.stored(name)) }

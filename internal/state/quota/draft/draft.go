@@ -404,6 +404,16 @@ func (d *Draft) HasOpenHolds(key []byte) bool {
 	return !d.M.Store.Rules.IgnoresOpenHolds && (d.M.Store.Holds.CountOpen(&c) > 0 || c.Is(record.KindCounter) && d.M.Store.Deadlines.SumAfter(d.M.Store.Advances.On(key), c.Now).Positive())
 }
 
+// HasParkedExpiry reports whether a key is a counter whose debt has put off its expiry, which a SET would end.
+func (d *Draft) HasParkedExpiry(key []byte) bool { return d.peek(key).ParkedMs != 0 }
+
+// EndParkedExpiry writes nothing to a key that has none.
+func (d *Draft) EndParkedExpiry(key []byte) {
+	if d.HasParkedExpiry(key) {
+		d.applySilently(command.Op{Kind: command.KindPersist, Key: key})
+	}
+}
+
 // IsWideCounter reports whether a key holds a counter that does not fit in 64 bits, which no op can set.
 func (d *Draft) IsWideCounter(key []byte) bool {
 	c := d.peek(key)
@@ -437,6 +447,7 @@ func (d *Draft) applySilently(op command.Op) {
 
 // Amend is Put for a counter whose new value was worked out from its present one, and spells an integer or is unchanged.
 // It commits the difference. A SET would replace a balance that holds have taken below zero, and lose those holds.
+// It would also end a parked expiry.
 func (d *Draft) Amend(key, data []byte, expiresMs int64) {
 	c := d.peek(key)
 	if n, ok := eval.SpelledInt(data); ok {

@@ -231,6 +231,7 @@ func getex(c *call) error {
 		if c.value.ExpiresMs, err = c.expiresMs(o); err != nil {
 			return err
 		}
+		c.value.Parked = c.value.Parked && c.value.ExpiresMs != 0 // PERSIST ends a parked expiry too
 		c.ks.Put(c.key, c.value)
 	}
 	return c.bulk(c.value.Data)

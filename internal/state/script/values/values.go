@@ -42,6 +42,9 @@ type Value struct {
 	// Held is true of a counter with open holds, which may be missing. Only a counter can have those, and only under its own name.
 	// A value that is put with it was worked out from that counter, and keeps its holds.
 	Held bool
+	// Parked is true of a counter whose debt has put off its expiry. An integer that is put with it
+	// was worked out from that counter, and so is a charge or a top-up.
+	Parked bool
 }
 
 // ownExpiry is what KEEPTTL keeps. A bucket or a window only ends by itself.
@@ -225,7 +228,7 @@ func (c *call) write(t Type, data []byte) error {
 	if err := c.value.mayBecome(data); err != nil {
 		return err
 	}
-	c.ks.Put(c.key, Value{Type: t, Data: data, ExpiresMs: c.value.ExpiresMs, Held: c.value.Held})
+	c.ks.Put(c.key, Value{Type: t, Data: data, ExpiresMs: c.value.ExpiresMs, Held: c.value.Held, Parked: c.value.Parked})
 	return nil
 }
 
@@ -298,6 +301,7 @@ func rename(c *call) error {
 	case v.Held, c.ks.Get(target).Held:
 		return errHeld
 	default:
+		v.Parked = false
 		c.ks.Delete(target)
 		c.ks.Put(target, v)
 		c.ks.Delete(c.key)
