@@ -84,8 +84,8 @@ func isValue(name, value string) bool {
 	case "every":
 		return value == "month" || within(second, 366*day)
 	case "from":
-		n, isTimeOfDay := number(value, 0, day-1)
-		return isTimeOfDay && n%minute == 0 || within(startOf1980, maxDate)
+		n, isTimeOfWeek := number(value, 0, 7*day-1)
+		return isTimeOfWeek && n%minute == 0 || within(startOf1980, maxDate)
 	}
 	return within(0, maxAmount)
 }

@@ -254,11 +254,11 @@ const earliestDate = 315_532_800_000
 
 var errMistakenDate = errors.New("from is a date in Unix milliseconds, such as 1805068800000, and this one lies before 1980")
 
-// hasMistakenDate lets a time of day pass, which is as good as a date where only that matters.
+// hasMistakenDate lets a time of the day or of the week pass, which is as good as a date where only that matters.
 func (ch *Change) hasMistakenDate() bool {
 	from := ch.given.numbers[optionFrom]
-	isTimeOfDay := from < day && from%minute == 0
-	return ch.given.has.has(optionFrom) && from < earliestDate && !isTimeOfDay
+	isTimeOfWeek := from < 7*day && from%minute == 0
+	return ch.given.has.has(optionFrom) && from < earliestDate && !isTimeOfWeek
 }
 
 func (t *terms) check() error {
