@@ -15,6 +15,6 @@
 
 **Cost.** Closes can take a tenant past its share, by up to three times what its holds take. The store's own bound still applies. A padded hold takes a third of its keys' room.
 
-**What is left.** A record has at most 3.5 KB, so a hold on over 10 KB of keys can still be refused. K33 now says that.
+**What is left.** A record has at most 3 KB, so a hold on very many long keys can still be refused: K33. This entry first put that at 10 KB of keys, which [9031](9031-a-holds-padding-left-out-the-books.md) corrects. The mend also caused [9030](9030-limits-used-up-a-closes-room.md).
 
 **Tests.** `TestACloseNeedsNoRoomForLimitsThatHaveEnded`, alone and in a transaction, and `TestHoardedHoldsAreNotClosedIntoManyShares`.

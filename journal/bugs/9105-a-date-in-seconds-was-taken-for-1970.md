@@ -11,6 +11,6 @@
 - In format 11, a promotion whose date has passed gets `ERR`, and its id stays free. A repeat of one that was applied is still answered with 0. That also catches a wrong year.
 - A `from` may rightly lie in the past, so only one before 1980 is refused. Every front end and the Go client check that before they send, in any format. A time of day in whole minutes passes, since `every 86400000 from 18000000` is a natural way to turn at five. No date in seconds is that small, and none without dashes is a whole minute.
 
-**What it costs.** A program that names a day of January 1970 on purpose must name a later year.
+**What it costs.** A program that names a day of January 1970 on purpose must name a later year. [9033](9033-weeks-from-a-monday-were-refused.md) has since let the first week pass again.
 
 **The test** is the story `periods`.

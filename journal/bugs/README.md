@@ -724,6 +724,10 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9013: [A second exhaustion by TH.ADD raised no event](9013-a-second-exhaustion-by-an-add-raised-no-event.md)
 - 9014: [A raise that could never fit was told to wait](9014-a-raise-that-could-never-fit-was-told-to-wait.md)
 - 9015: [GETEX of a long string failed only through an edge](9015-getex-of-a-long-string-failed-through-an-edge.md)
+- 9030: [Limits that needed no room used up a close's room](9030-limits-used-up-a-closes-room.md)
+- 9031: [A hold's padding left out the books](9031-a-holds-padding-left-out-the-books.md)
+- 9032: [A charge by INCREX made an overdrawn promotion last](9032-a-charge-by-increx-made-a-promotion-last.md)
+- 9033: [Weeks from a Monday were refused](9033-weeks-from-a-monday-were-refused.md)
 - 9101: [A full total made every call free](9101-a-full-total-made-every-call-free.md)
 - 9102: [Calls lapsed before their lease](9102-calls-lapsed-before-their-lease.md)
 - 9103: [The same billing day gave a second allowance](9103-the-same-billing-day-gave-a-second-allowance.md)
