@@ -475,25 +475,23 @@ var storiesOfMiddleware = []story{
 		response.Body.Close()
 		g.wantBooks(30)
 	}},
-	{name: "a call has ended when its caller has the last byte", play: func(g *gateway) {
-		request := g.serve()
-		g.once("TH.END", func(t try, send func(try) string) string {
-			time.Sleep(300 * time.Millisecond)
-			return send(t)
-		}, pass)
-		readAll(request("GET", "/reports"))
-		if g.number("calls") != 0 {
-			g.Fatal("the call is open")
-		}
-		g.wantBooks(7)
+	{name: "a lower report just after the response is what is charged", play: func(g *gateway) {
+		readAll(g.serve()("GET", "/corrects"))
+		g.wantBooks(300)
 	}},
-	{name: "so has one that reports nothing", play: func(g *gateway) {
+	{name: "closing charges nothing for a request that has had no byte", play: func(g *gateway) {
+		response := g.serve()("GET", "/waits")
+		defer response.Body.Close()
+		g.ok("close", 60)
+		g.wantBooks(0)
+	}},
+	{name: "a call has ended when its caller has the last byte", play: func(g *gateway) {
 		request := g.serve()
 		g.once("TH.END", func(t try, send func(try) string) string {
 			time.Sleep(10 * time.Second)
 			return send(t)
 		}, pass)
-		readAll(request("GET", "/silent"))
+		readAll(request("GET", "/reports"))
 		knownbug.Expect(g, "K75", "^the call is open$", func() error {
 			if g.number("calls") != 0 {
 				return errors.New("the call is open")

@@ -11,3 +11,5 @@
 **Cost.** Such a response's last byte waits for a round trip to the store, and for a try's time in an outage. Its call cannot be extended afterwards. **Left open,** as K75: a handler that has not reported by then may still do so, and to end its call would charge the estimate. Express also cannot tell the last byte of a response that is written in parts with a `Content-Length`.
 
 **Tests.** In `packages.TestEveryClient`: "a call has ended when its caller has the last byte".
+
+**Undone** the same day, since it [charged too much](9234-a-lower-report-just-after-the-response-was-overcharged.md). K75 now covers every request.

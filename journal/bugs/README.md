@@ -761,6 +761,12 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9219: [With redis-py 8.0 or 8.1, the async client froze over TLS](9219-with-redis-py-8-0-or-8-1-the-async-client-froze-over-tls.md)
 - 9220: [A command outlasted its timeout, and a WebSocket got 403 for an outage](9220-a-command-outlasted-its-timeout-and-a-websocket-got-403-for-an-outage.md)
 - 9221: [The Node package could not be built on Node 20.5](9221-the-node-package-could-not-be-built-on-node-20-5.md)
+- 9230: [Under gevent, the first call froze the worker](9230-under-gevent-the-first-call-froze-the-worker.md)
+- 9231: [A deploy charged each waiting request its estimate](9231-a-deploy-charged-each-waiting-request-its-estimate.md)
+- 9232: [Importing the Python package kept SIGTERM from ending a process](9232-importing-the-python-package-kept-sigterm-from-ending-a-process.md)
+- 9233: [uvicorn's workers dropped usage at SIGTERM](9233-uvicorns-workers-dropped-usage-at-sigterm.md)
+- 9234: [A lower report just after the response was overcharged](9234-a-lower-report-just-after-the-response-was-overcharged.md)
+- 9235: [In Node, a try spent its time in the queue](9235-in-node-a-try-spent-its-time-in-the-queue.md)
 - 9300: [Replies were overwritten before they were delivered](9300-replies-were-overwritten-before-delivery.md)
 - 9301: [One full or slow group stopped every account](9301-one-group-stopped-every-account.md)
 - 9302: [A crossing command let a write overtake](9302-a-crossing-command-let-a-write-overtake.md)

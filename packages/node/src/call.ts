@@ -13,6 +13,8 @@ const higher = (a: bigint, b: bigint) => (a > b ? a : b);
 export class Call {
   readonly id: string = randomUUID();
   grant = new Grant();
+  /** @internal Whether a middleware has served nothing so far, to a caller that still waits. */
+  isUnserved = (): boolean => false;
 
   readonly #keeper: Keeper;
   readonly #admits: boolean;
@@ -102,8 +104,10 @@ export class Call {
   }
 
   /** @internal */
-  endLater(): void {
-    if (!this.#charged) this.#keeper.ends.keep(this.#finish());
+  endAtClose(): void {
+    if (this.#charged) return;
+    if (this.isUnserved() && !this.hasReported) this.waive();
+    this.#keeper.ends.keep(this.#finish());
   }
 
   [Symbol.asyncDispose](): Promise<void> {

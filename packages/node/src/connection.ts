@@ -22,7 +22,11 @@ const maxOnTheirWay = 1000;
 /** One try, which ends with the first outcome that it is given. */
 interface Turn {
   tries: Tries;
+  ms: number;
   deadline: number;
+  /** The wait behind other tries may move the deadline as far as this. */
+  latest: number;
+  isSent: boolean;
   isOver: boolean;
   finish(outcome: unknown): void;
 }
@@ -52,6 +56,7 @@ class Link {
   }
 
   add(turn: Turn): void {
+    if (this.#onTheirWay < maxOnTheirWay) turn.latest = turn.deadline;
     this.#arrived.push(turn);
     this.#sendMore();
   }
@@ -71,6 +76,8 @@ class Link {
   }
 
   #send(turn: Turn): void {
+    turn.isSent = true;
+    turn.deadline = Math.min(performance.now() + turn.ms, turn.latest);
     const words = turn.tries.start(turn.deadline - performance.now());
     if (words instanceof Miss) return turn.finish(words);
     this.#onTheirWay++;
@@ -101,7 +108,7 @@ export class Connection {
   }
 
   /** Returns the reply, a Rejected or a Miss. */
-  send(tries: Tries, ms: number): Promise<unknown> {
+  send(tries: Tries, ms: number, commandDeadline = -Infinity): Promise<unknown> {
     if (!this.#link?.isOpen) {
       this.#link?.drop();
       this.#link = new Link(this.#url, this.#settings.redis);
@@ -116,13 +123,21 @@ export class Connection {
       };
       const giveUp = () => {
         if (turn.isOver) return;
-        finish(new Overslept(Math.max(0, performance.now() - deadline)));
+        const now = performance.now();
+        const isSlow = link.heardAt > turn.deadline - ms;
+        if (isSlow && !turn.isSent) turn.deadline = Math.min(now + ms, turn.latest);
+        if (turn.deadline > Math.max(now, deadline)) {
+          timer = giveUpAfter(turn.deadline - now);
+          return;
+        }
+        finish(new Overslept(Math.max(0, now - turn.deadline)));
         // A connection that still answers is only slow, and to close it would fail all the other tries on it.
-        if (link.heardAt <= deadline - ms) link.drop();
+        if (!isSlow) link.drop();
       };
-      const turn = { tries, deadline, isOver: false, finish };
+      const turn = { tries, ms, deadline, latest: Math.max(deadline, commandDeadline), isSent: false, isOver: false, finish };
       // Timers run before sockets are read, so the reply may be here already.
-      const timer = setTimeout(() => setImmediate(giveUp), ms);
+      const giveUpAfter = (waitMs: number): NodeJS.Timeout => setTimeout(() => setImmediate(giveUp), waitMs);
+      let timer = giveUpAfter(ms);
       link.add(turn);
     });
   }

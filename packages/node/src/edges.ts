@@ -45,7 +45,7 @@ export class Edges {
     let backoff = firstPauseMs;
     let edgesDown = 0;
     for (let isFirst = true; ; isFirst = false) {
-      const outcome = await this.#try(this.#forCallers, tries, Math.max(1, Math.min(this.#tryMs, deadline - performance.now())));
+      const outcome = await this.#try(this.#forCallers, tries, Math.max(1, Math.min(this.#tryMs, deadline - performance.now())), deadline);
       if (outcome instanceof Rejected) throw outcome;
       if (!(outcome instanceof Miss)) return outcome;
       if (outcome instanceof Overslept) deadline += outcome.ms; // time in which this process stood still is not the store's
@@ -78,10 +78,10 @@ export class Edges {
     return Promise.all(batch.map((tries) => this.tryOnce(tries, true)));
   }
 
-  async #try(connections: Connection[], tries: Tries, ms: number): Promise<unknown> {
+  async #try(connections: Connection[], tries: Tries, ms: number, commandDeadline?: number): Promise<unknown> {
     if (this.#isDisconnected) return new Miss("the client is closed");
     const { edge } = this.store;
-    const outcome = tries.judge(await connections[edge]!.send(tries, ms));
+    const outcome = tries.judge(await connections[edge]!.send(tries, ms, commandDeadline));
     if (outcome instanceof Miss && !(outcome instanceof Again)) this.store.passOver(edge);
     return outcome;
   }

@@ -65,13 +65,10 @@ function endWithResponse(call: Call, res: Response, graceMs: number): void {
   const { socket } = res.req;
   let hasBody = false;
   let isClosed = false;
-  runBefore(res, "write", (chunk) => {
+  beforeWrite(res, (chunk) => {
     hasBody ||= (chunk as { length?: number } | undefined)?.length !== 0;
   });
-  runBefore(res, "end", () => {
-    // The caller's next request may follow the last byte at once, and must not find this call open.
-    if (!isClosed && !res.writableEnded && call.hasReportedAll && res.req.httpVersionMajor === 1 && res.socket) holdBack(res.socket, call.end());
-  });
+  call.isUnserved = () => !isClosed && (res.writableEnded ? servesNothing(res) : !hasBody);
   whenClosed(res, () => {
     isClosed = true;
     const isFree = res.writableEnded ? servesNothing(res) : !hasBody && isCutByUs(res, socket);
@@ -102,38 +99,12 @@ function endAfterGrace(call: Call, res: Response, graceMs: number): void {
   }, 50).unref();
 }
 
-function runBefore(res: Response, method: "write" | "end", first: (chunk: unknown) => void): void {
-  const then = res[method] as (...args: unknown[]) => never;
-  res[method] = (...args: unknown[]) => {
+function beforeWrite(res: Response, first: (chunk: unknown) => void): void {
+  const then = res.write as (...args: unknown[]) => never;
+  res.write = (...args: unknown[]) => {
     first(args[0]);
     return then.apply(res, args);
   };
-}
-
-/** What each socket waits for. A request can pass several of these middlewares. */
-const heldBack = new WeakMap<Socket, Promise<void>[]>();
-
-/** Keeps what is written from now on in the socket's buffer. To delay res.end itself would make the response look unfinished. */
-function holdBack(socket: Socket, until: Promise<void>): void {
-  const known = heldBack.get(socket);
-  if (known) return void known.push(until);
-  const awaited = [until];
-  const { uncork, destroy } = socket;
-  const release = () => {
-    if (heldBack.get(socket) !== awaited) return;
-    heldBack.delete(socket);
-    socket.uncork = uncork;
-    socket.destroy = destroy;
-    for (let corks = socket.writableCorked; corks > 0; corks--) socket.uncork();
-  };
-  heldBack.set(socket, awaited);
-  socket.cork();
-  socket.uncork = () => {};
-  socket.destroy = (error) => {
-    release();
-    return socket.destroy(error);
-  };
-  void until.then(() => Promise.all(awaited)).then(release);
 }
 
 function setHeaders(res: Response, headers: Record<string, string>): void {

@@ -15,7 +15,7 @@ const warnEveryMs = 60_000;
 export class Keeper {
   readonly ends: Ends;
   readonly renewals: Renewals;
-  readonly open = new Set<{ endLater(): void }>();
+  readonly open = new Set<{ endAtClose(): void }>();
 
   #expected = 0;
   #admitted = 0;
@@ -84,6 +84,6 @@ export class Keeper {
 
   #shut(): void {
     this.edges.isClosed = true;
-    for (const call of this.open) call.endLater();
+    for (const call of this.open) call.endAtClose();
   }
 }

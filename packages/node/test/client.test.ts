@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -211,4 +213,30 @@ test("an outage means what the caller chose, and loses nothing", async (t) => {
   });
   await expect(2130, 1);
   assert.deepEqual(lost.map((one) => one.amounts), [{ cost: 5n }]);
+});
+
+test("a try that has waited behind others still gets its time", async (t) => {
+  // It takes 5 s over each read but the first. So the one behind a thousand is answered after 10 s, and a try has 9.
+  let reads = 0;
+  const edge = createServer((socket) => {
+    let heard = "";
+    let answered = 0;
+    socket.on("error", () => {});
+    socket.on("data", (bytes: Buffer) => {
+      heard += bytes.toString();
+      const commands = heard.split(/^\*\d+\r\n/m).slice(1).filter((one) => /^\$\d+\r\n[A-Z.]+\r\n/.test(one));
+      for (const command of commands.slice(answered)) {
+        if (!command.includes("TH.ACCOUNT")) socket.write("+OK\r\n");
+        else setTimeout(() => socket.write("_\r\n"), reads === 0 ? 0 : 5000);
+      }
+      answered = commands.length;
+      reads = commands.filter((one) => one.includes("TH.ACCOUNT")).length;
+    });
+  }).unref();
+  await once(edge.listen(0, "127.0.0.1"), "listening");
+  const th = new Tallyhouse(`redis://127.0.0.1:${(edge.address() as AddressInfo).port}`, { timeoutMs: 18_000 });
+  t.after(() => th.close());
+  await th.account("acme");
+  await Promise.all(Array.from({ length: 1001 }, () => th.account("acme")));
+  assert.equal(reads, 1002);
 });

@@ -70,6 +70,10 @@ async function serve(path: string): Promise<string> {
     await sleep(300);
     res.locals.call.used({ cost: 30 });
   });
+  app.get("/corrects", (_, res) => {
+    res.locals.call.used({ cost: 500 });
+    res.on("finish", () => res.locals.call.used({ cost: 300 })).send("Once");
+  });
   app.all(["/reports", "/silent"], (req, res) => {
     if (req.path === "/reports") res.locals.call.used({ cost: 7 });
     res.send("Once");

@@ -103,7 +103,7 @@ test("a stream that ends in an outage is charged after it", async (t) => {
 });
 
 test("a request can pass two middlewares, on a connection that is kept", async (t) => {
-  const { th, acme, spent } = await setUp(t);
+  const { th, acme, expect } = await setUp(t);
   const app = express();
   for (const cost of [1, 10]) {
     app.use(metered(th, () => ({ path: acme, cost: 100 })), (_, res, next) => {
@@ -116,6 +116,7 @@ test("a request can pass two middlewares, on a connection that is kept", async (
   t.after(() => server.close().closeAllConnections());
   for (const total of [11, 22, 33]) {
     const reply = await fetch(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
-    assert.deepEqual([await reply.text(), await spent()], ["Once", [total, 0]]);
+    assert.equal(await reply.text(), "Once");
+    await expect(total);
   }
 });

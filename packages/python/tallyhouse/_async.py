@@ -101,15 +101,12 @@ class AsyncCall(BaseCall):
     async def extend(self, **amounts: Unpack[Amounts]) -> None:
         await self._client._run(self._client._core.extend(self, amounts))
 
-    async def _end(self) -> None:
-        await self._client._run(self._client._core.end(self))
-
     async def __aenter__(self) -> Self:
         await self._client._run(self._client._core.begin(self))
         return self
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is None or issubclass(kind, Exception):
-            await self._end()
+            await self._client._run(self._client._core.end(self))
         else:  # a task that is cancelled must not wait
             self._client._core.end_later(self)

@@ -34,6 +34,8 @@ class BaseCall:
         self._heard_at = -NEVER
         # Its block has ended, and it waits until then for a first report.
         self._grace_until = NEVER
+        # A middleware has sent nothing yet, and its caller still waits.
+        self._is_unserved = False
 
     def used(self, **amounts: Unpack[Amounts]) -> None:
         """Says what the call has used in all so far. A meter that is never named is charged as it was held.
@@ -50,11 +52,6 @@ class BaseCall:
     @property
     def has_reported(self) -> bool:
         return bool(self._used)
-
-    @property
-    def _has_reported_all(self) -> bool:
-        """If so, to end the call now charges no estimate."""
-        return self.has_reported and all(meter in self._used for meter, n in self._held.items() if n)
 
     @property
     def _is_ours(self) -> bool:

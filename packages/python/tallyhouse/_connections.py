@@ -1,10 +1,10 @@
 """Connections that block, for the plain client and for the background of both."""
 
 import os
+import queue
 import weakref
 from collections import deque
 from collections.abc import Mapping, Sequence
-from queue import Empty, SimpleQueue
 from time import monotonic
 from typing import Any
 
@@ -30,7 +30,7 @@ class Pool:
 
     def _start_afresh(self) -> None:
         self._idle.clear()
-        self._turns: SimpleQueue[None] = SimpleQueue()
+        self._turns: queue.SimpleQueue[None] = queue.SimpleQueue()  # looked up now, since gevent replaces it after a fork
         for _ in range(self._size):
             self._turns.put(None)
         self._pid = os.getpid()
@@ -43,7 +43,7 @@ class Pool:
         turns = self._turns
         try:
             turns.get(timeout=seconds)
-        except Empty:
+        except queue.Empty:
             return [Miss("no connection was free in time")] * len(batch)
         try:
             connection = self._take()

@@ -7,6 +7,7 @@ import signal
 import sys
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 from weakref import WeakSet
@@ -21,6 +22,8 @@ CLOSE_TIMEOUT = 10.0
 _keepers: "WeakSet[Keeper]" = WeakSet()
 _lock = threading.RLock()
 _hooked_pid = 0
+_has_taken_sigterm = False
+_forking = threading.local()
 
 
 def watch(keeper: "Keeper") -> None:
@@ -51,15 +54,52 @@ def _close_all(timeout: float = CLOSE_TIMEOUT) -> None:
             keeper.stop()
 
 
+class _UnseenHandler(int):
+    """It equals SIG_DFL, so the signal module gives that to a program which asks for the handler or replaces it.
+
+    A program that found a function there would pass the signal on, and we could not tell whether it wants to end.
+    """
+
+    def __int__(self) -> int:
+        raise TypeError  # or signal.signal would set the real SIG_DFL
+
+    def __call__(self, *_: object) -> None:
+        _on_sigterm()
+
+
+class _Relay:
+    """Stands for the handler of a uvicorn that is serving. That puts SIG_DFL back, which drops this, and raises the signal again."""
+
+    def __init__(self, handler: Callable[..., object]) -> None:
+        self._handler = handler
+
+    def __call__(self, *given: object) -> None:
+        self._handler(*given)
+
+    def __del__(self) -> None:
+        if not sys.is_finalizing() and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
+            _take_sigterm()
+
+
 def _take_sigterm() -> None:
     """Only where it would kill the process at once. Whoever else handles it ends the process in order."""
-    if signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
-        with suppress(ValueError):  # only the main thread may
-            signal.signal(signal.SIGTERM, _on_sigterm)
+    global _has_taken_sigterm
+    found = signal.getsignal(signal.SIGTERM)
+    with suppress(ValueError):  # only the main thread may
+        if found is signal.SIG_DFL:
+            # After its shutdown, uvicorn puts back the handler that it found. So it must find ours.
+            signal.signal(signal.SIGTERM, _on_sigterm if "uvicorn" in sys.modules else _UnseenHandler(signal.SIG_DFL))
+            _has_taken_sigterm = True
+        elif callable(found) and getattr(found, "__module__", None) == "uvicorn.server":
+            signal.signal(signal.SIGTERM, _Relay(found))
+
+
+def _has_sigterm() -> bool:
+    return _has_taken_sigterm and signal.getsignal(signal.SIGTERM) in (signal.SIG_DFL, _on_sigterm)
 
 
 def _on_sigterm(*_: object) -> None:
-    if signal.getsignal(signal.SIGTERM) is not _on_sigterm:  # a later handler has passed it on, and is in charge
+    if not _has_sigterm():  # a later handler has passed it on, and is in charge
         return
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     try:
@@ -78,11 +118,25 @@ def _close_and_die(timeout: float) -> None:
         os._exit(128 + signal.SIGTERM)  # the first process of a container does not die of that
 
 
-def _renew_lock() -> None:
-    global _lock
+def _before_fork() -> None:
+    """Python forgets a signal that reaches a handler in a child's first moments."""
+    _forking.has_blocked = _has_sigterm() and signal.SIGTERM not in signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+
+def _after_fork() -> None:
+    if getattr(_forking, "has_blocked", False):
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+
+def _start_child() -> None:
+    """It has nothing to close until it uses a client."""
+    global _lock, _has_taken_sigterm
     _lock = threading.RLock()
+    if _has_sigterm():
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _has_taken_sigterm = False
+    _after_fork()
 
 
-_take_sigterm()  # now too, since another thread may make the first client
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_renew_lock)
+    os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_start_child)

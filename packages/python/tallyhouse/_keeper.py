@@ -2,13 +2,14 @@
 
 import gc
 import os
+import queue
 import random
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from queue import Empty, SimpleQueue
-from time import monotonic, sleep
+from time import monotonic
 from typing import Any
 
 from . import _exit
@@ -41,7 +42,7 @@ class Keeper:
         self._calls: set[BaseCall] = set()
         self._expected = 0
         self._untold: deque[Lost] = deque()
-        self._bell: SimpleQueue[None] = SimpleQueue()
+        self._bell: queue.SimpleQueue[None] = queue.SimpleQueue()  # looked up now, since gevent replaces it after a fork
         self._is_running = False
         self._lacks_thread = False
         self._tick = min(config.lease / 6, LONGEST_PAUSE)
@@ -135,7 +136,7 @@ class Keeper:
     def _work(self) -> None:
         while True:
             wake_at = min(self._tend_at, self._send_at if self.ends.waiting else NEVER)
-            with suppress(Empty):
+            with suppress(queue.Empty):
                 self._bell.get(timeout=max(0.0, wake_at - monotonic()))
             with self.lock:
                 if not self._has_work():
@@ -145,7 +146,7 @@ class Keeper:
                 self.do_what_is_due()
             except Exception:
                 log.exception("the client's background work failed, and goes on")
-                sleep(LONGEST_PAUSE)
+                time.sleep(LONGEST_PAUSE)
 
     def do_what_is_due(self) -> None:
         self._tend_calls()
@@ -257,6 +258,8 @@ class Keeper:
             self.is_closed = True
         self._send_at = -NEVER
         for call in list(self._calls):
+            if call._is_unserved and not call.has_reported:
+                call.waive()
             self.end_later(call)
 
     def is_drained(self) -> bool:

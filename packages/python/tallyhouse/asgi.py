@@ -1,9 +1,10 @@
 """Middleware for Starlette, FastAPI and any other ASGI application on asyncio."""
 
+import asyncio
 import inspect
 import json
 from collections.abc import Awaitable, Callable, Mapping, MutableMapping
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from time import monotonic
 from typing import Any
 
@@ -15,6 +16,8 @@ Message = MutableMapping[str, Any]
 Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
 App = Callable[[Scope, Receive, Send], Awaitable[None]]
+
+_MOST_UNREAD = 1000
 
 
 class Metered:
@@ -59,15 +62,19 @@ class _Exchange:
         self._scope = scope
         self._receive = receive
         self._send = send
-        self._is_decided = False
         self._is_complete = False
         self._has_hung_up = False
         self._bytes_left: int | None = None
 
     async def run(self, app: App, grace: float) -> None:
+        self._call._is_unserved = True
         try:
             await app(self._scope, self.receive, self.send)
         except Exception:
+            self._decide(is_free=True)
+            raise
+        except asyncio.CancelledError:
+            await self._look_for_hang_up()
             self._decide(is_free=True)
             raise
         finally:
@@ -75,10 +82,18 @@ class _Exchange:
             if self._has_hung_up and not self._call.has_reported:
                 self._call._grace_until = monotonic() + grace
 
+    async def _look_for_hang_up(self) -> None:
+        """A server cancels a request as it shuts down, and some do when the caller has gone. This reads only what has come."""
+        with suppress(Exception, asyncio.CancelledError):
+            async with asyncio.timeout(0):
+                for _ in range(_MOST_UNREAD):
+                    if self._call._is_unserved:
+                        await self.receive()
+
     def _decide(self, is_free: bool) -> None:
-        if is_free and not self._is_decided and not self._call.has_reported:
+        if is_free and self._call._is_unserved and not self._call.has_reported:
             self._call.waive()
-        self._is_decided = True
+        self._call._is_unserved = False
 
     def _hang_up(self) -> None:
         self._has_hung_up = not self._is_complete and self._scope["type"] == "http"
@@ -94,7 +109,7 @@ class _Exchange:
         if message["type"] == "http.response.start":
             message = self._start(message)
         elif message["type"] == "http.response.body":
-            await self._before_body(message)
+            self._before_body(message)
         else:
             self._decide(is_free=message.get("status", 0) >= 300 or message["type"] == "websocket.close")
         try:
@@ -114,7 +129,7 @@ class _Exchange:
             self._bytes_left = int(headers[b"content-length"])
         return {**message, "headers": [*given, *_encode(self._call.grant.headers())]}
 
-    async def _before_body(self, message: Message) -> None:
+    def _before_body(self, message: Message) -> None:
         size = len(message.get("body", b""))
         if self._bytes_left is not None:
             self._bytes_left -= size
@@ -122,9 +137,6 @@ class _Exchange:
         if size > 0 or is_last:
             self._decide(is_free=False)
         self._is_complete |= is_last
-        # The caller's next request may follow the last byte at once, and must not find this call open.
-        if is_last and self._call._has_reported_all:
-            await self._call._end()
 
 
 def _encode(headers: Mapping[str, str]) -> list[tuple[bytes, bytes]]:

@@ -12,6 +12,7 @@ from typing import Any
 
 import uvicorn
 from starlette.applications import Starlette
+from starlette.background import BackgroundTask
 from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
@@ -132,6 +133,9 @@ async def answer(request: Request) -> Response:
     task = asyncio.current_task()
     if how == "reports":
         request.state.call.used(cost=7)
+    if how == "corrects":
+        request.state.call.used(cost=500)
+        return Response("Once", background=BackgroundTask(request.state.call.used, cost=300))
     if how.startswith("fails"):
         return StreamingResponse(failing())
     if how == "waits":

@@ -38,6 +38,10 @@ def run(program: str) -> None:
     subprocess.run([sys.executable, "-c", prelude + textwrap.dedent(program)], check=True, env=os.environ)
 
 
+def status_of(program: str) -> int:
+    return subprocess.run([sys.executable, "-c", textwrap.dedent(program)], check=False, timeout=PATIENCE).returncode
+
+
 class Process(unittest.TestCase):
     def test_calls_are_renewed_after_a_thread_has_failed_to_start(self) -> None:
         proxy = Proxy()
@@ -98,18 +102,84 @@ class Process(unittest.TestCase):
         """)
         self.assertEqual(spent(acme), (7, 0))
 
-    def test_sigterm_closes_a_client_that_another_thread_has_made(self) -> None:
+    def test_sigterm_closes_a_client_that_only_other_threads_use(self) -> None:
         acme = customer()
-        program = textwrap.dedent(f"""
+        status = status_of(f"""
             import signal, threading, time, tallyhouse
-            thread = threading.Thread(target=lambda: tallyhouse.Tallyhouse({URL!r}, timeout=60).call({acme!r}, cost=7).__enter__())
+            th = tallyhouse.Tallyhouse({URL!r}, timeout=60)
+            thread = threading.Thread(target=lambda: th.call({acme!r}, cost=7).__enter__())
             thread.start()
             thread.join()
             signal.raise_signal(signal.SIGTERM)
             time.sleep({PATIENCE})
         """)
-        status = subprocess.run([sys.executable, "-c", program], check=False).returncode
         self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
+
+    def test_an_import_leaves_sigterm_alone(self) -> None:
+        status = status_of("""
+            import os, signal, tallyhouse
+            signal.raise_signal(signal.SIGTERM)
+            os._exit(3)
+        """)
+        self.assertEqual(status, -signal.SIGTERM)
+        status = status_of("""
+            import signal, sys, tallyhouse
+            sys.exit(signal.getsignal(signal.SIGTERM) is not signal.SIG_DFL)
+        """)
+        self.assertEqual(status, 0)
+
+    def test_a_later_handler_finds_the_default(self) -> None:
+        run("""
+            import signal
+            earlier = signal.signal(signal.SIGTERM, lambda *given: earlier(*given) if callable(earlier) else sys.exit())
+            signal.raise_signal(signal.SIGTERM)
+            sys.exit("it lives")
+        """)
+
+    def test_a_child_dies_of_sigterm_from_its_first_moment(self) -> None:
+        run("""
+            import signal, time
+            for _ in range(20):
+                child = os.fork()
+                if child == 0:
+                    time.sleep(30)
+                    os._exit(0)
+                os.kill(child, signal.SIGTERM)
+                assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGTERM
+            assert signal.SIGTERM not in signal.pthread_sigmask(signal.SIG_BLOCK, [])
+        """)
+
+    def test_sigterm_closes_a_client_that_was_made_while_uvicorn_served(self) -> None:
+        acme = customer()
+        status_of(f"""
+            import signal, uvicorn
+            async def app(scope, receive, send):
+                import tallyhouse
+                await receive()
+                tallyhouse.Tallyhouse({URL!r}, timeout=60).call({acme!r}, cost=7).__enter__()
+                await send({{"type": "lifespan.startup.complete"}})
+                signal.raise_signal(signal.SIGTERM)
+                await receive()
+                await send({{"type": "lifespan.shutdown.complete"}})
+            uvicorn.run(app, port=0, log_level="critical")
+        """)
+        self.assertEqual(spent(acme), (7, 0))
+
+    def test_a_worker_waits_with_the_queue_that_gevent_has_put_in_after_the_fork(self) -> None:
+        run(f"""
+            import queue, threading
+            waiters = set()
+            class Patched(queue.Queue):
+                def get(self, **given):
+                    waiters.add(threading.current_thread().name)
+                    return super().get(**given)
+            if os.fork() == 0:
+                queue.SimpleQueue = Patched
+                th.call({customer()!r}, cost=7).__enter__()
+                th.close({PATIENCE})
+                sys.exit(waiters != {{"MainThread", "tallyhouse"}})
+            sys.exit(os.wait()[1] != 0)
+        """)
 
     def test_a_dropped_client_gives_back_its_connection(self) -> None:
         acme = customer()
@@ -206,6 +276,27 @@ class Asgi(unittest.IsolatedAsyncioTestCase):
         state: dict[str, object] = {}
         await asyncio.gather(*(metered({"type": "http", "path": path, "state": state}, self.connect, self.send) for path in costs))
         self.assertEqual({path: account(path)["used"]["cost"] for path in costs}, costs)
+
+    async def test_a_cancelled_request_is_free_unless_its_caller_has_gone(self) -> None:
+        async def app(scope: Scope, receive: Receive, send: Send) -> None:
+            await running.wait()
+            await asyncio.Event().wait()
+
+        running = asyncio.Barrier(2)
+        metered = Metered(app, lambda scope: self.th.call(scope["path"], cost=400), grace=0)
+        customers = []
+        for kinds in ["http.request"], ["http.request", "http.disconnect"]:
+            customers.append(customer())
+            arrived: asyncio.Queue[Message] = asyncio.Queue()
+            for kind in kinds:
+                arrived.put_nowait({"type": kind})
+            task = asyncio.create_task(metered({"type": "http", "path": customers[-1]}, arrived.get, self.send))
+            await running.wait()
+            task.cancel()
+            with self.assertRaises(asyncio.CancelledError):
+                await task
+        await self.th.close(PATIENCE)
+        self.assertEqual([spent(path) for path in customers], [(0, 0), (400, 0)])
 
     async def test_a_websocket_learns_why_it_is_turned_away(self) -> None:
         async def app(scope: Scope, receive: Receive, send: Send) -> None:
