@@ -148,18 +148,27 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 }
 
 // dated returns the context in which a command's deadline, its id and its holds are judged as of the request's arrival.
-func dated(r *http.Request, cmd command.Command) context.Context {
+func dated(r *http.Request, user *auth.User, cmd command.Command) context.Context {
 	ctx, at := r.Context(), httpd.Received(r)
 	if cmd.Kind() == command.KindOnce || cmd.Kind() == command.KindAccount && cmd.TakesArrival() {
 		var doubt time.Duration
 		at, doubt = httpd.Arrival(r)
 		cmd.AddDoubt(doubt)
+		cmd.Backdate(excused(r, user, at))
 	}
 	if cmd.Validate() == nil && cmd.MayReserve() {
 		latest, doubt := httpd.Arrival(r)
 		ctx = ask.WithEarliest(ctx, latest.Add(-doubt))
 	}
-	return ask.WithArrival(ctx, at)
+	return ask.WithArrival(ctx, at.Add(excused(r, user, at)))
+}
+
+// excused is how long a request has waited for its connection's earlier ones. That is no sign of an overload, so only a named deadline counts it.
+func excused(r *http.Request, user *auth.User, arrived time.Time) time.Duration {
+	if _, isNamed := r.Context().Deadline(); isNamed || user.Deadline() > 0 {
+		return 0
+	}
+	return max(0, httpd.SlowedUntil(r).Sub(arrived))
 }
 
 func (a api) get(r *http.Request, user *auth.User) (any, error) {

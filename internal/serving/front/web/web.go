@@ -173,7 +173,7 @@ func (a api) run(r *http.Request, user *auth.User, cmd command.Command) (command
 	if kind := cmd.Kind(); (kind == command.KindPlan || kind == command.KindAccount) && auth.IsAudited(cmd) && ask.Vet(user, cmd) == nil {
 		auth.AuditCommand(a.Audit, audit.OverHTTP(r.RemoteAddr, user.Name()), cmd)
 	}
-	replies, err := ask.Run(dated(r, cmd), backend, user, cmd)
+	replies, err := ask.Run(dated(r, user, cmd), backend, user, cmd)
 	if err == nil {
 		if err = ask.Failure(replies[0]); err == nil {
 			return replies[0], nil

@@ -35,6 +35,8 @@ type conn struct {
 	user atomic.Pointer[auth.User]
 	// wasTrusted is of the request before this one.
 	wasTrusted bool
+	// slowedUntil is SlowedUntil, since started.
+	slowedUntil atomic.Int64
 }
 
 func newConn(s *Server, socket *poll.Conn, place, bytes *share.Claim) *conn {
@@ -105,12 +107,14 @@ func (c *conn) answer() (more bool) {
 		return false
 	}
 	request.RemoteAddr = c.remote
+	age := c.socket.Age()
+	defer c.noteWork(began, age)
 	w, handle := &e.response, c.handleApart
 	w.begin(c, request, began.Add(timeouts.HTTPResponse))
 	if c.server.config.IsQuick(request) {
 		defer e.release()
 		if handle = c.handleOnLoop; c.wasTrusted {
-			c.server.Strain.Begin(began, c.socket.Age())
+			c.server.Strain.Begin(began, age)
 		}
 	}
 	if !handle(w, request) || w.finish() != nil {

@@ -65,6 +65,22 @@ func Received(r *http.Request) time.Time {
 	return time.Now()
 }
 
+var started = time.Now()
+
+// SlowedUntil returns when a request's turn would have come, if it had waited only for its connection's earlier ones.
+func SlowedUntil(r *http.Request) time.Time {
+	if c := connOf(r); c != nil {
+		return started.Add(time.Duration(c.slowedUntil.Load()))
+	}
+	return time.Time{}
+}
+
+// noteWork takes a request that has just been answered, and was of some age when that began.
+func (c *conn) noteWork(began time.Time, age time.Duration) {
+	turn := min(max(time.Duration(c.slowedUntil.Load()), began.Sub(started)-age), began.Sub(started))
+	c.slowedUntil.Store(int64(turn + time.Since(began)))
+}
+
 func (c *conn) received() time.Time { return time.Now().Add(-c.socket.Age()) }
 
 // handle reports false if the handler has panicked.
