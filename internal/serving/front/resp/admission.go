@@ -132,9 +132,9 @@ func (a *admission) checkAge(user *auth.User, pipes *admit.Pipes) {
 	a.stale = terms.Timeout > 0 && terms.Age > limit
 }
 
-// isLate reports that the command which is being run has waited out a deadline that was named.
-func (a *admission) isLate(user *auth.User) bool {
-	terms := a.terms(user, a.arrivedAt)
+// isLate reports that the command which is being run has waited out a deadline that was named, apart from some work of its own.
+func (a *admission) isLate(user *auth.User, work time.Duration) bool {
+	terms := a.terms(user, a.arrivedAt+work)
 	return terms.Timeout > 0 && terms.Age > admit.MayWait(terms.Timeout)
 }
 

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -34,6 +35,8 @@ type request struct {
 	dating dating
 	// hasBegun means that a command which is answered aside has been found to be in time.
 	hasBegun bool
+	// fenceTook is how long its own fence took, which does not make it late.
+	fenceTook time.Duration
 	// missing has the scripts that no replica has given since the input was read. All of that input
 	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
 	missing []script.Hash
@@ -43,6 +46,7 @@ type request struct {
 func (r *request) run(args [][]byte) {
 	r.pipe.resends.see(args, r.pipe.depth() > 0)
 	r.hasBegun = false
+	r.fenceTook = 0
 	err := r.dispatch(args)
 	r.roams = r.roams && r.transaction.open
 	if err != nil {
@@ -142,6 +146,7 @@ func (r *request) aside(fence submit.Fence, turns *share.Turns, work func() erro
 				if err = cannotRead(fence(ctx)); err != nil {
 					return
 				}
+				r.fenceTook = sinceStart() - began
 			}
 			if !turns.Take(r.user.Name(), ctx.Done()) {
 				err = errNoTurn
@@ -176,7 +181,7 @@ func (r *request) ask(commands ...command.Command) (replies []command.Reply, err
 
 // begin is for work of many steps, before the first of them. It refuses what is late, and otherwise lets it go on to its end.
 func (r *request) begin() error {
-	if !r.hasBegun && r.admission.isLate(r.user) {
+	if !r.hasBegun && r.admission.isLate(r.user, r.fenceTook) {
 		return ask.ErrLate
 	}
 	r.hasBegun = true

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 )
@@ -22,4 +23,15 @@ func TestAListingBeginsWithAFenceUnlessItAsksForStaleKeys(t *testing.T) {
 		SCAN 1 MATCH none COUNT 100      → ["0" []]
 		DBSIZE FRESH                     → -ERR wrong number of arguments…
 		TH.PURGE IDS k 0 STALE           → -ERR only EXACT may follow the cursor…`)
+}
+
+func TestAPurgeIsNotMadeLateByItsOwnFence(t *testing.T) {
+	fence := func(context.Context) error {
+		time.Sleep(time.Second)
+		return nil
+	}
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{}), Fence: fence})
+	dial(t, addr).play(`
+		TH.DEADLINE 1000  → OK
+		TH.PURGE IDS k 0  → ["0" 0]`)
 }

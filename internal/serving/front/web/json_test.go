@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"testing"
 	"unicode/utf8"
 )
@@ -12,6 +13,7 @@ func FuzzJSONIsReadAndWrittenAsTheLibraryDoes(f *testing.F) {
 	for _, seed := range []string{
 		`{}`, ` null `, `[1]`, `7`, `"a"`, `"a"b"`, `"`, `"a\"`, "\"\n\"", `{"key":"a","n":1}`, "\t{ \"a\" :\r\n-1e3 , \"a\" : true }\n",
 		`{"\u006b\"":"}\\","checks":[{"op":"]"},[]],"<":{"b":null,"a":{}}}`, `{"a":[ {"b":[1]} , null,{}],"c":[],"d":[7],"e":null}`,
+		`{"checks":[{"n":1},{"n":1,"\u006e":2}]}`, `{"checks":[{"n":1},{"n":{"n":1,"n":2}}]}`,
 	} {
 		f.Add([]byte(seed))
 	}
@@ -29,6 +31,9 @@ func FuzzJSONIsReadAndWrittenAsTheLibraryDoes(f *testing.F) {
 		for _, value := range got {
 			var wantList []arguments
 			list, err := checksIn(value)
+			if err == errTwice && !repeatsAFieldInList(value) || err == nil && utf8.Valid(value) && repeatsAFieldInList(value) {
+				t.Errorf("listed %s with the error %v", value, err)
+			}
 			if ok := err == nil; err != errTwice && ok != (json.Unmarshal(value, &wantList) == nil) || ok && len(list)+len(wantList) > 0 && !reflect.DeepEqual(list, wantList) {
 				t.Errorf("listed %s, %v, and not %s", list, err, wantList)
 			}
@@ -62,6 +67,12 @@ func repeatsAField(body []byte) bool {
 		d.Decode(new(json.RawMessage))
 	}
 	return false
+}
+
+func repeatsAFieldInList(value []byte) bool {
+	var items []json.RawMessage
+	json.Unmarshal(value, &items)
+	return slices.ContainsFunc(items, func(item json.RawMessage) bool { return repeatsAField(item) })
 }
 
 func TestNoRequestTakesAFieldTwice(t *testing.T) {
