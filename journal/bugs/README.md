@@ -783,6 +783,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9313: [The Go client's errors had wrong kinds](9313-the-go-clients-errors-had-wrong-kinds.md)
 - 9314: [A Go client with a new user was denied half of its calls](9314-a-go-client-with-a-new-user-was-denied.md)
 - 9315: [One address of a group was not enough to start on](9315-one-address-of-a-group-was-not-enough.md)
+- 9330: [Pipelined HTTP was refused in an idle store](9330-pipelined-http-was-refused-in-an-idle-store.md)
+- 9331: [A group that was founded anew was trusted for having one plan](9331-a-new-group-was-trusted-for-having-one-plan.md)
+- 9332: [A restored group used old plans while the other was silent](9332-a-restored-group-used-old-plans-beside-a-silent-one.md)
+- 9333: [Commands that waited for a lost group ran by its successor's old plans](9333-queued-commands-ran-by-a-successors-old-plans.md)
+- 9334: [A purge was made late by its own fence](9334-a-purge-was-made-late-by-its-own-fence.md)
 - 9400: [A caller who hung up behind Envoy stranded a hold](9400-a-hang-up-behind-envoy-stranded-a-hold.md)
 - 9401: [A killed edge made Envoy's calls on accounts free](9401-a-killed-edge-made-envoys-calls-free.md)
 - 9402: [In Envoy's example, slow uploads outlasted their holds](9402-slow-uploads-outlasted-their-holds.md)

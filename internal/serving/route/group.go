@@ -51,6 +51,8 @@ type Group struct {
 	// member is who it was when it was last heard, and successions its part of the View's.
 	member      session.Member
 	successions int
+	// hasSucceeded means that the Router has known another cluster in its place.
+	hasSucceeded bool
 	// mixed means that its addresses are those of several groups, and none has most of them.
 	mixed bool
 	// replaced means that it was given, and its parent has since handed its slots to another child.
@@ -147,8 +149,9 @@ func (g *Group) longestTrip(now time.Duration) time.Duration {
 
 // keeps reports that a source's commands may wait although the group is down. It must have been a
 // loader all through the silence, since that makes a busy gateway's backlog look like a deep pipeline too.
+// Nothing waits for a group whose plans may be old, since nobody would compare them first.
 func (g *Group) keeps(s *Source) bool {
-	return g.condition == stalled && s.hurriedUntil <= g.lookedAt-g.silence
+	return g.condition == stalled && s.hurriedUntil <= g.lookedAt-g.silence && !g.needsWitness()
 }
 
 func (g *Group) spares(queue *session.Source) bool {

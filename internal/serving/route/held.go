@@ -26,9 +26,9 @@ type heldBack struct {
 type heldCommand struct {
 	submission
 	keys []string
-	// awaits names the plans that have yet to be levelled for it in that doubt. lacking are the groups that the others could not be given to.
+	// awaits has the plans that have yet to be levelled for it in that doubt. lacking are the groups that the others could not be given to.
 	doubt   *doubt
-	awaits  []string
+	awaits  []need
 	lacking []*Group
 }
 
@@ -78,23 +78,32 @@ func (r *Router) holdBack(now time.Duration, s *Source, commands submit.Pack, te
 	})
 }
 
-// doubtedPlans returns the names of those that a command must wait for, and sees to it that they are being levelled.
-func (r *Router) doubtedPlans(now time.Duration, cmd command.Command) (names []string) {
+// doubtedPlans returns those that a command must wait for, and sees to it that they are being levelled.
+func (r *Router) doubtedPlans(now time.Duration, cmd command.Command) (needs []need) {
 	if r.doubt == nil || !r.ordersPlans() || r.view.Map == nil {
 		return nil
 	}
-	if g := r.ownerOf(cmd); g != nil && (g.plans.sound || !g.serves()) {
+	var n need
+	switch g := r.ownerOf(cmd); {
+	case g == nil:
+		if !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.hasNoOldPlans() }) {
+			return nil
+		}
+	case g.plans.sound, !g.serves(), g.plans.original && r.PlanDifferences() == nil:
 		return nil
+	case g.plans.original:
+		n.original = g
 	}
 	for op := range cmd.Ops() {
 		for plan := range op.Plans {
-			if name := string(plan); !r.doubt.levelled[name] && !slices.Contains(names, name) {
-				names = append(names, name)
-				r.levelForUse(now, name)
+			n.name = string(plan)
+			if now >= r.doubt.metUntil[n] && !slices.Contains(needs, n) {
+				needs = append(needs, n)
+				r.meetNeed(now, n)
 			}
 		}
 	}
-	return names
+	return needs
 }
 
 // ownerOf returns nil for a command that belongs to no one group.
@@ -106,11 +115,11 @@ func (r *Router) ownerOf(cmd command.Command) *Group {
 }
 
 // noteLevelled tells the held commands what has become of a plan.
-func (r *Router) noteLevelled(name string, lacking []*Group) {
+func (r *Router) noteLevelled(n need, lacking []*Group) {
 	for _, s := range r.holders {
 		for i := range s.held.queue {
 			c := &s.held.queue[i]
-			if at := slices.Index(c.awaits, name); at >= 0 {
+			if at := slices.Index(c.awaits, n); at >= 0 {
 				c.awaits = slices.Delete(c.awaits, at, at+1)
 				c.lacking = append(c.lacking, lacking...)
 			}

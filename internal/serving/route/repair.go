@@ -12,8 +12,11 @@ import (
 // Pongs have a hash of each group's plans, and an edge levels every plan if those stay apart (edge/plans.go).
 //
 // That takes a while. An interrupted change has not been acknowledged, so nobody need wait for it. But a group that stems from a restore
-// or a promotion may lack one that has been. So unless a group says that it is original, a Router doubts it until it has seen the hashes agree.
+// or a promotion may lack one that has been. So a Router doubts a group until it has seen the hashes agree.
 // Meanwhile it levels each plan before that group's commands use it (held.go). It cannot tell which plans a script will use, so it forbids that any.
+//
+// A group that says it is original has no old copies. But it may have been founded anew, and lack whole plans.
+// So while the hashes differ it is only given those that it lacks (supply.go), and nothing is refused or forbidden there.
 
 // mostLevelled bounds the names that are remembered, since a client may make them up.
 const mostLevelled = 1 << 14
@@ -27,15 +30,26 @@ type plansSeen struct {
 	format format.Number
 	// suspect tells reviewPlans to begin one anew, if any group is not sound.
 	suspect bool
-	// sound means that it has every change that was acknowledged: it is original, its hash has
+	// original means that each plan which it has is no older than the last acknowledged change.
+	original bool
+	// isCopy means that it says, in a format that can tell, that it is not original.
+	isCopy bool
+	// sound means that it has every change that was acknowledged: its hash has
 	// once been that of all the other groups, or a Repair has left it the newest of every plan.
 	sound bool
 }
 
+// need is a plan that must be levelled, or else only supplied to one original group.
+type need struct {
+	name     string
+	original *Group
+}
+
 // doubt lasts while some group is not sound.
 type doubt struct {
-	// levelled has the names of the plans that need no more levelling, and underWay those of the plans that are getting it.
-	levelled, underWay map[string]bool
+	// metUntil says for how long nobody need wait for each need, and underWay has those that are being met.
+	metUntil map[need]time.Duration
+	underWay map[need]bool
 	// The groups are next asked for their hashes at askAt, after a rest.
 	askAt, rest time.Duration
 }
@@ -98,7 +112,7 @@ func (r *Router) reviewPlans() {
 	case !slices.ContainsFunc(r.inUse, (*Group).isDoubted):
 		r.doubt = nil
 	case r.doubt == nil || slices.ContainsFunc(r.inUse, func(g *Group) bool { return g.plans.suspect }):
-		r.doubt = &doubt{levelled: map[string]bool{}, underWay: map[string]bool{}}
+		r.doubt = &doubt{metUntil: map[need]time.Duration{}, underWay: map[need]bool{}}
 		for _, g := range r.inUse {
 			g.plans.suspect = false
 			g.plans.fresh = false
@@ -116,9 +130,28 @@ func (r *Router) reviewPlans() {
 
 func (g *Group) isDoubted() bool { return !g.plans.sound }
 
+// hasNoOldPlans reports that its copies can be used, and can bear witness for another group's.
+func (g *Group) hasNoOldPlans() bool { return g.plans.sound || g.plans.original }
+
+// needsWitness reports that it may use a plan only if that has been compared with a group that has no old plans, or with all groups.
+// Before format 11 a group cannot say that it is original, and to ask this of each would let one silent group stop a new Router's others.
+func (g *Group) needsWitness() bool {
+	return !g.hasNoOldPlans() && (g.plans.isCopy || g.hasSucceeded)
+}
+
+// lacksWitness takes which groups have been heard.
+func lacksWitness(groups []*Group, isHeard func(*Group) bool) bool {
+	isSilent := func(g *Group) bool { return !isHeard(g) }
+	isWitness := func(g *Group) bool { return isHeard(g) && g.hasNoOldPlans() }
+	return slices.ContainsFunc(groups, isSilent) && !slices.ContainsFunc(groups, isWitness)
+}
+
 // mayHaveOldPlans reports a cluster that may have been promoted or restored without an acknowledged change.
 func (r *Router) mayHaveOldPlans(g *Group) bool {
-	return g.isDoubted() && r.ordersPlans() && (!g.plans.told || r.PlanDifferences() != nil)
+	if g.hasNoOldPlans() || !r.ordersPlans() {
+		return false
+	}
+	return !g.plans.told || r.PlanDifferences() != nil || g.needsWitness() && lacksWitness(r.inUse, (*Group).serves)
 }
 
 // comparePlans asks all groups for their hashes at once when a doubt begins. It
@@ -138,21 +171,31 @@ func (r *Router) comparePlans(now time.Duration) (next time.Duration) {
 	return d.askAt
 }
 
-// levelForUse levels a plan once for all the commands that wait for it in this doubt. Every gateway may be waiting for the tiers.
-func (r *Router) levelForUse(now time.Duration, name string) {
+// meetNeed does so once for all the commands that wait for it in this doubt. Every gateway may be waiting for the tiers.
+func (r *Router) meetNeed(now time.Duration, n need) {
 	d := r.doubt
-	if d.underWay[name] {
+	if d.underWay[n] {
 		return
 	}
-	d.underWay[name] = true
-	r.level(now, levelling{name: []byte(name), forUse: true}, func(_ time.Duration, lacking []*Group) {
-		if len(d.levelled) >= mostLevelled {
-			clear(d.levelled)
+	d.underWay[n] = true
+	end := func(now time.Duration, lacking []*Group) {
+		if len(d.metUntil) >= mostLevelled {
+			clear(d.metUntil)
 		}
-		d.levelled[name] = !slices.ContainsFunc(lacking, (*Group).serves)
-		delete(d.underWay, name)
+		if !slices.ContainsFunc(lacking, (*Group).serves) {
+			d.metUntil[n] = never
+		} else if n.original != nil { // a full group goes on with what it has
+			d.metUntil[n] = now + timeouts.PlansApart
+			lacking = nil
+		}
+		delete(d.underWay, n)
 		if d == r.doubt {
-			r.noteLevelled(name, lacking)
+			r.noteLevelled(n, lacking)
 		}
-	})
+	}
+	if n.original != nil {
+		r.supply(now, n.original, []byte(n.name), end)
+	} else {
+		r.level(now, levelling{name: []byte(n.name), forUse: true}, end)
+	}
 }

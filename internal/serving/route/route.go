@@ -5,7 +5,7 @@
 //
 // The Router learns the map from the groups (words.go, map.go), sends each command to its slot's owner (here), or
 // to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
-// It follows a split (split.go) without a change of order (crossing.go), and keeps the groups' plans alike (plans.go, tiers.go, repair.go, held.go). With one cluster it only passes commands on.
+// It follows a split (split.go) without a change of order (crossing.go), and keeps the groups' plans alike (plans.go, tiers.go, repair.go, supply.go, held.go). With one cluster it only passes commands on.
 package route
 
 import (

@@ -70,6 +70,7 @@ func (r *Router) followSplits(now time.Duration) {
 		if r.inUse = append(r.inUse, g); g.parent != nil && !g.begun {
 			g.begun, g.lookedAt = true, now
 			g.plans.sound = g.plans.sound || g.successions == 0 && g.parent.plans.sound // it has its parent's plans
+			g.plans.original = g.plans.original || g.successions == 0 && g.parent.plans.original
 			g.Input().Succeed(now, g.parent.client)
 		}
 	}

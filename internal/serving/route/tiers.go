@@ -18,7 +18,7 @@ const tiersAtOnce = 32
 func (r *Router) levelTiers(now time.Duration, l levelling, then func(now time.Duration, lacking []*Group)) {
 	asked := r.inUse
 	r.askEach(now, asked, command.GetPlan(l.name), func(now time.Duration, replies []command.Reply) {
-		var lacking []*Group
+		lacking := l.unwitnessed(asked, replies, r.PlanDifferences() == nil)
 		keys := map[string]bool{}
 		for i, reply := range replies {
 			switch {
@@ -28,14 +28,26 @@ func (r *Router) levelTiers(now time.Duration, l levelling, then func(now time.D
 			default:
 				lacking = append(lacking, asked[i])
 			}
-			for item := range reply.Elements() {
-				if name, _, _ := item.Next(); len(name.Bytes) > 0 {
-					keys[string(command.TierKey(name.Bytes))] = true
-				}
+			for _, key := range tierKeysIn(reply) {
+				keys[key] = true
+			}
+		}
+		if own := slices.Index(asked, l.onlyFor); l.onlyMissing && own >= 0 {
+			for _, key := range tierKeysIn(replies[own]) {
+				delete(keys, key)
 			}
 		}
 		r.levelEach(now, l, slices.Sorted(maps.Keys(keys)), lacking, then)
 	})
+}
+
+func tierKeysIn(list command.Reply) (keys []string) {
+	for item := range list.Elements() {
+		if name, _, _ := item.Next(); len(name.Bytes) > 0 {
+			keys = append(keys, string(command.TierKey(name.Bytes)))
+		}
+	}
+	return keys
 }
 
 // levelEach adds to the groups that are lacking already.

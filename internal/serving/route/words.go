@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -22,14 +24,14 @@ type word struct {
 func (g *Group) LinkUp(now time.Duration, replica int, pong session.Pong, ownership *slot.Ownership) {
 	pong = g.vet(now, replica, pong, ownership)
 	g.Input().LinkUp(now, replica, pong)
-	g.hear(replica, pong, ownership)
+	g.hear(now, replica, pong, ownership)
 }
 
 // Pong is session.Client's, with the last slots that the link has told of.
 func (g *Group) Pong(now time.Duration, replica int, pong session.Pong, ownership *slot.Ownership) {
 	pong = g.vet(now, replica, pong, ownership)
 	g.Input().Pong(now, replica, pong)
-	g.hear(replica, pong, ownership)
+	g.hear(now, replica, pong, ownership)
 }
 
 // vet leaves a stranger neither a name nor readiness, so that it gets no command and has no say.
@@ -66,7 +68,7 @@ func bornOf(o *slot.Ownership) uint64 {
 	return o.Born
 }
 
-func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) {
+func (g *Group) hear(now time.Duration, replica int, pong session.Pong, ownership *slot.Ownership) {
 	// A follower tells of no slots, and a replica on an empty folder learns its cluster's name before them.
 	if pong.Ready || pong.Cluster != 0 && ownership != nil {
 		if last := g.said[replica]; last.cluster != pong.Cluster {
@@ -74,12 +76,26 @@ func (g *Group) hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 		}
 		g.said[replica] = word{true, pong.Cluster, ownership}
 	}
+	earlier := cmp.Or(g.member.Cluster, g.firstName)
 	g.weighWords() // any pong may have made a majority for a cluster
+	if earlier != 0 && g.claim.Heard && g.claim.Cluster != earlier {
+		g.noteSuccessor(now)
+	}
 	if pong.Ready && g.claim.Heard && pong.Cluster == g.claim.Cluster {
-		// One that has been founded anew, in place of a lost one, is original too. It has no plans, and a Router may have known the other.
-		g.plans.sound = g.plans.sound || !g.plans.told && pong.Original && pong.Plans != 0 && g.successions <= 1
+		if !g.plans.told { // one that has been founded anew, in place of a lost one, begins with no plans
+			g.plans.original = g.plans.original || pong.Original && pong.Plans != 0 && !g.hasSucceeded
+		}
+		g.plans.isCopy = !pong.Original && pong.Format >= format.Eleven
 		g.plans.hash, g.plans.told, g.plans.fresh = pong.Plans, true, true
 		g.plans.format, g.election = max(g.plans.format, pong.Format), pong.Election
+	}
+}
+
+// noteSuccessor refuses what has waited for the cluster before, since it was let through by that one's plans.
+func (g *Group) noteSuccessor(now time.Duration) {
+	g.hasSucceeded = true
+	if g.claim.Ownership.IsGroup() { // a lone cluster has no other plans to go by
+		g.Input().GiveUp(now, command.GroupDown)
 	}
 }
 
