@@ -102,7 +102,7 @@ func (o *Ownership) adviceOnChildren(parent *Ownership) (advice string) {
 func (o *Ownership) ReleasedChild(slots Set) *Ownership {
 	for _, c := range cmp.Or(o, &Ownership{}).Children {
 		if c.State == Released && slices.Equal(c.Ranges, slots) {
-			return &Ownership{Store: o.Store, Version: c.Born + 1, Born: c.Born, Ranges: c.Ranges}
+			return &Ownership{Store: o.Store, Version: c.Born + 1, Born: c.Born, Succeeds: c.Succeeds, Ranges: c.Ranges}
 		}
 	}
 	return nil
