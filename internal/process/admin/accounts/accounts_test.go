@@ -304,6 +304,10 @@ func TestStatementsAreDifferencesThatReconcile(t *testing.T) {
 	if _, err := (Export{Until: time.Now().AddDate(0, 2, 0)}).Write(impatient, d.store, io.Discard); !strings.Contains(fmt.Sprint(err), "may yet end") {
 		t.Errorf("an export that is ahead of the store gives %v", err)
 	}
+	// A group's time may also be earlier only while its customers are read.
+	if _, err := (Export{Until: time.Now().AddDate(0, 2, 0)}).writeRows(t.Context(), d.store, io.Discard); !strings.Contains(fmt.Sprint(err), "has yet to end") {
+		t.Errorf("an export of a customer whose period is open gives %v", err)
+	}
 	d.run("has not come yet", "statements", "--until", "2999-01-01")
 	d.run("write a time as", "statements", "--after", "01/02/2027")
 }

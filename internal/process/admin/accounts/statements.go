@@ -54,6 +54,15 @@ func (e Export) Write(ctx context.Context, store client.Accounts, w io.Writer) (
 	if err := e.awaitUntil(ctx, store); err != nil {
 		return 0, err
 	}
+	onlyTotals, err = e.writeRows(ctx, store, w)
+	if err != nil {
+		return onlyTotals, err
+	}
+	return onlyTotals, e.awaitUntil(ctx, store) // a group may have come back with an earlier time
+}
+
+// writeRows fails for a customer whose own time is before Until, as it is while its group's time has gone back.
+func (e Export) writeRows(ctx context.Context, store client.Accounts, w io.Writer) (onlyTotals int, err error) {
 	paths, err := Paths(ctx, store, e.Prefix, client.Customers())
 	if err != nil {
 		return 0, err
@@ -87,7 +96,7 @@ func (e Export) Write(ctx context.Context, store client.Accounts, w io.Writer) (
 		return onlyTotals, fmt.Errorf("%d customers, such as %s, have no row, and any statements of that time are gone: export without --until, and subtract the totals that you last invoiced",
 			len(lacking), Printable(lacking[0]))
 	}
-	return onlyTotals, cmp.Or(out.Error(), e.awaitUntil(ctx, store)) // a group may have come back with an earlier time
+	return onlyTotals, out.Error()
 }
 
 // awaitUntil fails unless every group's time is soon well past Until. Before that, a new
