@@ -242,6 +242,33 @@ func TestFoundersThatInitIfEmptyHasFormattedWaitForAll(t *testing.T) {
 	set(t, connect(t, c.Replicas[0]), "budget", 1)
 }
 
+func TestNobodyCanVouchForNewDisksBesideOneThatHasTheData(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	c.Kill()
+	formatAgain(t, c, []int{0, 1, 2}, "init", "--if-empty")
+	ctx := localtest.Context(t)
+	must(t, c.Start(ctx))
+	set(t, connect(t, c.Replicas[2]), "budget", 1000)
+	c.Kill()
+	formatAgain(t, c, []int{0, 1}, "init", "--if-empty")
+	must(t, c.Replicas[2].Start())
+	for _, p := range c.Replicas[:2] {
+		must(t, p.Start())
+		eventually(t, "a new disk cannot be vouched for", func() bool {
+			_, err := p.Client.Vouch(ctx, p.HTTP)
+			if err == nil { // it had yet to hear the third
+				p.Kill()
+				formatAgain(t, c, []int{slices.Index(c.Replicas, p)}, "init", "--if-empty")
+				must(t, p.Start())
+			}
+			time.Sleep(time.Second)
+			return err != nil && strings.Contains(err.Error(), "--salvage")
+		})
+	}
+}
+
 func TestAClientThatIsToldItsClusterStartsWithOneOfTwoAddresses(t *testing.T) {
 	t.Parallel()
 	replica := startCluster(t, 1, 0).Replicas[0]

@@ -92,6 +92,11 @@ func (s *Census) HearsOtherThan(now time.Duration, name Name) bool {
 	return slices.ContainsFunc(s.claims, func(c claims) bool { return s.recent(now, c.kin) && name.Foreign(c.kin.name) })
 }
 
+// HearsFounded reports whether some peer that may be of this replica's cluster has a complete name.
+func (s *Census) HearsFounded(now time.Duration) bool {
+	return slices.ContainsFunc(s.claims, func(c claims) bool { return s.recent(now, c.kin) && c.kin.name.Complete() })
+}
+
 func (s *Census) recent(now time.Duration, c claim) bool {
 	return c.at > 0 && now-c.at < s.lasts
 }

@@ -14,6 +14,10 @@ var errCopy = errors.New("its folder has been copied or moved since it last serv
 	"start all the other replicas, of which one may have an empty folder. If you cannot, make sure that the original's machine has been switched off or rebooted since, " +
 	"or its folder emptied, and then start this replica once with --strict-start=false")
 
+// errNewBesideData refuses a vouch that would let new disks found a cluster in place of the one whose disks they replace.
+var errNewBesideData = errors.New("its folder comes from init or restore and has never served, while another replica runs with the cluster's data. " +
+	"If most replicas have their data, start them. Otherwise stop one that has it, save it with 'tallyhouse backup --salvage', and restore that file")
+
 // tellOfVacancy lets peers that have rebooted go on without a blank Node. They would otherwise wait
 // for its disk, while it waited for them to vote.
 func (n voter) tellOfVacancy() {
@@ -42,6 +46,8 @@ func (n *Node) Vouch() (needed bool, err error) {
 		return false, nil
 	case !state.Verified && !state.Unverified:
 		return false, errors.New("its folder is known to be old or new, so it can only rejoin a majority of the others")
+	case n.isNewBesideData():
+		return false, errNewBesideData
 	case !n.shared.Label.IsAt(n.shared.Home):
 		return false, errCopy
 	}
@@ -49,6 +55,12 @@ func (n *Node) Vouch() (needed bool, err error) {
 	n.shared.Handover.Vouched = true
 	n.shared.Stop(shared.ErrReopen)
 	return true, nil
+}
+
+// isNewBesideData reports a founder that hears of a cluster which it will not join on an operator's word, as one that came late would.
+func (n *Node) isNewBesideData() bool {
+	names := &n.beacons.Names
+	return !names.Own().Complete() && !n.readiness.awaitsName() && names.HearsFounded(n.shared.Now)
 }
 
 // NoDiskToSpare reports that a whole minority of the replicas says that its disks are lost. Then an unverified
