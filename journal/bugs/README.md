@@ -844,6 +844,11 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9706: [Three tools overlooked accounts](9706-three-tools-overlooked-accounts.md)
 - 9707: [A restore from before a first split granted the same money twice](9707-a-restore-from-before-a-first-split-granted-twice.md)
 - 9708: [A hold that 0.3 lost stays given back](9708-a-hold-that-0.3-lost-stays-given-back.md)
+- 9730: [A restored child repeated its parent's events](9730-a-restored-child-repeated-its-parents-events.md)
+- 9731: [`restore` printed a digest that no replica showed](9731-restore-printed-another-digest.md)
+- 9732: [A `vouch` let two new disks serve an empty store](9732-a-vouch-let-new-disks-serve-an-empty-store.md)
+- 9733: [Two releases rewound one cluster to different states](9733-two-releases-rewound-to-different-states.md)
+- 9734: [A rewind granted a member's limit twice in one period](9734-a-rewind-granted-a-members-period-twice.md)
 - 9800: [A listing's cursor told other tenants' balances](9800-a-cursor-told-other-tenants-balances.md)
 - 9801: [A secret that was replaced in place stayed in force](9801-a-replaced-secret-stayed-in-force.md)
 - 9802: [A half-written secret logged in](9802-a-half-written-secret-logged-in.md)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -111,6 +112,35 @@ func TestABackupFromBeforeAFirstSplitIsNotRestoredUnasked(t *testing.T) {
 	}
 	restoreFrom(t, parent, before, "--beside", backUpAlone(t, child))
 	connect(t, parent).expect("GET {a}", "WRONGGROUP")
+}
+
+func TestARestoredChildRepeatsNoEventsAndSaysThatSomeAreMissing(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	parent := c.Replicas[0]
+	connect(t, parent).expect("SET {a} 1", "OK", "TH.DEBIT {a} 5", "[0 1]")
+	before := backUpAlone(t, parent)
+	first, err := dial(t, c.Edges[0].Addr).Events(t.Context(), client.EventQuery{})
+	if err != nil || len(first.Events) != 1 {
+		t.Fatalf("the first page is %+v: %v", first, err)
+	}
+	child := follow(t, c, c.Replicas)[0]
+	tool(t, true, "is done", splitOf(c.Replicas)...)
+	c.Edges[0].Kill()
+	must(t, child.Wipe())
+	lone := localtest.New(t, oneCluster(1)).Replicas[0]
+	restoreFrom(t, lone, before, "--beside", backUpAlone(t, parent), "--child", "8192-16383")
+
+	c.Edges[0].Replicas = parent.Addr + "/" + lone.Addr
+	bringUp(t, c.Edges[0])
+	edge := connect(t, c.Edges[0])
+	edge.await("GET {a}", "1")
+	edge.await("SET {b} 1", "OK")
+	page, err := dial(t, c.Edges[0].Addr).Events(t.Context(), client.EventQuery{Cursor: first.Cursor})
+	if err != nil || !page.Dropped || len(page.Events) > 0 {
+		t.Errorf("the next page is %+v: %v", page, err)
+	}
 }
 
 func TestALostChildIsMadeFromItsParentsBackupFromBeforeTheSplit(t *testing.T) {

@@ -21,8 +21,8 @@ const (
 
 	// Chunks is part of the disk format, and the same in every cluster.
 	Chunks = 1024
-	// feedBytes is the same in every cluster too. On disk it comes out of the room for deltas.
-	feedBytes = 256 * kib
+	// FeedBytes is the same in every cluster too. On disk it comes out of the room for deltas.
+	FeedBytes = 256 * kib
 
 	MinDiskBytes   = 16 * mib
 	MinMemoryBytes = 160 * mib
@@ -115,7 +115,7 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 	return Bounds{
 		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
 		Machine: quota.Config{
-			Chunks: Chunks, SessionHorizon: command.DefaultSessionHorizon, FeedBytes: feedBytes, OffHeap: true,
+			Chunks: Chunks, SessionHorizon: command.DefaultSessionHorizon, FeedBytes: FeedBytes, OffHeap: true,
 			MaxMemoryBytes: free - buffers + unsettled, MaxSnapshotBytes: state - diskBytes/100*27 + unsettled,
 			UnsettledBytes: unsettled,
 		},
@@ -175,7 +175,7 @@ func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*
 func (b Bounds) peakMemoryBytes(replicas int64) int64 {
 	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
 	lookups := 3 * int64(b.LookupBytes())          // in buffers that grow by doubling, and as much again that is spare
-	return ProgramBytes + overseeingBytes + feedBytes + events.WaitingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
+	return ProgramBytes + overseeingBytes + FeedBytes + events.WaitingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
 		b.TenantBytes + int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
 }
 

@@ -33,7 +33,7 @@ func (b Bounds) addedSinceFormat7(m *quota.Machine) price.Footprint {
 	added := m.LapseListFootprint()
 	if b.ArePlanned() { // in a small memory, the events took their room from the keys
 		takenFromKeys := shareOut(b.DiskBytes, b.MemoryBytes, 1).Machine.MaxMemoryBytes - b.Machine.MaxMemoryBytes
-		added.MemoryBytes += min(takenFromKeys, feedBytes+events.WaitingBytes)
+		added.MemoryBytes += min(takenFromKeys, FeedBytes+events.WaitingBytes)
 	}
 	return added
 }

@@ -134,18 +134,33 @@ func LimitsDays(name, value []byte) bool {
 	}
 	var u usage
 	*u.bytes() = [usageBytes]byte(value)
-	return u.own.limitsDays()
+	return u.own.limitsPer(perDay)
 }
 
 // TierLimitsDays is LimitsDays for a tier that has passed CheckTier.
 func TierLimitsDays(encoded []byte) bool {
 	t, _ := decodeTier(encoded)
-	return t.has.limitsDays()
+	return t.has.limitsPer(perDay)
 }
 
-func (s optionSet) limitsDays() bool {
+// TierLimitsPeriods is TierLimitsDays for billing periods.
+func TierLimitsPeriods(encoded []byte) bool {
+	t, _ := decodeTier(encoded)
+	return t.has.limitsPer(perPeriod)
+}
+
+// PeriodEnd is that of the period in which a customer was last written. It is zero for any other record.
+func PeriodEnd(name, value []byte) int64 {
+	var cu customerRecord
+	if KindOf(name) != KindCustomer || !cu.decodeAny(value) || !cu.isSet() {
+		return 0
+	}
+	return cu.periodEnd
+}
+
+func (s optionSet) limitsPer(per span) bool {
 	for limit := range (s & allLimits).all() {
-		if limit != optionCalls && limit.span() == perDay {
+		if limit != optionCalls && limit.span() == per {
 			return true
 		}
 	}

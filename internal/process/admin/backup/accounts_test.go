@@ -85,4 +85,12 @@ func TestACallAfterAnOutageIsExportedWithItsTrueEnd(t *testing.T) {
 	if exported := tallyhouse(t, "export", path); !regexp.MustCompile(`,open,\S*T00:00:00.000Z`).Match(exported) {
 		t.Errorf("a lease of a day does not end at midnight:\n%s", exported)
 	}
+
+	// A restore writes those ends, and so another state than the file has.
+	must(t, p.Wipe())
+	printed := tallyhouse(t, "restore", "--whole-store", path, "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	must(t, c.Start(ctx))
+	if s, err := p.Client.Replica(ctx, p.HTTP); err != nil || !strings.Contains(string(printed), "digest "+s.CheckpointDigest+":") {
+		t.Errorf("the replica has digest %s (%v), and restore printed %s", s.CheckpointDigest, err, printed)
+	}
 }

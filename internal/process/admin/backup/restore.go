@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/offline"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
@@ -54,7 +55,7 @@ type Restore struct {
 }
 
 // From formats the folder with the state in a backup, which it holds in memory meanwhile.
-// The summary has the format that the new cluster is in.
+// The summary has the format that the new cluster is in, and the digest of the state that it begins with.
 func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	b, err := open(backup)
 	if err != nil {
@@ -67,10 +68,12 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	defer collectEagerly()()
 	var s, ownPlans restored
 	cut, summary, err := b.read(progress, func(e *entry.Entry, _ bool) error {
-		if len(r.Beside) == 0 || !isPlan(e) {
-			s.add(e)
-		} else {
+		switch {
+		case r.Child != nil && e.Kind == record.KindEvents: // the parent goes on showing them
+		case len(r.Beside) > 0 && isPlan(e):
 			ownPlans.add(e)
+		default:
+			s.add(e)
 		}
 		return nil
 	})
@@ -99,6 +102,9 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		}
 	}
 	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, by)
+	if by > 0 {
+		origin = append(origin, " rewound"...) // version 0.4 rewinds to another state, so its folder is of another cluster
+	}
 	if s.former = cover.Format < format.FirstKeyed; s.former {
 		cover = cover.Rekeyed(s.hash(cut.Clock))
 	}
@@ -120,6 +126,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		if ownership, err = r.childOf(ownership, cover); err != nil {
 			return summary, err
 		}
+		s.addGapInFeed()
 	}
 	former, mayBeOld := ownership.WithChildAsFormer(cover.Identity.Cluster), ownership.MayHaveOldChild(taken)
 	ownership = ownership.Restored()
@@ -163,9 +170,14 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if r.replaces != nil {
 		found = r.replaces.Found
 	}
-	return summary, found(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
-		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })
+	err = found(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
+		if err := store.Restore(cut, func(chunk int) []byte { return chunks[chunk] }); err != nil {
+			return err
+		}
+		summary.Digest = fmt.Sprintf("%016x", store.View().Merged.Digest)
+		return nil
 	})
+	return summary, err
 }
 
 // firstGeneration is older than any that a machine would give a set of holds.
@@ -198,6 +210,13 @@ func (s *restored) add(e *entry.Entry) {
 		s.blocks = append(s.blocks, make([]byte, 0, blockBytes+lastEntryBytes))
 	}
 	s.blocks[len(s.blocks)-1] = e.Append(s.blocks[len(s.blocks)-1])
+}
+
+// addGapInFeed begins a feed that has no entries yet by saying that events are missing.
+func (s *restored) addGapInFeed() {
+	feed := events.NewFeed(bounds.FeedBytes)
+	feed.Forget(func(_, _ []byte) {}, true)
+	feed.SaveLoose(func(name, value []byte) { s.add(&entry.Entry{Kind: record.KindEvents, Key: name, Data: value}) })
 }
 
 // hash cannot be worked out by anybody who lacks one entry. It does not depend on their order,

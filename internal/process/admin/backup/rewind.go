@@ -18,16 +18,24 @@ type rewind struct{ from, to command.Time }
 // requirePeriods refuses to put the time back to before what the state remembers, and names whatever may then be granted again.
 // Books keep only a few periods, and accounts one day, so no program can know whether an earlier one has had its due.
 func (s *restored) requirePeriods(r rewind) error {
-	var lines []string
+	var lines, ofMembers []string
+	reopensPeriod := false
 	for _, block := range s.blocks {
 		if err := entry.Read(block, func(e *entry.Entry) error {
 			if what := r.mayRepeat(e); what != "" {
 				lines = append(lines, "  "+what+"\n")
 			}
+			if tier, terms := e.Tier(); tier != nil && account.TierLimitsPeriods(terms) {
+				ofMembers = append(ofMembers, fmt.Sprintf("  the period's limits of members in the tier %q\n", tier))
+			}
+			reopensPeriod = reopensPeriod || r.reopensPeriodOf(e)
 			return nil
 		}); err != nil {
 			return err
 		}
+	}
+	if reopensPeriod {
+		lines = append(lines, ofMembers...)
 	}
 	if len(lines) == 0 {
 		return nil
@@ -63,6 +71,15 @@ func (r rewind) mayRepeat(e *entry.Entry) string {
 		}
 	}
 	return ""
+}
+
+// reopensPeriodOf reports a customer whose period is over, and will not be after the rewind. The records of its unset levels may have ended with that.
+func (r rewind) reopensPeriodOf(e *entry.Entry) bool {
+	if e.Kind != record.KindAccount {
+		return false
+	}
+	end := account.PeriodEnd(e.Key, e.Data)
+	return inMs(r.to) < end && end <= inMs(r.from)
 }
 
 // outlastsBooks reports whether books of the period that comes round again can have ended, and so be in no backup.

@@ -69,3 +69,31 @@ func TestARewindStopsAtBooksThatHaveEndedAndAtDaysThatAreForgotten(t *testing.T)
 		}
 	}
 }
+
+func TestARewindStopsAtAPeriodWhoseMembersMayBeForgotten(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	offset := filepath.Join(t.TempDir(), "offset")
+	must(t, os.WriteFile(offset, []byte("0s"), 0o600))
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: append([]string{"--clock-offset-file", offset}, smallBounds...)})
+	ctx, p := localtest.Context(t), c.Replicas[0]
+	store := connect(t, p)
+	must(t, store.Do(ctx, "TH.TIER", "SET", "seat", "tokens/period", 1000).Err())
+	must(t, store.Do(ctx, "TH.TIER", "SET", "other", "tokens/hour", 5).Err())
+	must(t, store.Do(ctx, "TH.ACCOUNT", "SET", "acme", "members", "seat", "every", day.Milliseconds()).Err())
+	early, _ := save(t, p)
+	p.Kill()
+	must(t, os.WriteFile(offset, []byte((40*day).String()), 0o600))
+	must(t, p.Wipe())
+	tallyhouse(t, "restore", "--whole-store", early, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=-960h")
+	must(t, c.Start(ctx))
+	path, _ := save(t, p)
+
+	for by, want := range map[time.Duration][]string{day: nil, 41 * day: {`"seat"`}} {
+		_, err := backup.Restore{Dir: t.TempDir(), Replicas: 1, Rewind: &by, WholeStore: true}.FromFile(path)
+		named := regexp.MustCompile(`"[^"]*"`).FindAllString(fmt.Sprint(err), -1)
+		if (err == nil) != (want == nil) || !slices.Equal(named, want) {
+			t.Errorf("a rewind by %v says: %v", by, err)
+		}
+	}
+}
