@@ -17,8 +17,8 @@ const (
 	leastFullBytes = 16 << 10
 	// openingBytes is more than a handshake and a login take.
 	openingBytes = 4 << 10
-	// mostHeldBytes is more than Linux lets the two ends of a connection buffer by default.
-	mostHeldBytes = 10 << 20
+	// mostHeldBytes is the most that Linux lets a sender buffer by default.
+	mostHeldBytes = 4 << 20
 )
 
 // heldBack follows the stalls of one socket.
@@ -67,6 +67,6 @@ func (s *socket) noteStall(at time.Duration, n int) {
 	h.until = at + timeouts.ReaderStalled
 	h.endByte = 0
 	if at-h.since >= timeouts.LateReserve {
-		h.endByte = s.packets.taken + mostHeldBytes
+		h.endByte = s.packets.taken + uint64(unread) + mostHeldBytes
 	}
 }

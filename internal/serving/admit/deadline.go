@@ -31,6 +31,9 @@ func mayWaitOverloaded(timeout time.Duration) time.Duration {
 	return max(timeouts.OverloadedWait, timeout/shortShare)
 }
 
+// Overstayed reports whether a command has waited for longer than it may in an overload, if its caller has named that timeout.
+func Overstayed(waited, timeout time.Duration) bool { return waited > mayWaitOverloaded(timeout) }
+
 // deadline is when a run's caller stops waiting.
 func (q *Queue) deadline(r *queuedRun) time.Duration {
 	if r.isPatient() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -150,7 +151,7 @@ func (st *settler) crowded(now time.Duration, cmd *stray, h heard) {
 		// Its owner will retry. Here it would hold a place that other users need.
 		st.passRefusal(now, cmd, h.reply)
 		return
-	case bytes.Equal(h.reply, command.RunnerOverloaded):
+	case bytes.Equal(h.reply, command.RunnerOverloaded) && !st.mayOutwaitOverload(now, cmd):
 		st.stats.Shed++
 		st.passRefusal(now, cmd, h.reply)
 		return
@@ -158,6 +159,12 @@ func (st *settler) crowded(now time.Duration, cmd *stray, h heard) {
 		cmd.dropNumber()
 	}
 	st.retrier.reroute(now, cmd, h.from)
+}
+
+// mayOutwaitOverload goes by a long timeout that the caller has named. No replica can, since a pack's is cut short.
+func (st *settler) mayOutwaitOverload(now time.Duration, cmd *stray) bool {
+	timeout := cmd.patientUntil - cmd.arrivedAt
+	return timeout > st.retrier.config.Deadline && !admit.Overstayed(now-cmd.arrivedAt, timeout)
 }
 
 // disowned handles the reply of a replica that does not know a guest, or does not let the edge
