@@ -81,8 +81,24 @@ func (p page) links() (targets [][2]string) {
 // hasAnchor names headings as GitHub does.
 func (p page) hasAnchor(anchor string) bool {
 	return slices.ContainsFunc(heading.FindAllStringSubmatch(p.prose, -1), func(match []string) bool {
-		return anchor == strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-")
+		return anchor == anchorOf(match[1])
 	})
+}
+
+func anchorOf(title string) string {
+	return strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(title), ""), " ", "-")
+}
+
+func TestTheReadmeListsEveryKnownIssue(t *testing.T) {
+	list := ""
+	for _, match := range regexp.MustCompile(`(?m)^## (.+)|^### (K\d+\. (.+))`).FindAllStringSubmatch(read(t, "known-issues.md"), -1) {
+		if section := match[1]; section != "" {
+			list += "\n**" + section + "**\n\n"
+		} else {
+			list += "- [" + match[3] + "](docs/known-issues.md#" + anchorOf(match[2]) + ")\n"
+		}
+	}
+	expectGenerated(t, "../README.md", list+"\n")
 }
 
 func TestEveryLinkLeadsSomewhere(t *testing.T) {

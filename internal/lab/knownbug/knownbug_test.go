@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -89,22 +88,6 @@ func TestNoNumberIsUsedTwice(t *testing.T) {
 			}
 			used[n] = true
 		}
-	}
-}
-
-func TestTheReadmeListsEveryLossAndWrongAnswer(t *testing.T) {
-	_, worst, _ := strings.Cut(read(t, "docs/known-issues.md"), "\n## Wrong answers and lost data\n")
-	worst, _, _ = strings.Cut(worst, "\n## ")
-	var want, got []string
-	for _, entry := range issue.FindAllStringSubmatch(worst, -1) {
-		want = append(want, entry[1])
-	}
-	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	for _, link := range regexp.MustCompile(`(?m)^- \[(.+)\]\(docs/known-issues.md#`).FindAllStringSubmatch(section, -1) {
-		got = append(got, link[1])
-	}
-	if !slices.Equal(got, want) || !strings.Contains(section, "(docs/known-issues.md)") {
-		t.Errorf("it should link to the full list, and to these in this order:\n%s", strings.Join(want, "\n"))
 	}
 }
 

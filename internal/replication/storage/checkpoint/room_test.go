@@ -155,7 +155,8 @@ func TestAStateThatIsBeingReplacedIsNotFolded(t *testing.T) {
 	c := newCrafter(t, 1)
 	c.replace(0, len(c.byChunk), c.padded)
 	stale := newNode(t, c.history).merge(c.last())
-	for stale.manager.pressure() < steadyPressure {
+	const tooFullToKeepBoth = 0.75
+	for stale.manager.pressure() < tooFullToKeepBoth {
 		c.cut(setString(c.live[c.IntN(len(c.live))], c.padded()))
 		stale.follow(c.last())
 	}
