@@ -823,6 +823,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9518: [A replica was ready while its writes failed](9518-a-replica-was-ready-while-its-writes-failed.md)
 - 9519: [A tenant had a turn for each of its users](9519-a-tenant-had-a-turn-for-each-of-its-users.md)
 - 9520: [A restarted replica does not catch up on a narrow link](9520-a-restarted-replica-does-not-catch-up-on-a-narrow-link.md)
+- 9540: [A storm hid in the cluster, behind the edges' empty queues](9540-a-storm-hid-in-the-cluster.md)
 - 9600: [Followers on copies of one folder made a split erase the parent](9600-copied-followers-made-a-split-erase-the-parent.md)
 - 9601: [`split --undo` said that nothing had changed after the keys had left](9601-undo-said-that-nothing-had-changed.md)
 - 9602: [Two runs of `split` took each other's steps for their own](9602-two-runs-of-split-took-each-others-steps.md)

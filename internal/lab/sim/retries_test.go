@@ -111,6 +111,26 @@ func TestStormsOfBoundedRetriesEndWithinTwoSeconds(t *testing.T) {
 	}
 }
 
+// Near a third of the capacity, the retries neither add to a backlog that is already in the cluster nor let it drain.
+func TestAStormEndsThoughItsBacklogHasLeftTheEdges(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	for _, load := range []float64{0.32, 0.34, 0.35} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 2, gateways{giveUp: 20 * ms})
+			f.offer(0, 4500*ms, load)
+			f.runFor(1200 * ms)
+			f.freeze(f.machines, 800*ms)
+			ended := f.now
+			f.runFor(2100 * ms)
+			if sent, refused, good := f.outcome(ended+1500*ms, ended+2*time.Second, 20*ms); good < sent*99/100 {
+				t.Errorf("from 1.5 s after the freeze, %d of %d tries were answered in time, and %d refused", good, sent, refused)
+			}
+		})
+	}
+}
+
 // Each edge sees the others' queue in its round trips, and must not take it for distance.
 func TestSeveralEdgesKeepGoodputUnderThreeTimesTheCapacity(t *testing.T) {
 	longtest.Mark(t)

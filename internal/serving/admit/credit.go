@@ -120,16 +120,26 @@ func (c *credit) tend(now time.Duration, queued int) (ended *interval) {
 	}
 	c.previous, c.current = c.current, interval{began: now, peak: c.inFlight}
 	w := &c.previous
+	w.stoodFurtherOn = w.answered > 0 && c.queued > max(standingAge, 2*aimOn(c.path))
 	if w.overtime == 0 {
 		c.rate += (w.rate() - c.rate) / meanStep
 	}
 	if !w.limited {
-		c.window += (float64(max(c.starting, c.needed(calmSlack))) - c.window) / meanStep
+		c.relax(w)
 		if w.answered > 0 && now >= c.waryUntil {
 			c.calmPath += (w.paths/time.Duration(w.answered) - c.calmPath) / meanStep
 		}
 	}
 	return w
+}
+
+// relax takes a window that was not used up towards its calm size. In and just after an overload it
+// grows only if the cluster has room. Otherwise the backlog would move there, and leave this queue young.
+func (c *credit) relax(w *interval) {
+	step := (float64(max(c.starting, c.needed(calmSlack))) - c.window) / meanStep
+	if step < 0 || c.now >= c.waryUntil || w.hadRoom() {
+		c.window += step
+	}
 }
 
 // RequestCredit returns how much more cost may be in flight. A command may leave

@@ -14,6 +14,8 @@ type interval struct {
 	paths time.Duration
 	// limited says that the credit was used up.
 	limited bool
+	// stoodFurtherOn says that its last reply had met a standing queue on the way.
+	stoodFurtherOn bool
 }
 
 // extend reports whether it has had its due length.

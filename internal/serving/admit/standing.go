@@ -123,6 +123,8 @@ func (s *standing) follow(w *interval, age time.Duration, stands, many, drains b
 	s.refusedShare += (float64(s.dropped)/float64(max(s.asked, s.dropped, 1)) - s.refusedShare) / 4
 	switch {
 	case s.overloaded && w.ended < s.until:
+	case s.overloaded && w.stoodFurtherOn && w.ended < s.until+longestOverload:
+		// What it has already sent on still makes every answer late, and so keeps the retries coming.
 	case s.overloaded:
 		if s.overloaded = false; s.refusedShare*stormShare > 1 {
 			s.watchedUntil = w.ended + relapseWithin
