@@ -331,6 +331,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 1421: [What a backup carries, and where it goes](1421-what-a-backup-carries-and-where-it-goes.md)
 - 5050: [No service in old formats](5050-no-service-in-old-formats.md)
 - 5400: [Format 9 is recorded, and its prices are literals](5400-format-9-recorded-and-priced.md)
+- 9800: [Format 11, and no service below format 10](9800-no-service-below-format-10.md)
 
 ## Operating
 
@@ -435,6 +436,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 8402: [The harder target, at full size](8402-the-harder-target.md)
 - 8500: [The long checks on the rebuilt engine, packs, credit and accounts](8500-the-long-checks-on-0.4.md)
 - 8950: [The last check from outside of 0.4](8950-the-last-check-from-outside-of-0.4.md)
+- 9900: [What the first mends of 0.5 cost](9900-what-the-first-mends-of-0.5-cost.md)
+- 9901: [The independent checks of 0.4, and of its first mends](9901-the-checks-of-the-first-mends.md)
 
 ## Other decisions
 
@@ -445,6 +448,5 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 9411: [Waiting reports on a disk](9411-waiting-reports-on-a-disk.md)
 - 9500: [A majority waits for nobody](9500-a-majority-waits-for-nobody.md)
 - 9510: [One verdict for each queue](9510-one-verdict-for-each-queue.md)
-- 9800: [Format 11, and no service below format 10](9800-no-service-below-format-10.md)
 
 <!-- End of the generated part. -->
