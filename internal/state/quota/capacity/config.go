@@ -65,6 +65,11 @@ type Config struct {
 	OffHeap bool
 	// Usage, if set, counts the verdicts of the commands whose replies are asked for.
 	Usage *usage.Meter
+	// Lanes is how many parts the accounts are divided into, by their customers, up to MostLanes. With zero they lie among
+	// the keys. No reply, saved state or bound depends on it.
+	Lanes int
+	// Crew, if set, runs the lanes side by side.
+	Crew Crew
 }
 
 func (c Config) Table() table.Config {
