@@ -1,6 +1,6 @@
 # The judge of accounts accepts a call that lapses late
 
-**Found by** its own test, "a call that lapses late", once [leases counted only the time of service](9107-an-outage-granted-spent-money-again.md). It is open, as K113.
+**Found by** its own test, "a call that lapses late", once [leases counted only the time of service](9107-an-outage-granted-spent-money-again.md). It was K113, until [10600](10600-the-judge-knows-when-a-group-served.md).
 
 **The cause.** A lease now stands still whenever the agreed clock does for over two seconds. Commands that commute are answered meanwhile, so no record shows exactly when that was. The judge therefore lets an outage precede any command, and can no longer find a hold that never comes back.
 

@@ -4,6 +4,7 @@ import "slices"
 
 // Time in which the store does not serve uses up no lease. Clients cannot see exactly when that was, so the search tries it.
 // An outage postpones all of a customer's open calls by the same whole number of seconds. It never brings a lapse forward.
+// service.go has the times at which there cannot have been one.
 
 // farEnd is further off than any record is long. A customer whose calls all end that late cannot show an outage.
 const farEnd = hour
@@ -15,7 +16,7 @@ func (m *Model) postponed(name string, by int64) *Model {
 		c = c.clone()
 		for id, open := range c.calls {
 			if open.end < c.now+farEnd {
-				c.calls[id] = call{open.holds, open.end + by}
+				c.calls[id] = call{open.holds, open.end + by, open.late + by}
 			}
 		}
 		next.customers[name] = c
@@ -39,6 +40,9 @@ func (t *timing) delays(m *Model, st *step, within window) (all []delay) {
 	// The outage lies between the last command and this one. Its length is rounded up, and the last command may have run in it.
 	last, longest := ends[len(ends)-1], within.latestFor(st)-min(c.now, ends[0])+2*second
 	for by := max(st.earliest-last, 0)/second*second + second; by <= longest; by += second {
+		if st.Copy == nil && !t.service.mayPostpone(c, by) {
+			break
+		}
 		all = append(all, delay{by, last + by})
 	}
 	return all

@@ -10,6 +10,8 @@ import (
 type call struct {
 	holds amounts
 	end   int64
+	// late is by how much outages have postponed the end.
+	late int64
 }
 
 // An obstacle is what refuses a request.
@@ -69,7 +71,7 @@ func (c *customer) request(o order) any {
 		c.note(*refusal)
 	case o.verb == "BEGIN":
 		delete(c.calls, id)
-		c.calls[id] = call{holds, c.lapse()}
+		c.calls[id] = call{holds: holds, end: c.lapse()}
 		c.charge(o.path, amounts{"requests": asked["requests"]})
 	default:
 		c.charge(o.path, asked)

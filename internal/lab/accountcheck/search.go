@@ -48,7 +48,7 @@ const (
 // command, at which the model gives every reply. A command that was answered before another was sent comes first.
 //
 // The store does not say when it ran a command. So some things are not judged: the dates at which periods start,
-// the spells of refusals, whether an outage has really postponed a lapse, and all about a bucket but that it grants no more than it can have had.
+// the spells of refusals, whether a silence was an outage that postponed a lapse, and all about a bucket but that it grants no more than it can have had.
 func Judge(history []Op, options Options) Finding {
 	s, err := newSearch(history, options)
 	if err != nil {
@@ -153,6 +153,7 @@ func newSearch(history []Op, options Options) (*search, error) {
 		}
 	}
 	s.timing = timingOf(slices.Concat(s.answered, s.lost))
+	s.service = serviceOf(history)
 	return s, nil
 }
 

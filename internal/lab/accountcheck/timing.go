@@ -20,6 +20,7 @@ import (
 type timing struct {
 	customer string
 	buckets  bool
+	service  service
 	// exact is false if some other time could explain more.
 	exact bool
 	asked int // how often the model has been

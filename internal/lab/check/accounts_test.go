@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 func verdict(granted int, limit string, level, wait, available int) string {
@@ -65,19 +63,39 @@ func TestAccounts(t *testing.T) {
 	}
 }
 
-// An outage may lengthen a lease, but this customer is answered at once all the time.
-func TestACallThatNeverLapsesIsWrong(t *testing.T) {
-	record := []exchange{{10, 11, "TH.ACCOUNT SET $ allowance 100 lease 1000", OK}, {20, 21, "TH.BEGIN $ x cost 5", granted(95)}}
-	for at := int64(500); at < 10_000; at += 500 {
-		record = append(record, exchange{at, at + 1, "TH.CHARGE $", granted(95)})
-	}
-	knownbug.Expect(t, "K113", "^the verdict is <nil>$", func() error {
-		report := Recording(accountOps("acme", record...), Options{})
-		if verdict := report.Err(); !errors.Is(verdict, ErrWrong) {
-			return fmt.Errorf("the verdict is %v", verdict)
+// An outage may lengthen a lease, but not for a customer who is answered at once all the time.
+func TestOnlyAnOutageExplainsACallThatDoesNotLapse(t *testing.T) {
+	const lost, refused, silent = "", "-TRYAGAIN: overloaded\r\n", "no command"
+	for name, c := range map[string]struct {
+		// inTheMidst is the reply from the second second to the eighth.
+		inTheMidst string
+		lapsesAt   int64
+		want       error
+	}{
+		"it never lapses":             {granted(95), 10_000, ErrWrong},
+		"it lapses in time":           {granted(95), 2000, nil},
+		"an election that nobody saw": {granted(95), 4000, nil},
+		"silence":                     {silent, 10_000, nil},
+		"refusals":                    {refused, 10_000, nil},
+		"lost replies":                {lost, 10_000, nil},
+	} {
+		record := []exchange{{10, 11, "TH.ACCOUNT SET $ allowance 100 lease 1000", OK}, {20, 21, "TH.BEGIN $ x cost 5", granted(95)}}
+		for at := int64(500); at < 10_000; at += 500 {
+			reply := granted(95)
+			if at >= c.lapsesAt {
+				reply = granted(100)
+			} else if at > 1000 && at < 8000 {
+				reply = c.inTheMidst
+			}
+			if reply != silent {
+				record = append(record, exchange{at, at + 1, "TH.CHARGE $", reply})
+			}
 		}
-		return nil
-	})
+		report := Recording(accountOps("acme", record...), Options{})
+		if err := report.Err(); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
 }
 
 func TestEveryShardKnowsTheTiers(t *testing.T) {
