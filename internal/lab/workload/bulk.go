@@ -99,11 +99,6 @@ func (r *run) expectOK(ctx context.Context, args []string) (again bool, err erro
 	return false, err
 }
 
-// count reads this generator's share of some streams' counters or customers.
-func (r *run) count(ctx context.Context, stage string, covers func(*Stream) bool) ([]Tally, error) {
-	return r.sweep(ctx, sweep{stage: stage, covers: covers, encode: (*plan).encodeCount, take: (*plan).takeCount})
-}
-
 func (p *plan) encodeCount(out []byte, index uint32) []byte {
 	if p.ofAccounts {
 		return p.encodeLook(out, index)

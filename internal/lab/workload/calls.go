@@ -128,6 +128,10 @@ func (w *worker) continueCall(p *plan, f *flight, granted, mayHaveRun bool) {
 	if !granted || int(next.grants) > p.Raises {
 		next.Op = Close
 	}
+	if next.Op == Close && granted && p.abandons(&f.Request) {
+		w.bookOpenCall(p, f, -1)
+		return
+	}
 	w.sequels[f.stream].push(next)
 }
 

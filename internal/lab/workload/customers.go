@@ -48,7 +48,7 @@ func (r *run) loadCustomers(ctx context.Context) ([]Tally, error) {
 			return nil, err
 		}
 	}
-	return r.count(ctx, "loading", (*Stream).isOfAccounts)
+	return r.sweep(ctx, sweep{stage: "loading", covers: (*Stream).isOfAccounts, encode: (*plan).encodeCount, take: (*plan).takeCount})
 }
 
 // takeCustomer tallies a reply to TH.ACCOUNT GET, and checks what must hold of each customer by itself.

@@ -82,7 +82,7 @@ const (
 
 // Progress is the state of a run.
 type Progress struct {
-	// Stage is "loading", "counting", "connecting", "sending" or "auditing".
+	// Stage is "loading", "counting", "connecting", "sending", "waiting for lapses" or "auditing".
 	Stage string
 	// Done and Total are seconds while sending, and otherwise keys.
 	Done, Total float64
@@ -119,13 +119,13 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		r.result.Opening, err = r.load(ctx)
 	}
 	if err == nil && r.Steps&StepCount != 0 {
-		r.result.Opening, err = r.count(ctx, "counting", (*Stream).audited)
+		r.result.Opening, err = r.countAtRest(ctx, "counting")
 	}
 	if err == nil && r.Steps&StepSend != 0 {
 		err = r.send(ctx)
 	}
 	if err == nil && r.Steps&StepAudit != 0 && ctx.Err() == nil {
-		r.result.Closing, err = r.count(ctx, "auditing", (*Stream).audited)
+		r.result.Closing, err = r.countAtRest(ctx, "auditing")
 	}
 	return r.result, err
 }

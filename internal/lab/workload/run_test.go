@@ -109,7 +109,7 @@ func judged(t *testing.T, c workload.Config) (*workload.Report, check.Report) {
 
 func TestEveryWorkloadPassesOnARightStore(t *testing.T) {
 	for _, name := range workloads.Names() {
-		if name == "accounts" { // which has tests of its own
+		if slices.Contains(workloadsWithAccounts, name) { // which have tests of their own
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -68,6 +68,8 @@ type Stream struct {
 	TTLMs int64 `json:"ttl_ms,omitempty"`
 	// HoldMs is the wait between a reservation and its settlement, or the length of a call.
 	HoldMs int64 `json:"hold_ms,omitempty"`
+	// Abandoned is the share of the holds and calls that nobody ends, so that they lapse.
+	Abandoned float64 `json:"abandoned,omitempty"`
 	// AllKeys is the number of keys in a TH.ALL.
 	AllKeys int `json:"all_keys,omitempty"`
 	// AllTogether gives each key fixed partners in TH.ALL, as a user has one team.
@@ -146,6 +148,9 @@ func (s *Stream) validate() error {
 		if _, known := opsByName[name]; !known || weight <= 0 {
 			return fmt.Errorf("op %q: give a weight above 0 to some of %v", name, slices.Sorted(maps.Keys(opsByName)))
 		}
+	}
+	if err := s.validateAbandoned(); err != nil {
+		return err
 	}
 	switch shortest := len(s.Prefix) + s.suffixBytes(); {
 	case len(s.Ops) == 0 || s.Weight < 0 || s.Zipf < 0:

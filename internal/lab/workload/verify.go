@@ -90,6 +90,9 @@ func (w *worker) verifyDebit(p *plan, f *flight, granted, balance int64) bool {
 
 // settleLater is for a reserve that was granted.
 func (w *worker) settleLater(p *plan, f *flight) {
+	if p.abandons(&f.Request) {
+		return
+	}
 	n := int64(f.Amount)
 	// Until it is settled, the hold may be open or may have lapsed.
 	w.books(f, 0).MayFall += n
