@@ -34,6 +34,9 @@ func (c *Conditions) Rely(record int, paidBytes int64) {
 	c.paid, c.records = binary.AppendUvarint(c.paid, uint64(paidBytes)), record+1
 }
 
+// IsInTime reports whether Before holds at that agreed clock.
+func (c *Conditions) IsInTime(clock command.Time) bool { return c.Before == 0 || clock < c.Before }
+
 // Relies reports whether any record must be there.
 func (c *Conditions) Relies() bool { return len(c.paid) > 0 }
 

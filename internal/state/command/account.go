@@ -73,6 +73,9 @@ func (r Reply) IsTierMissing() bool {
 // Verb is for a valid op of KindAccount.
 func (op *Op) Verb() AccountVerb { return AccountVerb(op.N &^ AccountHasID) }
 
+// CustomerOf is the Key of a valid command of KindAccount that has no number, and decodes nothing else.
+func CustomerOf(c Command) []byte { return c[2:][:c[1]] }
+
 // AppendAccountName appends the path of such an op, and a slash. Users' prefixes are matched against that.
 func (op *Op) AppendAccountName(dst []byte) []byte {
 	return append(append(dst, op.Key...), op.Hold[1:][:op.Hold[0]]...)

@@ -22,6 +22,7 @@ func (m *Machine) Guard(work func()) error {
 		m.damage = catch(func() {
 			work()
 			m.store.Changes.Seal()
+			m.store.Lanes.SealChanges()
 			m.checkVitals()
 		})
 	}
@@ -41,6 +42,8 @@ func catch(work func()) (err error) {
 		switch cause := recover().(type) {
 		case nil:
 		case table.Damage:
+			err = cause
+		case *Panic: // from a lane
 			err = cause
 		default:
 			err = &Panic{cause, debug.Stack()}
@@ -75,7 +78,7 @@ func (m *Machine) vitals() vitals {
 }
 
 func (m *Machine) checkVitals() {
-	if m.vitals() != m.spareVitals {
+	if m.vitals() != m.spareVitals || !m.store.Lanes.Follow() {
 		panic(table.Damage("the agreed clock or the keys of the hashes"))
 	}
 }

@@ -17,12 +17,17 @@ func (m *Machine) FootprintWithFullSessions() price.Footprint {
 	return m.store.RecordsFootprint().Plus(m.sessions.Footprint.AtLeast(m.store.Limits.Sessions))
 }
 
-// A machine's Footprint has two parts that the proposers may not have weighed against these bounds.
+// A machine's Footprint has three parts that the proposers may not have weighed against these bounds.
 // They count when something new is admitted, but are no reason to refuse a state that exists.
 
 // LapseListFootprint is what open holds take so that their lapses can be reported. Version 0.1 filled stores without counting that.
 func (m *Machine) LapseListFootprint() price.Footprint {
 	return price.Footprint{MemoryBytes: m.store.Lapses.OpenHolds.Bytes()}
+}
+
+// LanesFootprint is what lanes take beyond all that is set aside for them, which is seldom anything.
+func (m *Machine) LanesFootprint() price.Footprint {
+	return price.Footprint{MemoryBytes: m.store.Lanes.StartedBytes()}
 }
 
 // FeedFootprint is the room that the feed of events has been granted. It is cut once the coordinator hears of a voter with smaller bounds.
@@ -51,6 +56,7 @@ func (m *Machine) Summary() (s room.Summary) {
 // Summarize is Summary in the memory of an earlier one, of which no copy may be in use.
 func (m *Machine) Summarize(s *room.Summary) {
 	m.finder.Summarize(s)
+	s.RanAhead = m.Applier.ahead.ran
 	s.Contests, s.ChangedBytes, s.SessionsFullness, s.WantsBarrier = m.committer.Contests, m.ChangedBytes(), m.SessionsFullness(), m.WantsBarrier()
 }
 

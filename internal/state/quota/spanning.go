@@ -15,7 +15,7 @@ import (
 func (br *Browser) SpanningHolds(store *slot.Store, cursor uint64, count int) (next uint64, names [][]byte) {
 	var noLimits money.DrawOrder
 	noLimits.Arrange(br.store, nil)
-	next = br.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
+	next = br.walk(cursor, count, false, func(space table.Space, name, b []byte) (listed int) {
 		if space != record.SpaceOnce {
 			return 0
 		}

@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 )
 
 // offset is a place in the arena. No item lies at zero.
@@ -28,6 +29,12 @@ type arena struct {
 	pageBytes offset
 	warmer    *warmer // nil on the heap
 	free      offset  // just past the link of the first free page, or zero
+	// startedSlabs have any items.
+	startedSlabs int64
+
+	// trunk, if set, has all the free pages and the most memory. Its branches take turns by lending.
+	trunk   *arena
+	lending *sync.Mutex
 }
 
 func newArena(config Config) arena {
@@ -45,7 +52,15 @@ func newArena(config Config) arena {
 	if err != nil {
 		panic(fmt.Sprintf("table: cannot reserve %d bytes of address space: %v", bytes, err))
 	}
-	return arena{memory: memory[:0], pageBytes: offHeapPageBytes, warmer: startWarmer(memory)}
+	return arena{memory: memory[:0], pageBytes: offHeapPageBytes, warmer: startWarmer(memory), lending: new(sync.Mutex)}
+}
+
+// branchOf returns an arena that shares another's pages, unless they lie on the heap and may move.
+func branchOf(a *arena) arena {
+	if a.warmer == nil {
+		return arena{pageBytes: a.pageBytes}
+	}
+	return arena{memory: a.memory, pageBytes: a.pageBytes, warmer: a.warmer, trunk: a, lending: a.lending}
 }
 
 // Close gives the memory back. The table must not be used afterwards.
@@ -83,6 +98,13 @@ func (a *arena) setLink(first, to offset) {
 
 // newPage returns the place of a page's first item. On the heap it may move all memory.
 func (a *arena) newPage() (first offset) {
+	if a.trunk != nil {
+		a.lending.Lock()
+		defer a.lending.Unlock()
+		first = a.trunk.newPage()
+		a.memory = a.trunk.memory
+		return first
+	}
 	if a.free != 0 {
 		first, a.free = a.free, a.link(a.free)
 		return first
@@ -119,6 +141,9 @@ func (a *arena) push(s *slab, itemBytes int) offset {
 		s.last += size
 	} else {
 		first := a.newPage()
+		if s.last == 0 {
+			a.startedSlabs++
+		}
 		a.setLink(first, s.last)
 		s.last = first
 	}
@@ -135,10 +160,19 @@ func (a *arena) pop(s *slab, itemBytes int) {
 	}
 	first := s.last
 	s.last = a.link(first)
+	if s.last == 0 {
+		a.startedSlabs--
+	}
 	a.freePage(first)
 }
 
 func (a *arena) freePage(first offset) {
+	if a.trunk != nil {
+		a.lending.Lock()
+		defer a.lending.Unlock()
+		a.trunk.freePage(first)
+		return
+	}
 	a.setLink(first, a.free)
 	a.free = first
 }

@@ -34,15 +34,20 @@ func (b *Batch) Add(k *Key, size int) []byte {
 // Filler gives out a table's memory in bulk: for whole chunks, and as loans.
 type Filler struct {
 	table *Table
-	mu    sync.Mutex
+	turns *turns
 	// spareLoans save allocations on the heap.
 	spareLoans []Loan
+}
+
+// turns is shared by the fillers of a trunk and its branches.
+type turns struct {
+	sync.Mutex
 	// touched is how much of the arena some caller has had the kernel back.
 	touched atomic.Int64
 }
 
 // Fill moves a batch into a chunk that is empty. Calls for different chunks may
-// overlap with each other and with Hash, and with nothing else.
+// overlap with each other, also in a trunk and its branches, and with Hash, and with nothing else.
 //
 // The callers take turns only to be given memory. Page faults, copying and
 // indexing, which take most of the time, go on in parallel.
@@ -57,13 +62,13 @@ func (f *Filler) Fill(chunk int, b *Batch) {
 	}
 	groups := groupSlots(nil, slotGroup{segmentHead{first: ChunkStart(chunk)}, b.slots, 0}, deepest(len(b.slots)))
 
-	f.mu.Lock()
+	f.turns.Lock()
 	f.allocate(chunk, b, groups)
 	memory := f.table.memory
 	if f.table.warmer != nil {
-		f.mu.Unlock()
+		f.turns.Unlock()
 	} else {
-		defer f.mu.Unlock() // on the heap, the next caller may move all memory
+		defer f.turns.Unlock() // on the heap, the next caller may move all memory
 	}
 
 	start := int32(0)
@@ -90,7 +95,7 @@ func (f *Filler) touchAhead(bytes int) {
 	if f.table.warmer == nil {
 		return
 	}
-	end := f.touched.Add(int64(bytes))
+	end := f.turns.touched.Add(int64(bytes))
 	for at := (end - int64(bytes) + hugePageBytes - 1) &^ (hugePageBytes - 1); at < end; at += hugePageBytes {
 		f.table.warmer.touchAt(at + 2*warmAheadBytes)
 	}

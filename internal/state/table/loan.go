@@ -16,8 +16,8 @@ type Loan struct {
 
 // Borrow returns a loan, which lasts until it is given back or the table is closed. It may overlap with Fill.
 func (f *Filler) Borrow() Loan {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.turns.Lock()
+	defer f.turns.Unlock()
 	if f.table.warmer != nil {
 		first := f.table.newPage()
 		return Loan{(*[LoanBytes]byte)(f.table.memory[first:]), first}

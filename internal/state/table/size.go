@@ -17,7 +17,11 @@ func (c Config) FixedBytes() int64 {
 	if !c.OffHeap {
 		return 0
 	}
-	return int64(c.Chunks*segmentBytes) + int64(c.zones()*zonedClasses+classes-zonedClasses+2)*offHeapPageBytes + warmAheadBytes
+	return int64(c.Chunks*segmentBytes) + c.mostStartedBytes() + warmAheadBytes
+}
+
+func (c Config) mostStartedBytes() int64 {
+	return int64(c.zones()*zonedClasses+classes-zonedClasses+2) * offHeapPageBytes
 }
 
 // IndexBytes is the memory of the index beyond one segment for each chunk.

@@ -5,6 +5,8 @@ type Walker struct {
 	table *Table
 	// page is the memory of what slotsFrom last returned.
 	page []slot
+	// unshown is what a scan has left of that.
+	unshown []slot
 }
 
 // Walk shows visit the records from a position to the end of its segment: at most a few hundred,

@@ -1,6 +1,9 @@
 package table
 
-import "math/bits"
+import (
+	"cmp"
+	"math/bits"
+)
 
 // A walk goes in hash order, and so reads records from all over their slab.
 // Over a gigabyte, most of its time would go to waiting for memory and for the
@@ -26,7 +29,7 @@ func (c Config) zones() int {
 			zones /= 2
 		}
 	}
-	return min(zones, c.Chunks)
+	return min(zones, c.Chunks, cmp.Or(c.mostZones, maxZones))
 }
 
 // slabs holds all the slabs of records.

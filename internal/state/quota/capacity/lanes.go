@@ -3,6 +3,15 @@ package capacity
 // MostLanes bounds Config.Lanes.
 const MostLanes = 32
 
+// LanesBytes is the memory that lanes take outside MaxMemoryBytes: each has the start of an index, a sweep map, a copy of the tiers, and working space.
+func (c Config) LanesBytes() int64 {
+	const mapBytesInChunk, workingBytes = 128, 768 << 10
+	if !c.OffHeap {
+		return 0
+	}
+	return int64(c.Lanes) * (c.Table().BranchBytes() + int64(c.Chunks)*mapBytesInChunk + workingBytes)
+}
+
 // Crew lends a machine its threads. Only whoever applies commands calls it, and no result depends on what it does.
 type Crew interface {
 	// Pays reports whether about so many commands on accounts are worth a Run. If not, they run one by one.

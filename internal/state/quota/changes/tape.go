@@ -3,6 +3,7 @@ package changes
 import (
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 )
@@ -60,29 +61,45 @@ func (t *tape) closeBlock(pool *blockPool) {
 // blockPool keeps blocks of the ordinary size for use again.
 type blockPool struct {
 	BlockBytes int
+	mu         sync.Mutex
 	Spare      [][]byte
 }
 
 // take returns an empty block of at least that size.
 func (p *blockPool) take(bytes int) (block []byte) {
-	last := len(p.Spare) - 1
-	if last < 0 || bytes > p.BlockBytes {
+	if bytes <= p.BlockBytes {
+		block = p.takeSpare()
+	}
+	if block == nil {
 		return p.allocate(max(bytes, p.BlockBytes))
 	}
-	block, p.Spare = p.Spare[last], p.Spare[:last]
+	return block
+}
+
+// takeSpare returns nil if there is none.
+func (p *blockPool) takeSpare() (block []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.Spare) - 1; last >= 0 {
+		block, p.Spare = p.Spare[last], p.Spare[:last]
+	}
 	return block
 }
 
 // allocate gives up as many spare blocks as it takes new memory, so that blocks of
 // odd sizes never come on top of all that ordinary ones have once taken.
 func (p *blockPool) allocate(bytes int) []byte {
+	p.mu.Lock()
 	kept := max(len(p.Spare)-(bytes+p.BlockBytes-1)/p.BlockBytes, 0)
 	p.Spare = slices.Delete(p.Spare, kept, len(p.Spare))
+	p.mu.Unlock()
 	return make([]byte, 0, bytes)
 }
 
 func (p *blockPool) keepSpare(block []byte) {
 	if cap(block) == p.BlockBytes {
+		p.mu.Lock()
 		p.Spare = append(p.Spare, block[:0])
+		p.mu.Unlock()
 	}
 }

@@ -71,7 +71,7 @@ const (
 // openSession returns the session, ready to be changed, or why the number is refused.
 func (all *Sessions) openSession(n *command.Numbering, stamp, clock command.Time) (s *Session, refusal string) {
 	birth := n.Session.Birth()
-	if birth > max(stamp, clock).Plus(all.Horizon) {
+	if all.isEarly(birth, stamp, clock) {
 		// It would never grow idle. Known sessions are not spared, because
 		// whether one is known depends on the order of its commands.
 		return nil, textSessionEarly
@@ -92,6 +92,10 @@ func (all *Sessions) openSession(n *command.Numbering, stamp, clock command.Time
 		return nil, TextAcknowledged
 	}
 	return s, ""
+}
+
+func (all *Sessions) isEarly(birth, stamp, clock command.Time) bool {
+	return birth > max(stamp, clock).Plus(all.Horizon)
 }
 
 func (all *Sessions) Ended(lastActive, clock command.Time) bool {

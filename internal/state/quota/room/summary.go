@@ -31,6 +31,9 @@ type Summary struct {
 	// Feed is the size of the feed of events.
 	Feed events.Size
 
+	// RanAhead counts the commands that lanes have run side by side.
+	RanAhead uint64
+
 	// Contests are the keys whose writes should wait.
 	Contests eval.Contests
 

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math/bits"
+
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -28,9 +30,10 @@ type busyRecord struct {
 // Commands wait while all are listed.
 const busyPlaces, busyPlacesOnTheHeap, mostHeat = 4096, 4, 7
 
-func newBusyRecords(offHeap bool) busyRecords {
+// newBusyRecords is for one of so many lanes, which share the places out.
+func newBusyRecords(offHeap bool, lanes int) busyRecords {
 	if offHeap {
-		return busyRecords{places: make([]busyRecord, busyPlaces)}
+		return busyRecords{places: make([]busyRecord, busyPlaces>>bits.Len(uint(lanes-1)))}
 	}
 	return busyRecords{places: make([]busyRecord, busyPlacesOnTheHeap)}
 }

@@ -102,8 +102,10 @@ func (cs *census) partsOf(chunk int) map[int]int64 {
 	visit := func(space table.Space, name, value []byte) {
 		parts[cs.Ledger.tenantOfRecord(space, name)] += table.Weight(len(name), len(value))
 	}
-	for at := cs.table.Walker.Walk(table.ChunkStart(chunk), visit); at != 0 && at.Chunk() == chunk; {
-		at = cs.table.Walker.Walk(at, visit)
+	for _, t := range cs.tables {
+		for at := t.Walker.Walk(table.ChunkStart(chunk), visit); at != 0 && at.Chunk() == chunk; {
+			at = t.Walker.Walk(at, visit)
+		}
 	}
 	if cs.Crowds.parts == nil {
 		cs.Crowds.parts = map[int]map[int]int64{}
@@ -112,15 +114,17 @@ func (cs *census) partsOf(chunk int) map[int]int64 {
 	return parts
 }
 
+func (cs *census) followsPartsOf(chunk int) bool { return cs.Crowds.parts[chunk] != nil }
+
 // countInCrowd forgets a chunk only far beneath the limit, so that each walk is paid for with many writes.
-func (cs *census) countInCrowd(space table.Space, chunk int, name []byte, weight int64) {
+func (cs *census) countInCrowd(chunk, tenant int, weight int64) {
 	parts, known := cs.Crowds.parts[chunk]
 	switch {
 	case !known:
 	case cs.table.ChunkBytes(chunk) < crowdedAt*cs.Crowds.EighthBytes/2:
 		delete(cs.Crowds.parts, chunk)
 	default:
-		parts[cs.Ledger.tenantOfRecord(space, name)] += weight
+		parts[tenant] += weight
 	}
 }
 

@@ -20,6 +20,10 @@ type sweepPace struct {
 	// it, so the room that one command frees is free of charge to the next.
 	paid     price.Footprint
 	OwedLaps float64
+	// travelled is all the laps that the sweeper has made.
+	travelled float64
+	// freed is what it has reclaimed in a lane, until the whole store's pace hears of that.
+	freed price.Footprint
 }
 
 // charge takes note of the size that commands have brought about, and returns its growth.
@@ -39,6 +43,12 @@ func (p *sweepPace) waive(growth price.Footprint) { p.paid = p.paid.Plus(growth)
 
 // advanced counts a step of the sweeper. No more than one step can be paid in
 // advance: earlier ones say nothing about what has ended since.
-func (p *sweepPace) advanced(laps float64) { p.OwedLaps = max(p.OwedLaps, 0) - laps }
+func (p *sweepPace) advanced(laps float64) {
+	p.OwedLaps = max(p.OwedLaps, 0) - laps
+	p.travelled += laps
+}
 
-func (p *sweepPace) reclaimed(freed price.Footprint) { p.paid = p.paid.Minus(freed) }
+func (p *sweepPace) reclaimed(freed price.Footprint) {
+	p.paid = p.paid.Minus(freed)
+	p.freed = p.freed.Plus(freed)
+}

@@ -21,6 +21,7 @@ type place struct {
 	Kept    entry.KeptSlots
 	// SheddingLaps is how far the sweeper has to go until it has freed all that is not kept.
 	SheddingLaps float64
+	lanesShed    bool // the same goes for one of them
 	steps        int
 
 	DraftedForgets atomic.Uint64
@@ -30,10 +31,26 @@ type place struct {
 func (p *place) hurries() bool {
 	const stepsInARow = 4
 	p.steps++
-	return p.SheddingLaps > 0 && p.steps%stepsInARow != 0
+	return p.Sheds() && p.steps%stepsInARow != 0
 }
 
-func (p *place) Sheds() bool { return p.SheddingLaps > 0 }
+func (p *place) Sheds() bool { return p.SheddingLaps > 0 || p.lanesShed }
+
+// Keep says which slots' records stay from now on, and has the sweeper free the others.
+func (s *Store) Keep(encoded string) {
+	s.Place.Kept = entry.ParseKept(encoded)
+	s.Lanes.Tell()
+	if encoded == slot.KeepsAll {
+		return
+	}
+	for each := range s.Lanes.AndWhole {
+		if each == s || s.Lanes.used {
+			each.Place.SheddingLaps = 1
+			each.SweepMap.Doubt()
+		}
+	}
+	s.Place.lanesShed = s.Lanes.used
+}
 
 // Serves reports whether a key is this group's.
 func (p *place) Serves(key []byte) bool {

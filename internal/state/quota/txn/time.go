@@ -99,6 +99,15 @@ type Timing struct {
 	Perishable bool
 }
 
+// RunsAt is the stamp of its commands.
+func (t *Timing) RunsAt() command.Time { return min(t.Stamp+t.Delay, command.LatestStamp) }
+
+// SetTime is for the next command, which comes from a batch with that timing.
+func (t *Txn) SetTime(batch *Timing, numbered bool) {
+	t.Stamp = batch.RunsAt()
+	t.Late = Lateness{By: batch.Delay, DatedHere: !numbered}
+}
+
 // Lateness is the Delay of the command in hand.
 type Lateness struct {
 	By command.Time

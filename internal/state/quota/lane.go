@@ -1,0 +1,133 @@
+package quota
+
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
+	"github.com/tallyhouse/tallyhouse/internal/state/account"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/accounts"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
+)
+
+// lane runs commands on the accounts of one of the store's lanes, on whichever thread the crew chooses.
+type lane struct {
+	tasks []task
+	// closed means that no later one of the commands in hand may run ahead.
+	closed bool
+	// results are those of the first so many tasks, with their replies end to end. taken of them have been used.
+	results []result
+	replies []byte
+	taken   int
+	damage  error
+	_       cpu.CacheLinePad
+
+	// Only whoever runs it uses these.
+	store   *store.Store
+	txn     *txn.Txn
+	keeper  *accounts.Keeper
+	sweeper store.LaneSweeper
+	ops     [store.GroupCommands]command.Op
+	burst   prefetch.Burst
+	_       cpu.CacheLinePad
+}
+
+type task struct {
+	body     command.Command
+	timing   *txn.Timing
+	numbered bool
+}
+
+type result struct {
+	end     uint32 // of its reply
+	outcome account.Outcome
+}
+
+func newLane(s *store.Store, sweeper store.LaneSweeper) *lane {
+	return &lane{store: s, txn: txn.New(s), keeper: accounts.NewKeeper(s), sweeper: sweeper}
+}
+
+func (l *lane) runGuarded() { l.damage = catch(l.run) }
+
+func (l *lane) run() {
+	prefetch.Slice(l.tasks)
+	l.sweeper.SetApart()
+	l.store.Accounts.Tiers.Recheck()
+	l.txn.Out = l.replies
+	for rest, goesOn := l.tasks, true; len(rest) > 0 && goesOn; {
+		groups := (len(rest) + len(l.ops) - 1) / len(l.ops)
+		size := (len(rest) + groups - 1) / groups
+		goesOn = l.runGroup(rest[:size])
+		rest = rest[size:]
+		l.sweeper.KeepPace()
+	}
+	if len(l.tasks) == 0 {
+		l.sweeper.KeepPace()
+	}
+	l.replies = l.txn.Out
+	l.store.Changes.Seal()
+}
+
+// runGroup stops behind a command whose reply is no outcome, since a later one may be chained to it.
+func (l *lane) runGroup(group []task) (goesOn bool) {
+	for i := range group {
+		l.burst.AddBytes(group[i].body)
+	}
+	l.burst.Fetch()
+	l.keeper.Reset()
+	for i := range group {
+		r := command.NewReader(group[i].body)
+		r.Op(&l.ops[i])
+		l.keeper.Expect(&l.ops[i])
+	}
+	l.keeper.Fetch()
+	t := l.txn
+	for i := range group {
+		start := len(t.Out)
+		t.SetTime(group[i].timing, group[i].numbered)
+		outcome := runOnAccount(l.store, l.keeper, t, &l.ops[i], group[i].body)
+		l.results = append(l.results, result{uint32(len(t.Out)), outcome})
+		if !entry.HasRun(t.Out[start:]) {
+			return false
+		}
+	}
+	return true
+}
+
+// expectResults follows its run, and passes on its failure.
+func (l *lane) expectResults() {
+	if l.damage != nil {
+		panic(l.damage)
+	}
+	prefetch.Slice(l.results)
+	prefetch.Slice(l.replies)
+}
+
+// take appends the next reply.
+func (l *lane) take(dst command.Reply) (command.Reply, account.Outcome) {
+	var start uint32
+	if l.taken > 0 {
+		start = l.results[l.taken-1].end
+	}
+	r := l.results[l.taken]
+	l.taken++
+	return append(dst, l.replies[start:r.end]...), r.outcome
+}
+
+// end lets go of the commands in hand, and says how many of them it has run.
+func (l *lane) end() (ran int) {
+	const keptBytes = 64 << 10
+	ran = len(l.results)
+	if l.taken != ran {
+		panic("a command has run ahead that was not to run")
+	}
+	if cap(l.replies) > keptBytes {
+		l.replies, l.txn.Out = nil, nil
+	}
+	clear(l.tasks)
+	l.tasks, l.results, l.replies = l.tasks[:0], l.results[:0], l.replies[:0]
+	l.taken, l.closed = 0, false
+	return ran
+}

@@ -1,0 +1,95 @@
+package table
+
+import "math/bits"
+
+// Branches are tables that belong to another, their trunk, and have the same chunks and hashes. Off the heap they take their
+// pages from the trunk and give them back, so whatever one of them has given up any other can use.
+//
+// Different branches may be used by different goroutines at once, while nobody uses the trunk.
+type Branches struct {
+	trunk *Table
+	all   []*Table
+	// spareBytes is what the trunk's FixedBytes allow for started pages.
+	spareBytes int64
+}
+
+// Add gives an empty trunk so many, and returns them. They last until it is closed.
+func (b *Branches) Add(config Config, count int) []*Table {
+	b.spareBytes = config.mostStartedBytes()
+	config.mostZones = max(config.zones()>>(2+bits.Len(uint(count-1))), 1) // each has a part of the records
+	for range count {
+		t := newTable(config, branchOf(&b.trunk.arena))
+		t.hashKeys, t.Filler.turns = b.trunk.hashKeys, b.trunk.Filler.turns
+		b.all = append(b.all, t)
+	}
+	return b.all
+}
+
+// BranchBytes is the memory that a branch takes apart from its records and its started pages: a segment for each chunk, and its own fields.
+func (c Config) BranchBytes() int64 {
+	const directoryBytes, fieldsBytes = 128, 64 << 10
+	if !c.OffHeap {
+		return 0
+	}
+	return int64(c.Chunks*(segmentStride+directoryBytes)) + fieldsBytes
+}
+
+// StartedBytes is what their started pages and their holes take, beyond what the trunk leaves unused of its own FixedBytes.
+// That has a page for every slab, of which few are ever started.
+func (b *Branches) StartedBytes() int64 {
+	if b.trunk.warmer == nil {
+		return 0
+	}
+	bytes := b.trunk.startedSlabs*offHeapPageBytes + b.trunk.holes.fixedBytes
+	for _, t := range b.all {
+		bytes += t.startedSlabs*offHeapPageBytes + t.holes.fixedBytes
+	}
+	return max(bytes-b.spareBytes, 0)
+}
+
+// HashAlike is false if one has a damaged copy of a space's key.
+func (b *Branches) HashAlike(space Space) bool {
+	for _, t := range b.all {
+		if t.hashKeys[space] != b.trunk.hashKeys[space] {
+			return false
+		}
+	}
+	return true
+}
+
+// AddWeight counts a change to a branch's records in the trunk's chunk, which they crowd too.
+func (b *Branches) AddWeight(chunk int, weight int64) { b.trunk.addWeight(chunk, weight) }
+
+// Filled does that for a chunk that they have all been filled with. It may overlap with Fill.
+func (b *Branches) Filled(chunk int) {
+	b.trunk.Filler.turns.Lock()
+	defer b.trunk.Filler.turns.Unlock()
+	for _, t := range b.all {
+		b.AddWeight(chunk, t.ChunkBytes(chunk))
+	}
+}
+
+// Fetch is FetchEach for keys that have also been dealt out, in a list for each branch. All their waits overlap.
+func (b *Branches) Fetch(keys []*Key, dealt [][]*Key) {
+	b.trunk.hashNames(keys)
+	for i, t := range b.all {
+		t.fetcher.entries(dealt[i])
+	}
+	for i, t := range b.all {
+		t.fetcher.rows(dealt[i])
+	}
+	for i, t := range b.all {
+		t.fetcher.records(dealt[i])
+	}
+	for more := true; more; {
+		more = false
+		for _, t := range b.all {
+			more = t.fetcher.followStrays() || more
+		}
+	}
+}
+
+// Scan is the Walker's for the records of them all, as if they lay in one table. It takes the same cursors.
+func (b *Branches) Scan(cursor uint64, visit func(space Space, name, value []byte) (enough bool)) (next uint64) {
+	return scan(b.all, cursor, visit)
+}
