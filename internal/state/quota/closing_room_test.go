@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 func TestCallsOnMissingKeysAreClosedInAShareWithoutAnyMargin(t *testing.T) {
@@ -112,7 +112,7 @@ func TestACloseForLessThanItHeldNeedsNoRoomHoweverManyLimitsComeFirst(t *testing
 	}
 }
 
-// The last three are just within the bound that the known issues give.
+// The last three are just short of heavy.
 func TestACloseNeedsNoRoomForTheBooksOfALongKey(t *testing.T) {
 	spend := fmt.Sprintf("spend N a:m%0497d=pro, ", 0)
 	for _, limits := range []string{manyWindows(1, 500), manyWindows(14, 500), manyWindows(49, 100), strings.ReplaceAll(manyWindows(10, 500), "window", "slide")} {
@@ -124,14 +124,69 @@ func TestACloseNeedsNoRoomForTheBooksOfALongKey(t *testing.T) {
 	}
 }
 
-func TestACloseNeedsNoRoomForVeryManyLongLimits(t *testing.T) {
-	knownbug.Expect(t, "K33", `gets OOM`, func() error { return closeInAShareWithoutRoom("", manyWindows(24, 512)) })
+func manySpends(count, keyBytes int) string {
+	var checks []string
+	for i := range count {
+		checks = append(checks, fmt.Sprintf("spend N a:%0*d=pro", keyBytes-2, i))
+	}
+	return strings.Join(checks, ", ")
+}
+
+func TestACloseNeedsNoRoomForVeryManyLongKeys(t *testing.T) {
+	for _, wrapper := range []string{"", "multi "} {
+		for _, checks := range []string{manyWindows(24, 512), manyWindows(63, 512), strings.ReplaceAll(manyWindows(15, 512), "window", "slide"), manySpends(20, 500)} {
+			if err := closeInAShareWithoutRoom(wrapper, checks); err != nil {
+				t.Errorf("%s%d bytes of checks: %v", wrapper, len(checks), err)
+			}
+		}
+	}
+}
+
+func TestAHoldFromBeforeFormat11IsClosedWithoutRoom(t *testing.T) {
+	checks := manyWindows(8, 512)
+	l := holdInAShareWithoutRoom(format.Ten, checks)
+	l.m.SetFormat(format.Eleven)
+	if reply := l.do(parse("close a:call 30000 " + strings.ReplaceAll(checks, "N", "110"))); !strings.HasPrefix(reply.String(), "[1 ") {
+		t.Errorf("the close gets %v", reply)
+	}
+}
+
+func TestAHoldPaysForAThirdOfAllThatItsCloseMayMake(t *testing.T) {
+	for _, checks := range []string{manyWindows(16, 512), manyWindows(17, 512), manyWindows(64, 512), manySpends(64, 500), manySpends(32, 500) + ", " + strings.ReplaceAll(manyWindows(32, 512), "a:0", "a:w")} {
+		m := NewMachine(worldConfig)
+		apply(m, parse("plan set pro 1000 0 month1"), epoch)
+		empty := m.Footprint()
+		hold := parse("hold a:call 1000 " + strings.ReplaceAll(checks, "N", "0"))
+		apply(m, hold, epoch)
+		m.Barrier(at(2000))
+		sweepAll(m)
+		var keys int64
+		for op := range hold.Decoded().Parts[2:].Ops {
+			keys += price.OpGrowth(op).MemoryBytes
+		}
+		paid := m.Footprint().Minus(empty)
+		if 3*paid.MemoryBytes < keys || !paid.Within(price.RecordsGrowth(hold.Decoded().Parts)) {
+			t.Errorf("a hold on %d bytes of keys pays %v", keys, paid)
+		}
+		if draws, loaded := m.store.Census.BudgetDraws, twinOf(t, m).store.Census.BudgetDraws; loaded != draws {
+			t.Errorf("it pays for %d draws, and for %d after a load", draws, loaded)
+		}
+		m.Barrier(at(7_200_000))
+		if sweepAll(m); m.store.Census.BudgetDraws != 0 {
+			t.Errorf("%d draws outlast it", m.store.Census.BudgetDraws)
+		}
+	}
 }
 
 func TestHoardedHoldsAreNotClosedIntoManyShares(t *testing.T) {
+	hoardAndClose(t, 8, 10)
+	hoardAndClose(t, 40, 2)
+}
+
+func hoardAndClose(t *testing.T, windows, leastHolds int) {
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
 	call := func(verb string, i, tokens int) command.Reply {
-		checks := strings.NewReplacer("N", fmt.Sprint(tokens), "a:", fmt.Sprint("a:", i, ":")).Replace(manyWindows(8, 500))
+		checks := strings.NewReplacer("N", fmt.Sprint(tokens), "a:", fmt.Sprint("a:", i, ":")).Replace(manyWindows(windows, 500))
 		return l.do(parse(fmt.Sprintf("%s a:%d 999999 %s", verb, i, checks)))
 	}
 	open := 0
@@ -143,7 +198,7 @@ func TestHoardedHoldsAreNotClosedIntoManyShares(t *testing.T) {
 	for i := range open {
 		call("close", i, 2)
 	}
-	if used := l.usedBytes(0); open < 10 || used > 4*claim.Ceiling(testShareBytes) {
+	if used := l.usedBytes(0); open < leastHolds || used > 4*claim.Ceiling(testShareBytes) {
 		t.Errorf("%d closes take a share of %d to %d bytes", open, testShareBytes, used)
 	}
 }

@@ -80,7 +80,7 @@ func DrawsExcess(body command.Parts) (excess Footprint) {
 			excess = excess.Plus(emptyBooksFootprint)
 		}
 	}
-	return excess.Plus(Named(0, 0, room.Slides*(record.LimitDrawBytes+room.Bytes()-record.PartReplyBytes)+paddingBytes(body)))
+	return excess.Plus(Named(0, 0, room.Slides*(record.LimitDrawBytes+room.Bytes()-record.PartReplyBytes))).Plus(paddingFootprint(body))
 }
 
 // RecordFootprint is what a record counts for, apart from an opaque value or a Turnover. Holds that end

@@ -159,10 +159,19 @@ func drawsOf(reply command.Reply) (budgets int, b []byte) {
 	return int(b[0] &^ DrawsOfFormat9), b[drawsHeadBytes:]
 }
 
-func (first Remembered) CountBudgets() int64 {
+// HeavyDraws is how many draws a heavy hold pays for beyond its own. See price/closing.go.
+const HeavyDraws = 160
+
+// CountPaidDraws is the number of its budgets, unless the hold is heavy.
+func (first Remembered) CountPaidDraws() int64 {
 	budgets, _ := drawsOf(first.Reply)
+	if b := contentsOf(first.Reply, command.TypeDraws); !areOfFormat8(b) && retentionIn(b).isHeavy() {
+		budgets += HeavyDraws
+	}
 	return int64(budgets)
 }
+
+func retentionIn(draws []byte) Retention { return Retention(Le.Uint32(draws) >> 8) }
 
 // HeldBudgets yields those of OpenBudgets that had something of a counter.
 func (first Remembered) HeldBudgets(yield func(BudgetDraw) bool) {
@@ -187,7 +196,7 @@ func endOf(deadline command.Time, reply command.Reply) command.Time {
 	if areOfFormat8(draws) {
 		return deadline - LapsedLife
 	}
-	return deadline - Retention(Le.Uint32(draws)>>8).Span()
+	return deadline - retentionIn(draws).Span()
 }
 
 // Pins reports whether some counter may still count on the record, at that agreed clock. A

@@ -7,7 +7,9 @@ type Retention uint32
 
 const (
 	countsHours Retention = 1 << 23
-	hour                  = 3600 * command.Second
+	// marksHeavy is for the record of a heavy hold, beside countsHours. No number of hours reaches that bit.
+	marksHeavy Retention = 1 << 22
+	hour                 = 3600 * command.Second
 )
 
 // RetentionOf rounds up. It stops where the hold's end and its retention together could overflow.
@@ -19,9 +21,18 @@ func RetentionOf(life, end command.Time) Retention {
 	return countsHours | Retention((life+hour-1)/hour)
 }
 
+const _ = uint(command.Time(marksHeavy) - command.Never/hour)
+
+// Heavy returns the same for a heavy hold, rounded up to hours. See price/closing.go.
+func (a Retention) Heavy() Retention {
+	return countsHours | marksHeavy | Retention((a.Span()-LapsedLife+hour-1)/hour)
+}
+
+func (a Retention) isHeavy() bool { return a >= countsHours|marksHeavy }
+
 func (a Retention) Span() command.Time {
 	if a >= countsHours {
-		return LapsedLife + command.Time(a-countsHours)*hour
+		return LapsedLife + command.Time(a%marksHeavy)*hour
 	}
 	return LapsedLife + command.Time(a)*command.Second
 }

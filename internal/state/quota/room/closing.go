@@ -1,6 +1,8 @@
 package room
 
 import (
+	"math"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/meter"
@@ -14,8 +16,11 @@ import (
 // limits, which may lie in another share.
 func (fd *Finder) prepayClose(f Finding, once command.Parts) {
 	held := record.DecodeRemembered(fd.store.Get(fd.store.Lookahead.KeyOf(&once[0].Op)))
-	budgets, _ := held.Draws()
-	left := price.ClosingRoom(len(held.Reply), budgets)
+	left := int64(math.MaxInt64) // the hold has paid, or else it is from before format 11, and no more such can be opened
+	if fd.store.Rules.PadsNoHolds {
+		budgets, _ := held.Draws()
+		left = price.ClosingRoom(len(held.Reply), budgets)
+	}
 	left = prepayChecks(f, once[1:], false, left)
 	prepayChecks(f, once[1:], true, left)
 }

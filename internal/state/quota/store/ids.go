@@ -54,7 +54,8 @@ func (ids *IDs) CopyOfDraw(name *table.Key, key []byte) (record.Remembered, reco
 
 // jointSummary is what the store follows of an id's record. It is zero unless that is an open hold.
 type jointSummary struct {
-	end     command.Time
+	end command.Time
+	// budgets are the draws that it pays for.
 	budgets int64
 	// pins is as of the agreed clock.
 	pins, hasAdvances bool
@@ -65,7 +66,7 @@ func (ids *IDs) summarize(held *record.Remembered) (sum jointSummary) {
 		return sum
 	}
 	budgets, rest := held.Draws()
-	sum.end, sum.budgets = held.End(), int64(budgets)
+	sum.end, sum.budgets = held.End(), held.CountPaidDraws()
 	for ; budgets > 0 && len(rest) > 0; budgets-- {
 		var b record.BudgetDraw
 		if b, rest = record.CutBudgetDraw(rest); b != nil {
