@@ -9,3 +9,5 @@ The idea in 9818 was to go by the whole record. That is unsound with groups: a r
 **What it costs.** Nothing in the store. A customer with less than a write a second is judged as loosely as before, since its record looks just like that of one whose group was out between its commands. Any busy customer shows a fault that is in the rules.
 
 **The test** is `check.TestOnlyAnOutageExplainsACallThatDoesNotLapse`.
+
+A round of 62 faults with 41 customers raised no false alarm. It found [10602](10602-the-judge-gave-up-before-an-outage.md).

@@ -872,5 +872,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9819: [Through an edge, scripts that had named a minute were refused at once](9819-an-edge-ignored-a-scripts-long-deadline.md)
 - 10600: [The judge of accounts let an outage precede any command](10600-the-judge-knows-when-a-group-served.md)
 - 10601: [The close of a hold on very many long keys got OOM](10601-a-close-on-very-many-long-keys-got-oom.md)
+- 10602: [The judge of accounts gave up long before the outage that it needed](10602-the-judge-gave-up-before-an-outage.md)
 
 <!-- End of the generated part. -->

@@ -55,16 +55,20 @@ func Judge(history []Op, options Options) Finding {
 		return Finding{Verdict: Undecided, Why: err.Error()}
 	}
 	ahead, blind := foresightOf(s.answered), foresight{}
+	var best Finding
+	mostExplained := -1
 	for _, cuts := range []shortCuts{
 		// Nearly every history needs few lost commands in a row, and the long runs are where the time goes.
-		{1, true, ahead, 0}, {2, true, ahead, 0}, {1, true, ahead, 1}, {2, true, ahead, 4}, {math.MaxInt, true, ahead, 0},
+		{1, true, ahead, 0, 0}, {2, true, ahead, 0, 0},
+		// Most outages show as a silence. To suppose one elsewhere too makes every retreat far longer.
+		{2, true, ahead, math.MaxInt, second}, {1, true, ahead, 1, 0}, {2, true, ahead, 4, 0}, {math.MaxInt, true, ahead, 0, 0},
 		// A bound makes the search turn back sooner, which helps if it went wrong long before it got stuck.
-		{4, true, ahead, 0},
+		{4, true, ahead, 0, 0},
 		// Foresight is misled by a lost command that has deleted the customer.
-		{2, true, blind, 0}, {math.MaxInt, false, blind, 0},
+		{2, true, blind, 0, 0}, {math.MaxInt, false, blind, 0, 0},
 		// Few outages meet an open call and many lost commands too.
-		{3, true, ahead, 1}, {4, true, ahead, 2}, {math.MaxInt, true, ahead, 1}, {math.MaxInt, true, ahead, math.MaxInt},
-		{2, true, blind, math.MaxInt}, {math.MaxInt, false, blind, math.MaxInt},
+		{4, true, ahead, math.MaxInt, second}, {3, true, ahead, 1, 0}, {4, true, ahead, 2, 0}, {math.MaxInt, true, ahead, 1, 0}, {math.MaxInt, true, ahead, math.MaxInt, 0},
+		{2, true, blind, math.MaxInt, 0}, {math.MaxInt, false, blind, math.MaxInt, 0},
 	} {
 		if cuts.outages > 0 && !s.outageMayMatter {
 			continue
@@ -76,9 +80,13 @@ func Judge(history []Op, options Options) Finding {
 			s.stuck.Verdict, s.stuck.Why = Wrong, "no order explains "+s.stuck.Why
 			return s.stuck
 		}
+		if s.furthest >= mostExplained {
+			best = s.stuck
+			mostExplained = s.furthest
+		}
 	}
-	s.stuck.Verdict, s.stuck.Why = Undecided, "the search gave up, having got as far as "+s.stuck.Why
-	return s.stuck
+	best.Verdict, best.Why = Undecided, "the search gave up, having got as far as "+best.Why
+	return best
 }
 
 // A step is an op that ran, or may have.
@@ -102,6 +110,8 @@ type shortCuts struct {
 	ahead foresight
 	// outages is before how many steps an order may suppose one.
 	outages int
+	// leastSilence is for how long the customer must have been left alone before such a step, in milliseconds.
+	leastSilence int64
 }
 
 // A search goes depth first, and remembers where it has failed.
@@ -313,7 +323,8 @@ func (s *search) tryAfterOutage(candidates []*step, within window, at position) 
 			continue
 		}
 		s.outageMayMatter = true
-		if s.givesUp() || at.outages > s.outages || st.Reply == Lost && at.lostRun >= s.lostInARow {
+		isTooSoon := s.leastSilence > 0 && within.latestFor(st)-s.state().customers[s.customer].now < s.leastSilence
+		if s.givesUp() || isTooSoon || at.outages > s.outages || st.Reply == Lost && at.lostRun >= s.lostInARow {
 			s.leftOut = true
 			continue
 		}

@@ -1,6 +1,7 @@
 package accountcheck
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -143,4 +144,19 @@ func TestLostCommandsAreFoundAfterAnOutage(t *testing.T) {
 	d.model = ran
 	d.note(minute, minute, "TH.ACCOUNT GET acme")
 	d.mustHold(t, 5000)
+}
+
+// Only a late read shows that a lost charge has run, so the search must go back over many open calls. An outage follows.
+func TestALongRetreatBeforeAnOutage(t *testing.T) {
+	d := record{model: NewModel()}
+	d.note(0, 0, "TH.ACCOUNT SET acme allowance 500 lease 1000 every 60000")
+	d.note(10, 11, "TH.CHARGE acme/a units 1")
+	d.note(20, 20, "TH.ACCOUNT SET acme/a suspended yes")
+	for i := range int64(40) {
+		d.note(100+i, 100+i, fmt.Sprint("TH.BEGIN acme call", i, " cost 1"))
+	}
+	d.note(200, 200, "TH.ACCOUNT GET acme/a")
+	d.model = d.model.postponed("acme", 3*second)
+	d.note(4500, 4500, "TH.ACCOUNT GET acme")
+	d.mustHold(t, 500)
 }
