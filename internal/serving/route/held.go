@@ -84,20 +84,25 @@ func (r *Router) doubtedPlans(now time.Duration, cmd command.Command) (needs []n
 		return nil
 	}
 	var n need
+	var hasAllTiers bool // for all that can be told
 	switch g := r.ownerOf(cmd); {
 	case g == nil:
 		if !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.hasNoOldPlans() }) {
 			return nil
 		}
-	case g.plans.sound, !g.serves(), g.plans.original && r.PlanDifferences() == nil:
+	case g.plans.sound, !g.serves():
 		return nil
 	case g.plans.original:
 		n.original = g
+		hasAllTiers = r.PlanDifferences() == nil
+		if hasAllTiers && !slices.ContainsFunc(r.inUse, func(g *Group) bool { return !g.serves() }) {
+			return nil
+		}
 	}
 	for op := range cmd.Ops() {
 		for plan := range op.Plans {
 			n.name = string(plan)
-			if now >= r.doubt.metUntil[n] && !slices.Contains(needs, n) {
+			if !(hasAllTiers && n.name == command.AllTiers) && now >= r.doubt.metUntil[n] && !slices.Contains(needs, n) {
 				needs = append(needs, n)
 				r.meetNeed(now, n)
 			}

@@ -2,7 +2,6 @@ package route
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -218,28 +217,58 @@ func TestCommandsThatWaitedForALostGroupDoNotRunByItsSuccessorsOldPlans(t *testi
 	w.connect(1).await(spend, "TRYAGAIN")
 }
 
-func TestANewRouterUsesNoOldPlanBesideASilentGroup(t *testing.T) {
-	for _, active := range []format.Number{format.Ten, format.Eleven} {
-		w := newWorld(t, "")
-		for i, g := range w.groups {
-			g.format = active
-			g.plansHash = uint64(1 + i)
-		}
-		w.groups[1].name = 99
-		w.groups[1].store.Do(allow(100))
-		w.groups[2].store.Do(w.translate("TH.TIER SET trial")) // all that it has got since it was founded anew
-		w.groups[0].skew = time.Second
-		w.groups[0].store.Do(allow(5))
-		w.groups[0].ignores = everything
-		w.connect(0, 1, 2).incr(0)
-		w.run(2 * timeouts.GroupDown)
-		spend := w.say("TH.SPEND c 50 PLAN pro")
-		w.run(20 * time.Millisecond)
-		knownbug.Expect(t, "K141", "was granted", func() error {
-			if strings.HasPrefix(w.replies[spend], "[1 ") {
-				return fmt.Errorf("in format %d a spend of 50 was granted under an allowance of 5", active)
-			}
-			return nil
-		})
+// newBesideOldPlans starts a router. Group 0 has the plan and is silent, 1 has been restored with an older one, and 2 founded anew.
+func newBesideOldPlans(t *testing.T, active format.Number) *world {
+	w := newWorld(t, "")
+	for i, g := range w.groups {
+		g.format = active
+		g.plansHash = uint64(1 + i)
 	}
+	w.groups[1].name = 99
+	w.groups[1].store.Do(allow(100))
+	w.groups[2].store.Do(w.translate("TH.TIER SET trial")) // all that it has got since it was founded anew
+	w.groups[0].skew = time.Second
+	w.groups[0].store.Do(allow(5))
+	w.groups[0].ignores = everything
+	w.connect(0, 1, 2).incr(0)
+	w.run(2 * timeouts.GroupDown)
+	return w
+}
+
+func TestAGroupThatWasFoundedAnewIsNoWitnessForAnOldPlan(t *testing.T) {
+	w := newBesideOldPlans(t, format.Eleven)
+	for _, key := range []string{"c", "a", "c", "a"} { // of the restored group, and of the new one
+		w.await(w.say("TH.SPEND "+key+" 50 PLAN pro"), "TRYAGAIN")
+	}
+	w.await(w.incr(2), "1")
+	w.groups[0].ignores = nil
+	w.run(2 * timeouts.GroupDown)
+	for _, key := range []string{"c", "a"} {
+		w.await(w.say("TH.SPEND "+key+" 50 PLAN pro"), "[0 ")
+	}
+}
+
+func TestAGroupThatWasFoundedAnewDeniesNoPlanWhileTheOthersAreSilent(t *testing.T) {
+	w := newBesideANewGroup(t)
+	silenceAllBut(w, 1)
+	w.await(w.say("TH.SPEND c 1 PLAN pro"), "TRYAGAIN")
+	w.await(w.say("TH.ACCOUNT SET {c} tier trial"), "OK")
+}
+
+func TestAnOriginalGroupUsesItsPlansWhileTheOthersAreSilent(t *testing.T) {
+	w := newBesideANewGroup(t)
+	silenceAllBut(w, 0)
+	w.await(w.say("TH.SPEND b 1 PLAN pro"), "[1 4 ")
+}
+
+func TestANewRouterUsesNoOldPlanBesideASilentGroupInFormat10(t *testing.T) {
+	w := newBesideOldPlans(t, format.Ten)
+	spend := w.say("TH.SPEND c 50 PLAN pro")
+	w.run(20 * time.Millisecond)
+	knownbug.Expect(t, "K141", "was granted", func() error {
+		if strings.HasPrefix(w.replies[spend], "[1 ") {
+			return errors.New("a spend of 50 was granted under an allowance of 5")
+		}
+		return nil
+	})
 }

@@ -18,7 +18,7 @@ const tiersAtOnce = 32
 func (r *Router) levelTiers(now time.Duration, l levelling, then func(now time.Duration, lacking []*Group)) {
 	asked := r.inUse
 	r.askEach(now, asked, command.GetPlan(l.name), func(now time.Duration, replies []command.Reply) {
-		lacking := l.unwitnessed(asked, replies, r.PlanDifferences() == nil)
+		lacking := reading{asked, replies, r.PlanDifferences() == nil}.unwitnessed(&l)
 		keys := map[string]bool{}
 		for i, reply := range replies {
 			switch {
