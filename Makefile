@@ -233,7 +233,7 @@ main-job: build
 	go run ./test/benchmarks $(ARGS) main-job
 
 # Three runs of everything in docs/benchmarks.md, and then that page's tables and
-# plots; 25 minutes on a calm 32-core machine. It needs redis-cli, curl and jq.
+# plots; 40 minutes on a calm 32-core machine. It needs redis-cli, curl and jq.
 # For one step, name it: make benchmarks ARGS=measure, or ARGS=render
 benchmarks: build
 	go run ./test/benchmarks $(ARGS)

@@ -54,3 +54,16 @@ A range is over the replicas or the edges.
 - The peak of `metered` was 470,000 after those three minutes, where a young store has 590,000.
 
 Version 0.4 ran `accounts` first, while the host withheld 4.9%. It missed 33%, refused 237,988, and peaked at 358,000.
+
+## What would be full next
+
+To see that, we [gave every begin and end a canned reply](../experiments/hot-path/free-executor.patch), which makes the answers wrong and the executor nearly free. Three replicas and three edges then carried 1,030,000 a second on 18 Intel cores, in one run of 10 s with a tenth of the keys.
+
+| for a command, µs | |
+|---|---|
+| the executor, with only decoding and sessions left | 0.30 |
+| the protocol, on every replica | 0.45 |
+| the request path, on the replica that proposes it | 1.15 |
+| an edge, without its sockets | 2.4 |
+
+We had expected the protocol's thread to be the next limit. It is not, up to about a million a second, and no function has over a tenth of its time. So we left it alone.

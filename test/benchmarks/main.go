@@ -1,7 +1,7 @@
 // Benchmarks makes docs/benchmarks.md, in two steps that need not run on the
 // same machine. Run it from the repository's root, after "make build".
 //
-//	go run ./test/benchmarks measure   # one run of everything, in eight minutes
+//	go run ./test/benchmarks measure   # one run of everything, in thirteen minutes
 //	go run ./test/benchmarks render    # the page's tables and plots, from the data file
 //	go run ./test/benchmarks           # three runs, and then the page
 //	go run ./test/benchmarks main-job  # the main targets alone, held against the data file

@@ -19,13 +19,14 @@ import (
 // series are the runs without faults. Each has a cluster of its own, loaded
 // with one workload's keys; those of holds are norrland's and a million more.
 // A run lasts ten seconds, the span of the miss share, or until ids and holds end as fast as they come.
+// The two main ones last three minutes, in which merges end too.
 var series = []struct{ keysOf, runs string }{
 	{"holds", "steady:norrland:10 steady:flat:10 steady:holds:47 saturated:norrland:10"},
-	{"metered", "steady:metered:40 saturated:metered:10"},
+	{"metered", "steady:metered:180 saturated:metered:10"},
 	{"requests", "steady:requests:40 saturated:requests:10"},
 	{"calls", "steady:calls:40 saturated:calls:10"},
 	{"plans", "steady:plans:40 saturated:plans:10"},
-	{"accounts", "steady:accounts:40 saturated:accounts:10"},
+	{"accounts", "steady:accounts:180 saturated:accounts:10"},
 	{"combined", "steady:combined:10"},
 	{"long-keys", "steady:long-keys:10"},
 }
