@@ -42,6 +42,10 @@ func randomCommands(r *rand.Rand) (commands []command.Command) {
 	return commands
 }
 
+func increments(count int) []command.Command {
+	return slices.Repeat([]command.Command{command.Op{Kind: command.KindIncrBy, Key: []byte("k"), N: 1}.Append(nil)}, count)
+}
+
 // The worker is a real goroutine, so that the race detector can see who touches what.
 func TestRepliesAreThoseOfAMachineThatNeverLags(t *testing.T) {
 	type job struct{ work, done func() }
@@ -122,15 +126,44 @@ func TestTheWorkerIsGivenOnlySoManyJobs(t *testing.T) {
 	e, done := New(newMachine(), w.take, tracelog.Log{}), 0
 	for range 3 * maxJobs {
 		e.Do(func(*quota.Machine) {}, func() { done++ })
+		e.Apply(increments(jobCommands), 0, txn.Timing{Stamp: epoch}, nil)
 		e.Flush()
 	}
 	if len(w.jobs) != maxJobs {
 		t.Errorf("the worker has %d jobs", len(w.jobs))
 	}
+	for range 3 {
+		w.runAll()
+		e.Flush()
+	}
+	if done != 3*maxJobs || !e.Idle() {
+		t.Errorf("%d tasks were done", done)
+	}
+}
+
+func TestAJobGrowsWhileTheWorkerHasEnough(t *testing.T) {
+	var w heldWorker
+	e, answered := New(newMachine(), w.take, tracelog.Log{}), 0
+	turn := func() {
+		e.Apply(increments(1), 0, txn.Timing{Stamp: epoch}, func([]command.Reply) { answered++ })
+		e.Flush()
+	}
+	for range enoughJobs + jobCommands - 1 {
+		turn()
+	}
+	if len(w.jobs) != enoughJobs {
+		t.Fatalf("the worker has %d jobs, though the last is not full", len(w.jobs))
+	}
+	turn()
+	turn()
+	if len(w.jobs) != enoughJobs+1 {
+		t.Fatalf("the worker has %d jobs, though one has filled up", len(w.jobs))
+	}
 	w.runAll()
 	e.Flush()
-	if w.runAll(); done != 3*maxJobs || !e.Idle() {
-		t.Errorf("%d tasks were done", done)
+	w.runAll()
+	if answered != enoughJobs+jobCommands+1 || !e.Idle() {
+		t.Errorf("%d commands were answered", answered)
 	}
 }
 
