@@ -121,6 +121,7 @@ func scrapeCommands(m Scrape, s replica.Status) {
 	m.Counter("script_conflicts_total", "Runs of scripts that found their keys changed, and were repeated.", s.CallConflicts)
 	m.Counter("scripts_aborted_total", "Scripts that passed a limit, and wrote nothing.", s.CallsAborted)
 	m.Counter("commands_applied_total", "Commands applied here, whichever replica received them.", s.CommandsApplied)
+	m.Counter("commands_divided_total", "Commands on accounts that were divided among the threads of --apply-threads.", s.CommandsDivided)
 	m.Durations("command_duration_seconds", "Time from a command's arrival at this replica to its answer.",
 		latency.BoundsMicros[:], s.Latency[:], s.LatencySumMicros)
 }

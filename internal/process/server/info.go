@@ -29,6 +29,7 @@ func replicaInfo(s replica.Status) []resp.Field {
 		field("commands_fast", s.CommandsFast),
 		field("commands_classic", s.CommandsClassic),
 		field("commands_applied", s.CommandsApplied),
+		field("commands_divided", s.CommandsDivided),
 		field("checkpoint_id", s.CheckpointID),
 		field("checkpoint_digest", s.CheckpointDigest),
 		field("checkpoint_active", s.CheckpointActive),

@@ -61,6 +61,10 @@ type Config struct {
 	CheckpointBytes int64
 	// ScrubPeriod is how often all keys are checked, in memory and on disk. Zero means timeouts.DefaultScrubPeriod.
 	ScrubPeriod time.Duration
+	// ApplyThreads is how many threads apply commands on accounts, with the executor. Zero means one.
+	ApplyThreads int
+	// LeastDivided is the fewest such commands that are divided among them.
+	LeastDivided int
 
 	System System
 
@@ -161,6 +165,7 @@ func (c Config) settings() (shared.Settings, error) {
 	plan, err := c.Bounds()
 	plan.Machine.MaxIDLife, plan.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
 	plan.Machine.Usage = c.Usage
+	plan.Machine.Lanes = lanesFor(c.ApplyThreads)
 	s := system.Settings(c.ID, c.Peers, plan, cmp.Or(c.Log, slog.Default()))
 	s.Protocol.StrictStart, s.Protocol.ResumeEarly, s.Protocol.Timeouts = c.StrictStart, c.ResumeEarly, timeouts.Defaults(c.ElectionTimeout)
 	s.Follow, s.Self, s.SpareAfter, s.Barred = c.Follow, c.contact(), c.SpareAfter, c.Barred
