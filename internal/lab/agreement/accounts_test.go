@@ -4,10 +4,12 @@ package agreement
 
 import (
 	"cmp"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
+	"github.com/tallyhouse/tallyhouse/internal/lab/anylanes"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/account/accounttest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -21,10 +23,18 @@ func TestReplicasAgreeOnAccounts(t *testing.T) {
 	followMany(t, cmp.Or(*histories, count), newWorldOfAccounts)
 }
 
+// ranAhead counts the commands that lanes have been given, in all tests.
+var ranAhead atomic.Int64
+
+func newCrew(seed uint64) *anylanes.Crew {
+	return anylanes.New(seed, func(commands int) { ranAhead.Add(int64(commands)) })
+}
+
 func newWorldOfAccounts(seed uint64, t *tools) *world {
 	w := newWorld(seed, t)
 	w.original.Close()
 	w.useAccounts(seed)
+	w.crew = newCrew(seed)
 	w.original = w.newMachine(w.config, w.inForce)
 	return w
 }

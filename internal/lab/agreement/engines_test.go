@@ -26,6 +26,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
 )
 
@@ -62,7 +63,7 @@ func compareEngines(t *testing.T, count uint64, excepted *regexp.Regexp, newWorl
 					t.Log(describe(h))
 				}
 				if err == nil {
-					err = playBoth(h, other, seed%2 == 0, excepted)
+					err = playBoth(h, newCrew(seed).Equip, other, seed%2 == 0, excepted)
 				}
 				if err != nil {
 					t.Errorf("history %d, beside %s: %.3000s", seed, release.Version, shorten(err.Error()))
@@ -114,10 +115,10 @@ func startPlayer(t *testing.T, program string) play {
 }
 
 // playBoth lets the second engine restart from the disks of the first.
-func playBoth(h player.History, other play, oursFirst bool, excepted *regexp.Regexp) (err error) {
+func playBoth(h player.History, equip func(*quota.Config), other play, oursFirst bool, excepted *regexp.Regexp) (err error) {
 	var ours, theirs player.Record
 	if oursFirst {
-		ours = player.Play(h)
+		ours = player.Play(h, equip)
 		h.Disks = ours.Disks
 	}
 	if theirs, err = other(h); err != nil {
@@ -125,7 +126,7 @@ func playBoth(h player.History, other play, oursFirst bool, excepted *regexp.Reg
 	}
 	if !oursFirst {
 		h.Disks = theirs.Disks
-		ours = player.Play(h)
+		ours = player.Play(h, equip)
 	}
 	for i := range max(len(ours.Seen), len(theirs.Seen)) {
 		got, want := seenAt(ours, i), seenAt(theirs, i)

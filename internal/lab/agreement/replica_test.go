@@ -17,7 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
-// replica has another order than the original, other jobs, another sweeper and a disk.
+// replica has another order than the original, other jobs and lanes, another sweeper and a disk.
 type replica struct {
 	*quota.Machine
 	w       *world
@@ -45,6 +45,9 @@ func newReplica(w *world) *replica {
 func (r *replica) newMachine() *quota.Machine {
 	config := r.w.config
 	config.MaxSnapshotBytes = among[int64](r.w, 0, 1<<10, 8<<10)
+	if r.w.crew != nil {
+		r.w.crew.Equip(&config)
+	}
 	m := r.w.newMachine(config, r.cutSettings)
 	if r.w.IntN(2) == 0 {
 		tenants, err := tenant.NewSet([]tenant.Tenant{

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/lab/accountcheck"
+	"github.com/tallyhouse/tallyhouse/internal/lab/anylanes"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/draft"
@@ -53,6 +54,7 @@ type world struct {
 	large *large
 	// See accounts_test.go.
 	accounts *accountcheck.Generator
+	crew     *anylanes.Crew
 
 	depth    int
 	clients  [2]client

@@ -48,6 +48,7 @@ func RunAccounts(seed uint64, trace io.Writer) Result {
 func (s shape) withRoomForAccounts() shape {
 	s.keysBytes, s.stateBytes, s.changesBytes = max(s.keysBytes, 256<<10), max(s.stateBytes, 416<<10), max(s.changesBytes, 16<<10)
 	s.cleanupPace *= 8
+	s.hasLanes = true
 	return s
 }
 

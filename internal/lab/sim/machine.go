@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/anylanes"
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -193,12 +194,13 @@ func (m *machine) start() {
 		m.stopwatch = marker.NewStopwatch(m.uptime)
 	}
 	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: propose.NewDecoder(keyed.Key{})}
+	seed := w.rand.Uint64()
 	p.settings = shared.Settings{
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas,
 			Timeouts:      timeouts.Protocol{Heartbeat: heartbeat, Dead: w.electionTimeout, CoordinatorSilent: cmp.Or(w.leastSilence, w.electionTimeout/12)},
 			ExtensionPace: w.pace, StrictStart: w.strictStart, ResumeEarly: w.resumeEarly, FoundingFormat: w.foundedIn, RecentTerms: cmp.Or(w.recentTerms, fewTerms),
-			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+			Rand: rand.New(rand.NewPCG(seed, 0)),
 		},
 		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Home: m.home, Formats: m.formats(),
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
@@ -209,6 +211,9 @@ func (m *machine) start() {
 	}
 	if w.realTimeouts {
 		p.settings.Protocol.Timeouts = timeouts.Defaults(0)
+	}
+	if w.hasLanes {
+		anylanes.New(seed, func(int) { w.reached["ran a lane ahead"]++ }).Equip(&p.settings.Bounds.Machine)
 	}
 	p.giveFlags()
 	m.process, m.refusal = p, nil

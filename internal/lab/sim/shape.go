@@ -48,6 +48,9 @@ type shape struct {
 	// moreCatalogBytes is added to the room for small files.
 	moreCatalogBytes int64
 
+	// hasLanes gives each process its own number of lanes for accounts.
+	hasLanes bool
+
 	// queueBytes and deadline, if set, are in place of the usual ones.
 	queueBytes int
 	deadline   time.Duration

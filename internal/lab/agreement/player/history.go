@@ -84,7 +84,7 @@ func Serve(in io.Reader, out io.Writer) error {
 		} else if err != nil {
 			return err
 		}
-		if err := records.Encode(Play(h)); err != nil {
+		if err := records.Encode(Play(h, nil)); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
@@ -33,6 +34,7 @@ type player struct {
 	browser browser
 	history History
 	config  quota.Config
+	equip   func(*quota.Config)
 	record  Record
 	step    int
 	// inForce is the last barrier, and readTo is how far the events have been read.
@@ -63,8 +65,9 @@ func partOf[T any](m *quota.Machine, field string) T {
 }
 
 // Play runs a history. A panic ends it, and is its last observation.
-func Play(h History) (record Record) {
-	p := &player{history: h, inForce: Step{Format: h.Format}, cutInForce: Step{Format: h.Format}}
+// Unless it is nil, equip may change the configuration of each machine that is about to be made.
+func Play(h History, equip func(*quota.Config)) (record Record) {
+	p := &player{history: h, equip: equip, inForce: Step{Format: h.Format}, cutInForce: Step{Format: h.Format}}
 	p.config = quota.Config{Chunks: h.Chunks, FeedBytes: h.FeedBytes, SessionHorizon: h.SessionHorizon, OffHeap: h.OffHeap}
 	p.config.Usage = usage.NewMeter(func() *tenant.Set { return tenants })
 	p.disk = NewSaved(p.config.SavedChunks())
@@ -83,6 +86,9 @@ func Play(h History) (record Record) {
 }
 
 func (p *player) open() {
+	if p.equip != nil {
+		p.equip(&p.config)
+	}
 	p.Machine = quota.NewMachine(p.config)
 	p.applier, p.browser = partOf[applier](p.Machine, "Applier"), partOf[browser](p.Machine, "Browser")
 	p.SetSecrets(p.history.Secrets())
@@ -169,11 +175,20 @@ func (p *player) count() {
 
 func (p *player) browse(stamp command.Time) {
 	p.note("the keys", allPages(func(cursor uint64) (uint64, [][]byte) { return p.browser.Scan(cursor, 5) }))
-	for _, of := range []command.Listed{command.IDs, command.Holds, command.Plans, command.Books} {
+	for of := range listings(p.inForce.Format) {
 		p.note(fmt.Sprint("listing ", of), allPages(func(cursor uint64) (uint64, [][]byte) {
 			return p.browser.List(command.Listing{Of: of, Cursor: cursor, Count: 5}, stamp)
 		}))
 	}
+}
+
+// listings returns how many kinds there are in a format. Those from the fifth on are of accounts.
+func listings(f format.Number) command.Listed {
+	const withAccounts, ofKeys, ofAccounts = 10, 4, 7
+	if f < withAccounts {
+		return ofKeys
+	}
+	return ofKeys + ofAccounts
 }
 
 // allPages sorts the items, since where a page ends depends on what has been swept.
