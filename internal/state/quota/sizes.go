@@ -27,7 +27,7 @@ func (m *Machine) LapseListFootprint() price.Footprint {
 
 // LanesFootprint is what lanes take beyond all that is set aside for them, which is seldom anything.
 func (m *Machine) LanesFootprint() price.Footprint {
-	return price.Footprint{MemoryBytes: m.store.Lanes.StartedBytes()}
+	return price.Footprint{MemoryBytes: m.store.Lanes.ExcessBytes()}
 }
 
 // FeedFootprint is the room that the feed of events has been granted. It is cut once the coordinator hears of a voter with smaller bounds.

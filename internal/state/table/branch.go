@@ -9,13 +9,13 @@ import "math/bits"
 type Branches struct {
 	trunk *Table
 	all   []*Table
-	// spareBytes is what the trunk's FixedBytes allow for started pages.
+	// spareBytes is what the trunk's FixedBytes allow for started pages, less what the branches take in any case.
 	spareBytes int64
 }
 
-// Add gives an empty trunk so many, and returns them. They last until it is closed.
-func (b *Branches) Add(config Config, count int) []*Table {
-	b.spareBytes = config.mostStartedBytes()
+// Add gives an empty trunk so many, and returns them. They last until it is closed. Their user keeps so many bytes beside each.
+func (b *Branches) Add(config Config, count int, besideBytes int64) []*Table {
+	b.spareBytes = config.mostStartedBytes() - StartedLoans*offHeapPageBytes - int64(count)*(config.branchFieldsBytes()+besideBytes)
 	config.mostZones = max(config.zones()>>(2+bits.Len(uint(count-1))), 1) // each has a part of the records
 	for range count {
 		t := newTable(config, branchOf(&b.trunk.arena))
@@ -25,24 +25,28 @@ func (b *Branches) Add(config Config, count int) []*Table {
 	return b.all
 }
 
-// BranchBytes is the memory that a branch takes apart from its records and its started pages: a segment for each chunk, and its own fields.
-func (c Config) BranchBytes() int64 {
-	const directoryBytes, fieldsBytes = 128, 64 << 10
-	if !c.OffHeap {
-		return 0
-	}
-	return int64(c.Chunks*(segmentStride+directoryBytes)) + fieldsBytes
+// A branch has no FixedBytes of its own. Those of the trunk allow a started page for every slab, of which few are ever
+// started, and branches use the rest.
+
+// branchFieldsBytes is a branch's own fields and directories.
+func (c Config) branchFieldsBytes() int64 { return int64(c.Chunks)*128 + 64<<10 }
+
+// BranchesThatFit says how many leave ExcessBytes at zero, unless records are of very many sizes. Each has so many bytes besides.
+func (c Config) BranchesThatFit(besideBytes int64) int {
+	const usualSlabs = 48
+	return int(c.mostStartedBytes() / (c.branchFieldsBytes() + int64(c.Chunks)*segmentStride + usualSlabs*offHeapPageBytes + besideBytes))
 }
 
-// StartedBytes is what their started pages and their holes take, beyond what the trunk leaves unused of its own FixedBytes.
-// That has a page for every slab, of which few are ever started.
-func (b *Branches) StartedBytes() int64 {
+// ExcessBytes is what they take beyond their records, their IndexBytes, and all that the trunk has to spare.
+func (b *Branches) ExcessBytes() int64 {
 	if b.trunk.warmer == nil {
 		return 0
 	}
 	bytes := b.trunk.startedSlabs*offHeapPageBytes + b.trunk.holes.fixedBytes
 	for _, t := range b.all {
-		bytes += t.startedSlabs*offHeapPageBytes + t.holes.fixedBytes
+		firstSegments := min(t.index.segments.items, int64(len(t.index.chunks))) * segmentStride
+		paid := max(t.Records()*IndexBytesPerRecord-t.IndexBytes(), 0)
+		bytes += t.startedSlabs*offHeapPageBytes + t.holes.fixedBytes + max(firstSegments-paid, 0)
 	}
 	return max(bytes-b.spareBytes, 0)
 }

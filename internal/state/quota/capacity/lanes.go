@@ -3,14 +3,11 @@ package capacity
 // MostLanes bounds Config.Lanes.
 const MostLanes = 32
 
-// LanesBytes is the memory that lanes take outside MaxMemoryBytes: each has the start of an index, a sweep map, a copy of the tiers, and working space.
-func (c Config) LanesBytes() int64 {
-	const mapBytesInChunk, workingBytes = 128, 768 << 10
-	if !c.OffHeap {
-		return 0
-	}
-	return int64(c.Lanes) * (c.Table().BranchBytes() + int64(c.Chunks)*mapBytesInChunk + workingBytes)
-}
+// LaneBytes is what a lane takes beside its table: a sweep map, a copy of the tiers, and working space.
+func (c Config) LaneBytes() int64 { return int64(c.Chunks)*128 + 768<<10 }
+
+// LanesThatFit take no room from the records, since the table's fixed memory has enough to spare for them.
+func (c Config) LanesThatFit() int { return min(c.Table().BranchesThatFit(c.LaneBytes()), MostLanes) }
 
 // Crew lends a machine its threads. Only whoever applies commands calls it, and no result depends on what it does.
 type Crew interface {
