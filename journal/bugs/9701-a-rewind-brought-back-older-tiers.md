@@ -10,6 +10,6 @@
 
 **What else was considered.** Moving all versions by the rewind keeps their order only if every group is rewound alike, and each group has a time of its own. A common bound needs all the files, which a salvaged group's restore does not have.
 
-**The cost.** Until the time has caught up, such a plan's versions count up by one and no longer tell when a change was made. So the case of 4004 is back for groups: if one is restored from a file of the abandoned store that is later than the one that the others came from, that file's plan can outrank a change made since. That is now K121. To refuse it, `restore` would have to refuse the common case too, in which the other group has merely missed a change.
+**The cost.** Until the time has caught up, such a plan's versions count up by one and no longer tell when a change was made. So the case of 4004 is back for groups: if one is restored from a file of the abandoned store that is later than the one that the others came from, that file's plan can outrank a change made since. That was K121, until [10604](10604-an-abandoned-plan-outranked-a-later-change.md). To refuse it, `restore` would have to refuse the common case too, in which the other group has merely missed a change.
 
 **The tests.** `TestARewindOfTheWholeStoreKeepsTheNewestPlansAndTiers`, `TestARewoundGroupKeepsThePlansAndTiersThatItsNeighbourHasMissed`.

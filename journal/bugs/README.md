@@ -874,5 +874,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10601: [The close of a hold on very many long keys got OOM](10601-a-close-on-very-many-long-keys-got-oom.md)
 - 10602: [The judge of accounts gave up long before the outage that it needed](10602-the-judge-gave-up-before-an-outage.md)
 - 10603: [A group that was founded anew bore witness for an old plan](10603-a-new-group-bore-witness-for-an-old-plan.md)
+- 10604: [A plan of the abandoned store outranked a change after a rewind](10604-an-abandoned-plan-outranked-a-later-change.md)
 
 <!-- End of the generated part. -->

@@ -168,3 +168,17 @@ func TestARewoundGroupKeepsThePlansAndTiersThatItsNeighbourHasMissed(t *testing.
 	restoreFrom(t, c.Replicas[0], files[0], "--beside", files[1], "--rewind=1h")
 	connect(t, c.Replicas[0]).expect("TH.TIER GET new", "map[allowance:7]", "TH.TIER GET pro", "map[allowance:5]", "TH.SPEND {b} 0 PLAN pro", "[1 5")
 }
+
+// The abandoned change is made last, so that it has the later time, as it would if that time were ahead.
+func TestAChangeAfterARewindOutranksALaterBackupOfTheAbandonedStore(t *testing.T) {
+	c, files := missAChange(t)
+	for range 2 { // a second rewind finds the lead of the first
+		restoreFrom(t, c.Replicas[0], files[0], "--whole-store", "--rewind=1h")
+		files[0] = backUpAlone(t, c.Replicas[0])
+	}
+	connect(t, c.Replicas[0]).expect("TH.PLAN SET pro ALLOWANCE 7", "OK")
+	connect(t, c.Replicas[1]).expect("TH.PLAN SET pro ALLOWANCE 900", "OK")
+	restoreFrom(t, c.Replicas[1], backUpAlone(t, c.Replicas[1]), "--whole-store", "--rewind=1h")
+	bringUp(t, c.Edges[0])
+	connect(t, c.Replicas[1]).await("TH.SPEND {a} 0 PLAN pro", "[1 7 ")
+}

@@ -153,6 +153,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
 	shift := entry.Shift{By: command.Time(-by), Clock: cut.Clock, LastWrite: max(cut.Clock, s.lastWrite), KeepsVersions: ownership != nil}
+	shift.GainsLead = shift.KeepsVersions && by > 0 && cover.Format >= format.Eleven
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
 			summary.Taken.Format(time.RFC3339), by)
@@ -242,8 +243,17 @@ func (s *restored) chunks(secrets keyed.Secrets, shift entry.Shift, cut *checkpo
 	defer machine.Close()
 	machine.SetSecrets(secrets)
 	chunks = make([][]byte, config.SavedChunks())
+	place := func(e *entry.Entry) {
+		chunk := machine.ChunkOf(e)
+		chunks[chunk] = e.Append(chunks[chunk])
+	}
+	var lead uint64
 	for i := 0; i < len(s.blocks) && err == nil; i++ {
 		err = entry.Read(s.blocks[i], func(e *entry.Entry) error {
+			if shift.GainsLead && e.IsLead() {
+				lead = e.Fingerprint
+				return nil
+			}
 			s.attachFormat1Holds(e)
 			if s.former {
 				e.MarkFormer()
@@ -254,11 +264,13 @@ func (s *restored) chunks(secrets keyed.Secrets, shift entry.Shift, cut *checkpo
 					return err
 				}
 			}
-			chunk := machine.ChunkOf(e)
-			chunks[chunk] = e.Append(chunks[chunk])
+			place(e)
 			return nil
 		})
 		s.blocks[i] = nil
+	}
+	if shift.GainsLead {
+		place(shift.Lead(lead))
 	}
 	var size store.SavedBytes
 	for chunk := range config.Chunks {

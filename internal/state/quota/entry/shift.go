@@ -26,6 +26,8 @@ type Shift struct {
 	Clock, LastWrite command.Time
 	// KeepsVersions is for a group. Other groups have copies of its plans, and their times may be moved otherwise or not at all.
 	KeepsVersions bool
+	// GainsLead is for such a group if it is rewound, from format 11 on. See lead.go.
+	GainsLead bool
 }
 
 // Apply moves an entry, and reports whether it is still part of the state. It leaves alone the bytes that the entry pointed to.

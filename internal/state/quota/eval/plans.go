@@ -38,7 +38,7 @@ func (e *Evaluator) nextPlanVersion(key *table.Key) uint64 {
 		return 0
 	}
 	last := record.DecodeRemembered(e.store.Get(key)).Fingerprint
-	return max(min(last, math.MaxUint64-1)+1, uint64(max(e.txn.Stamp, e.store.Clock)))
+	return max(min(last, math.MaxUint64-1)+1, uint64(max(e.txn.Stamp, e.store.Clock))+e.store.IDs.Lead())
 }
 
 func (e *Evaluator) copyPlan(op *command.Op, key *table.Key) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -26,4 +27,10 @@ func (ids *IDs) EncodedPlan(name []byte) []byte {
 // LoadPlan reports whether there is such a plan. It then points into the table.
 func (ids *IDs) LoadPlan(p *command.Plan, name []byte) (found bool) {
 	return p.Decode(ids.EncodedPlan(name))
+}
+
+// Lead is what a group that has been rewound adds to the time, for the version of a plan. Only format 11 has one.
+func (ids *IDs) Lead() uint64 {
+	var key planKey
+	return record.DecodeRemembered(ids.store.Table.Get(key.name(ids.store.Table, []byte(entry.LeadName)))).Fingerprint
 }
