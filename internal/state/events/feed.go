@@ -195,6 +195,16 @@ func (f *Feed) Lose(key []byte) {
 	f.waiting.lost, f.saving.due = f.waiting.lost|1<<(&Event{Key: key}).markedLane(), true
 }
 
+// IgnoresLapsesOf reports that until the next barrier it would drop every lapse of a key, and has marked that loss already.
+func (f *Feed) IgnoresLapsesOf(key []byte) bool {
+	w, first := &f.waiting, Event{Kind: Lapsed, Key: key}
+	if w.lost == 0 {
+		return false
+	}
+	w.scratch = first.appendIdentity(w.scratch[:0])
+	return w.givesWayFor(w.scratch, first.markedLane())
+}
+
 // Added takes a blind add of n, which has left a budget with so much. The time must not depend on the add.
 //
 // Which of several adds takes a budget to nothing depends on their order. But whether they leave it with nothing does not,

@@ -22,11 +22,17 @@ type waiting struct {
 func (w *waiting) placeFor(e *Event, lane int) (at int, wanted bool) {
 	w.scratch = e.appendIdentity(w.scratch[:0])
 	list := w.lanes[lane]
-	if w.cut[lane] && (len(list) == 0 || bytes.Compare(w.scratch, list[len(list)-1]) > 0) {
+	if w.givesWayFor(w.scratch, lane) {
 		return 0, false
 	}
 	at, _ = slices.BinarySearchFunc(list, w.scratch, bytes.Compare)
 	return at, at == len(list) || !bytes.HasPrefix(list[at], w.scratch)
+}
+
+// givesWayFor reports that a lane wants no event whose identity begins so.
+func (w *waiting) givesWayFor(identity []byte, lane int) bool {
+	list := w.lanes[lane]
+	return w.cut[lane] && (len(list) == 0 || bytes.Compare(identity, list[len(list)-1]) > 0)
 }
 
 func (w *waiting) insert(e *Event, lane, at int) {

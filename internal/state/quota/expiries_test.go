@@ -115,3 +115,57 @@ func TestNoCommandGoesThroughAllTheEndsOfForgottenIDs(t *testing.T) {
 		t.Errorf("%d ends are listed for %d ids", m.store.Expiries.Count, ids)
 	}
 }
+
+// opensAndEnds gives a machine 200 holds or calls a second, for a stretch of seconds. It returns how many pages were swept meanwhile.
+func opensAndEnds(m *Machine, from, to int64, commands func(i int64) []command.Command) (pages int) {
+	const perSecond = 200
+	for i := from * perSecond; i < to*perSecond; i++ {
+		now, cursor := at(i*1000/perSecond), m.sweeper.Records.Cursor
+		if i%perSecond == 0 {
+			m.Barrier(now)
+		}
+		m.Apply(commands(i), now, nil)
+		pages += int(record.OneIf(cursor != m.sweeper.Records.Cursor))
+	}
+	return pages
+}
+
+// kindsOfHolds has the commands that prepare for each, that open one, and that end it.
+var kindsOfHolds = map[string]struct {
+	parse              func(string) command.Command
+	prepare, open, end string
+}{
+	"reserve": {parse, "set k 1000000", "reserve k h%06d 1 4000", "settle k h%06d 1"},
+	"hold":    {parse, "set k 1000000", "hold h%06d 4000 debit k 1", "close h%06d 30000 debit k 1"},
+	"call": {
+		func(line string) command.Command { return onAccount("%s", line) },
+		"th.account set acme lease 2000", "th.begin acme h%06d tokens 1", "th.end acme h%06d tokens 1",
+	},
+}
+
+func TestLapsedHoldsAndCallsDriveNoLap(t *testing.T) {
+	for name, kind := range kindsOfHolds {
+		m := NewMachine(capacity.Config{Chunks: 16, FeedBytes: feedConfig.FeedBytes, MaxMemoryBytes: 16 << 20})
+		apply(m, kind.parse(kind.prepare), epoch)
+		open := func(i int64) []command.Command { return []command.Command{kind.parse(fmt.Sprintf(kind.open, i))} }
+		opensAndEnds(m, 0, 60, open)
+		records := m.store.Records()
+		if pages := opensAndEnds(m, 60, 120, open); pages > 1 || m.store.Records() > records+200 {
+			t.Errorf("%s: %d pages were swept, and %d records have become %d", name, pages, records, m.store.Records())
+		}
+	}
+}
+
+func TestFewOfTheHoldsAndCallsThatAreEndedAreListedAsOpen(t *testing.T) {
+	for name, kind := range kindsOfHolds {
+		m := NewMachine(capacity.Config{Chunks: 16, FeedBytes: feedConfig.FeedBytes, MaxMemoryBytes: 16 << 20})
+		apply(m, kind.parse(kind.prepare), epoch)
+		const openAtOnce = 30
+		opensAndEnds(m, 0, 10, func(i int64) []command.Command {
+			return []command.Command{kind.parse(fmt.Sprintf(kind.open, i+openAtOnce)), kind.parse(fmt.Sprintf(kind.end, i))}
+		})
+		if listed := m.store.Expiries.Open.Count; listed > 2*(openAtOnce+1) || m.store.Expiries.Count != 2000 {
+			t.Errorf("%s: %d are listed as open, and %d as ended", name, listed, m.store.Expiries.Count)
+		}
+	}
+}

@@ -21,8 +21,9 @@ func (hs *Holds) Put(key *table.Key, h record.Hold, among uint32) {
 	h.Encode(b[:])
 	if hs.store.Table.Put(key, b[:]); h.IsTombstone() {
 		hs.store.expectEnd(key.Position(), h.Deadline)
-	} else { // which seldom lives to its end
+	} else {
 		hs.store.Lapses.listHold(key, h, among)
+		hs.store.expectLapse(key.Position(), h.Deadline)
 	}
 }
 
@@ -121,14 +122,7 @@ func (hs *Holds) changed(key *table.Key, h record.Hold) {
 // Drop forgets a counter's holds, and leaves their records to the sweeper.
 func (hs *Holds) Drop(c *record.Cell) {
 	if hs.store.Lapses.OpenHolds.Shared.Count > 0 && !hs.SetsWithoutStep() { // in format 8 a later set may own them again
-		steps := 0
-		hs.store.Lapses.visitEndingsOf(c.Key.Name, &c.Holds, nil, c.Holds.Latest, func(x Ending, found bool) bool {
-			if found && hs.store.Lapses.isOfSet(x, c) {
-				hs.store.Lapses.unlistDisowned(x)
-			}
-			steps++
-			return steps < 2*FewHolds // one for each hold, and one to leave its deadline
-		})
+		hs.store.Lapses.unlistThrough(c.Key.Name, &c.Holds, c.Holds.Latest)
 	}
 	hs.store.LoseHolds(c.Holds.Count)
 	hs.store.Deadlines.Free(&c.Holds.Tree)

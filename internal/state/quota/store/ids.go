@@ -106,8 +106,9 @@ func (ids *IDs) Put(key *table.Key, first record.Remembered) {
 	b := ids.store.spaceToEncode(record.RememberedBytes + len(first.Reply))
 	first.Encode(b)
 	ids.store.Table.Put(key, b)
-	if first.IsOpenHold() { // which seldom lives to its end
+	if first.IsOpenHold() {
 		ids.store.NoteEnd(key.Position(), first.Deadline.Plus(record.IdGrace))
+		ids.store.expectLapse(key.Position(), first.Deadline.Plus(record.IdGrace))
 	} else {
 		ids.store.expectEnd(key.Position(), first.Deadline.Plus(record.IdGrace))
 	}

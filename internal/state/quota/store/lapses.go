@@ -123,6 +123,10 @@ func (ls *Lapses) noteBudgets(name []byte, record record.Remembered, now command
 
 // NoteOf is for a write, before it brings the counter up to its time.
 func (ls *Lapses) NoteOf(key []byte, v record.Value, now command.Time) {
+	if ls.store.Feed.IgnoresLapsesOf(key) {
+		ls.unlistThrough(key, &v.Holds, min(now, v.Deadline()-1))
+		return
+	}
 	count := lapseCount{left: MostLapsesAtAWrite}
 	ownerOf := func(name []byte) *record.Value {
 		if other, _ := record.SplitHoldName(name); !bytes.Equal(other, key) {

@@ -205,10 +205,22 @@ func (ls *Lapses) visitEndingsOf(key []byte, set *record.HoldSet, own *ownEnding
 	}
 }
 
-func (ls *Lapses) isOfSet(x Ending, c *record.Cell) (is bool) {
+// unlistThrough takes from the shared list a few holds that a set is about to lose, since they end by a time.
+func (ls *Lapses) unlistThrough(key []byte, set *record.HoldSet, last command.Time) {
+	steps := 0
+	ls.visitEndingsOf(key, set, nil, last, func(x Ending, found bool) bool {
+		if found && ls.isOfSet(x, key, set) {
+			ls.unlistDisowned(x)
+		}
+		steps++
+		return steps < 2*FewHolds // one for each hold, and one to leave its deadline
+	})
+}
+
+func (ls *Lapses) isOfSet(x Ending, key []byte, set *record.HoldSet) (is bool) {
 	ls.visitHoldsAt(x, func(name []byte, h record.Hold) {
-		key, _ := record.SplitHoldName(name)
-		is = is || h.Generation == c.Holds.Generation && bytes.Equal(key, c.Key.Name)
+		owner, _ := record.SplitHoldName(name)
+		is = is || h.Generation == set.Generation && bytes.Equal(owner, key)
 	})
 	return is
 }
