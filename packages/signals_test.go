@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // pythonProgram runs on the package's source, and needs no store. Its url names a socket that takes no connection.
 func pythonProgram(t *testing.T, text string) *exec.Cmd {
 	const prelude = `
-import ctypes, os, signal, socket, sqlite3, threading, time, tallyhouse
+import ctypes, os, socket, sqlite3, tallyhouse
 nobody = socket.socket()
 nobody.bind(("127.0.0.1", 0))
 url = "redis://127.0.0.1:%d" % nobody.getsockname()[1]
@@ -23,23 +22,6 @@ url = "redis://127.0.0.1:%d" % nobody.getsockname()[1]
 	cmd := exec.CommandContext(t.Context(), newPython(t, workshop{}).program, "-B", "-c", prelude+text)
 	cmd.Env = append(os.Environ(), "PYTHONPATH=python")
 	return cmd
-}
-
-func TestSigtermClosesAClientThatAnotherThreadHasMade(t *testing.T) {
-	t.Parallel()
-	output, ending := pythonProgram(t, `
-thread = threading.Thread(target=lambda: tallyhouse.Tallyhouse(url, on_outage="admit", timeout=0.1).charge("acme", cost=7))
-thread.start()
-thread.join()
-signal.raise_signal(signal.SIGTERM)
-time.sleep(60)
-`).CombinedOutput()
-	knownbug.Expect(t, "K160", "^no loss was reported\\nsignal: terminated$", func() error {
-		if !strings.Contains(string(output), "usage is lost") {
-			return errors.Join(errors.New("no loss was reported"), ending)
-		}
-		return nil
-	})
 }
 
 func TestSigtermEndsAProcessThatIsInALongCallOfC(t *testing.T) {

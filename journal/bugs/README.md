@@ -875,5 +875,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10602: [The judge of accounts gave up long before the outage that it needed](10602-the-judge-gave-up-before-an-outage.md)
 - 10603: [A group that was founded anew bore witness for an old plan](10603-a-new-group-bore-witness-for-an-old-plan.md)
 - 10604: [A plan of the abandoned store outranked a change after a rewind](10604-an-abandoned-plan-outranked-a-later-change.md)
+- 10700: [SIGTERM dropped the usage of a Python client that another thread had made](10700-sigterm-dropped-the-usage-of-a-client-of-another-thread.md)
 
 <!-- End of the generated part. -->

@@ -115,6 +115,81 @@ class Process(unittest.TestCase):
         """)
         self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
 
+    def test_sigterm_closes_a_client_that_another_thread_has_made(self) -> None:
+        for name, main in {
+            "runs": "thread.join(); os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)",
+            "sleeps": "time.sleep(60)",
+            "waits for a lock": "threading.Event().wait(60)",
+            "is in C": "sqlite3.connect(':memory:').execute('with recursive c(x) as (select 1 union all select x + 1 from c) select count(*) from c')",
+        }.items():
+            with self.subTest(f"the main thread {name}"):
+                acme = customer()
+                status = status_of(f"""
+                    import os, signal, sqlite3, threading, time
+                    def work():
+                        time.sleep(0.1)
+                        import tallyhouse
+                        tallyhouse.Tallyhouse({URL!r}, timeout=60).call({acme!r}, cost=7).__enter__()
+                        if {name != "runs"}:
+                            os.kill(os.getpid(), signal.SIGTERM)
+                    thread = threading.Thread(target=work)
+                    thread.start()
+                    {main}
+                """)
+                self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
+
+    def test_a_client_that_another_thread_makes_leaves_the_programs_handler_alone(self) -> None:
+        handle = "signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))"
+        ignore_in_c = "ctypes.CDLL(None).signal(signal.SIGTERM, ctypes.c_void_p(1))"
+        for before, after, expected in (handle, "", 3), ("", handle, 3), (ignore_in_c, "", 0):
+            status = status_of(f"""
+                import ctypes, signal, sys, threading, time, tallyhouse
+                {before}
+                thread = threading.Thread(target=lambda: tallyhouse.Tallyhouse({URL!r}))
+                thread.start()
+                thread.join()
+                {after}
+                signal.raise_signal(signal.SIGTERM)
+                time.sleep(0.2)
+            """)
+            self.assertEqual(status, expected)
+
+    def test_sigterm_to_the_child_of_another_thread_spares_its_parent(self) -> None:
+        status = status_of(f"""
+            import os, signal, threading, time, tallyhouse
+            def work():
+                time.sleep(0.1)
+                tallyhouse.Tallyhouse({URL!r})
+                child = os.fork()
+                if child == 0:
+                    time.sleep(30)
+                    os._exit(0)
+                os.kill(child, signal.SIGTERM)
+                ending = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+                time.sleep(0.2)
+                os._exit(ending != -signal.SIGTERM)
+            threading.Thread(target=work).start()
+            time.sleep(60)
+        """)
+        self.assertEqual(status, 0)
+
+    def test_sigterm_closes_a_client_after_an_event_loop_has_had_the_signal(self) -> None:
+        acme = customer()
+        status = status_of(f"""
+            import asyncio, ctypes, signal, time, tallyhouse
+            async def serve():
+                asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, print)
+            th = tallyhouse.Tallyhouse({URL!r}, timeout=60)
+            asyncio.run(serve())
+            th.call({acme!r}, cost=7).__enter__()
+            for _ in range(1000):
+                if not ctypes.pythonapi.PyOS_getsig(signal.SIGTERM):
+                    time.sleep(0.01)
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(60)
+        """)
+        self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
+
     def test_an_import_leaves_sigterm_alone(self) -> None:
         status = status_of("""
             import os, signal, tallyhouse
@@ -150,13 +225,21 @@ class Process(unittest.TestCase):
         """)
 
     def test_sigterm_closes_a_client_that_was_made_while_uvicorn_served(self) -> None:
+        self.make_a_client_in_uvicorn("begin()")
+
+    def test_sigterm_closes_a_client_that_a_thread_of_uvicorns_has_made(self) -> None:
+        self.make_a_client_in_uvicorn("await asyncio.to_thread(begin)")
+
+    def make_a_client_in_uvicorn(self, how: str) -> None:
         acme = customer()
         status_of(f"""
-            import signal, uvicorn
-            async def app(scope, receive, send):
+            import asyncio, signal, uvicorn
+            def begin():
                 import tallyhouse
-                await receive()
                 tallyhouse.Tallyhouse({URL!r}, timeout=60).call({acme!r}, cost=7).__enter__()
+            async def app(scope, receive, send):
+                await receive()
+                {how}
                 await send({{"type": "lifespan.startup.complete"}})
                 signal.raise_signal(signal.SIGTERM)
                 await receive()
