@@ -876,5 +876,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10603: [A group that was founded anew bore witness for an old plan](10603-a-new-group-bore-witness-for-an-old-plan.md)
 - 10604: [A plan of the abandoned store outranked a change after a rewind](10604-an-abandoned-plan-outranked-a-later-change.md)
 - 10700: [SIGTERM dropped the usage of a Python client that another thread had made](10700-sigterm-dropped-the-usage-of-a-client-of-another-thread.md)
+- 10701: [An edge's power cut lost its last reports, uncounted](10701-a-power-cut-lost-reports-uncounted.md)
+- 10702: [The ends of a domain that an edge had never known were dropped, uncounted](10702-the-ends-of-an-unknown-domain-were-dropped-uncounted.md)
 
 <!-- End of the generated part. -->

@@ -270,7 +270,7 @@ const (
 	// RepeatOfEnd is how long after a try of an account's end that may have run a repeat surely finds its receipt.
 	// That lasts at least 30 s, and the replicas take no try that has been held up for over five.
 	RepeatOfEnd = 20 * time.Second
-	// SaveOfUsage is between an edge's looks for waiting reports that are not yet synced. A power cut loses those, uncounted.
+	// SaveOfUsage is between an edge's looks for waiting reports that are not yet synced. A power cut loses those, and counts as one.
 	// A save that takes long is followed by a longer pause, of up to LongestSaveOfUsage.
 	SaveOfUsage, LongestSaveOfUsage = 100 * time.Millisecond, time.Second
 	// CopyOfUsageRetry is between tries to write those reports to a file that had no room for them. Each try may write megabytes.

@@ -104,17 +104,20 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 
 // findRule returns a match with its error too, so that a limit which makes no sense can refuse the request.
 func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rules.Match, error) {
-	if domain == nil {
-		return rules.Match{}, nil
-	}
 	entries := make([]rules.Entry, 0, len(descriptor.Entries))
 	for _, entry := range descriptor.Entries {
 		if entry.Key != rules.HitsKey {
 			entries = append(entries, rules.Entry{Key: entry.Key, Value: entry.Value})
 		}
 	}
+	if domain == nil {
+		return rules.Unruled(entries), nil
+	}
 	match, found := domain.Match(entries)
 	override := descriptor.Limit
+	if override == nil && !found {
+		return rules.Unruled(entries), nil
+	}
 	if override == nil || domain.HasAccounts {
 		return match, nil
 	}
@@ -169,6 +172,8 @@ func dropReplaced(checks []*check) {
 
 // limited reports whether the check has a key to charge.
 func (c *check) limited() bool { return c.Rule != nil && !c.Rule.Unlimited }
+
+func (c *check) isUnruledCall() bool { return c.Rule == nil && c.Label == rules.UnruledLabel }
 
 // binding reports whether the check has a say in refusing the request.
 func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refund }

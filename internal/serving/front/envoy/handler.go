@@ -133,6 +133,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	domain, checks, err := h.read(call, message, now)
 	switch {
 	case call.Shed && err == nil:
+		h.server.reports.noteUnruled(user, checks)
 		h.shed(call, user, domain, checks)
 		return
 	case (err == errTooLarge || err == rpc.ErrNoMemory) && h.server.config.Rules.Rules().IsTrial():
@@ -155,6 +156,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.server.config.Audit.Denied(h.caller(user.Name()), barredFor)
 	}
 	h.server.noteMistakes(domain, checks)
+	h.server.reports.noteUnruled(user, checks)
 	h.server.reports.noteOwed(checks)
 	if slices.ContainsFunc(checks, func(c *check) bool { return h.server.reports.mayHaveLapsed(call, c) }) {
 		h.shed(call, user, domain, checks) // the backlog charges what still counts
@@ -237,6 +239,7 @@ func (h *handler) tooLarge(call *rpc.Call, user *auth.User, message []byte) {
 		h.server.reports.unread(errTooLarge)
 	}
 	defer h.confirmEnds(call, checks)
+	h.server.reports.noteUnruled(user, checks)
 	forgo(checks, errTooLarge)
 	refusal := &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}
 	if h.server.reports.keep(domain, user, call, checks) {

@@ -87,6 +87,7 @@ func (s *Server) Inherit(places ...leftover.Place) error {
 	r, c := s.reports, &s.reports.backlog.copy
 	r.places, c.files, c.unfinished, c.log = places, files, files.Count, r.log
 	c.note(files.Rewrite(maps.All(c.sums)))
+	r.saver.save()
 	for work := range r.abandoned {
 		r.takeOver(work)
 	}
@@ -147,6 +148,10 @@ func (r *reports) takeOver(work *leftover.Work[sum]) {
 	if unwritten > 0 {
 		r.lost.WithLabelValues(lostUnknown).Add(float64(unwritten))
 		r.log.Error("reported usage is lost", "reason", lostUnknown, "reports", unwritten, "error", errEdgeEnded)
+	}
+	if work.WasCutOff {
+		r.lost.WithLabelValues(lostUnsaved).Inc()
+		r.log.Error("the edge's machine went down while it ran, so the reports of usage of its last second may be lost; compare Envoy's log with the bills", "ran_at", work.Touched)
 	}
 	if lapsed > 0 {
 		r.log.Error("the reports of usage in a file have lapsed; charge them by hand", "reports", lapsed, "file", work.ItemsPath())

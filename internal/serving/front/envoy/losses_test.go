@@ -49,6 +49,18 @@ func TestCallsThatAreOpenWhenTheirDomainIsRemovedArePaid(t *testing.T) {
 	}
 }
 
+func TestAnEndInADomainThatAnEdgeHasNeverKnownIsCountedAndLogged(t *testing.T) {
+	for _, rest := range []string{"{domain: other, descriptors: []}", "{domain: shop, descriptors: []}", metered} {
+		f := start(t, rest, Config{})
+		conn := dial(t, f.listen(t), nil)
+		callAs(conn, "", "shop", "level=gold", "call=search", "user=ann")
+		got := callAs(conn, "", "shop", "step=end,level=acme,level=ann,call=a hits=500", "step=release,level=acme,level=ann,call=a")
+		if log := f.log.String(); !strings.HasPrefix(got, "OK") || f.lost(lostNoRule) != 1 || !strings.Contains(log, "account=acme/ann call=a hits=500") {
+			t.Errorf("the answer is %s, %d are counted, and the log has:\n%s", got, f.lost(lostNoRule), log)
+		}
+	}
+}
+
 func TestALostReportIsLoggedWithNoAmountThatItDidNotName(t *testing.T) {
 	for rules, descriptor := range map[string]string{metered: "account=ann", withAccounts: "step=end,level=acme,call=a"} {
 		f := start(t, rules, Config{})

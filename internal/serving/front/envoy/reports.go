@@ -3,6 +3,7 @@ package envoy
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,8 @@ const (
 	lostUnknown = "unknown" // it may have run, so to send it again could charge it twice
 	lostStopped = "stopped" // the edge ended first
 	lostUndated = "undated" // it came in a pause of the edge, before or after the end of its window
+	lostUnsaved = "unsaved" // one for each power cut, since nothing tells how many had not reached the disk
+	lostNoRule  = "no_rule" // a call of an account whose domain has no rules of accounts, which may have been an end
 )
 
 // reports charges the reports of usage that their own calls could not. Envoy never repeats
@@ -75,9 +78,10 @@ func newReports(s *Server) *reports {
 	r := &reports{server: s, senders: senders{added: map[track]chan struct{}{}}, config: config, now: config.Now, log: config.Log, lost: m.reportsLost}
 	r.backlog = newBacklog(r.ownerOf, r.senders.wake)
 	r.saver.backlog = r.backlog
+	r.saver.expectsReports = r.areExpected
 	r.dater.config = &r.config
 	r.lastClusters.Store(new(""))
-	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped, lostUndated} {
+	for _, reason := range []string{lostNoRoom, lostRefused, lostUnread, lostUnknown, lostStopped, lostUndated, lostUnsaved, lostNoRule} {
 		r.lost.WithLabelValues(reason) // an alert cannot see the first step of a series that is new
 	}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -186,14 +190,30 @@ func (r *reports) whyLost(s *sum, err error) string {
 	return lostRefused
 }
 
+func (r *reports) areExpected() bool { return r.seen.Load() || r.config.Rules.Rules().TakesReports() }
+
 // unread notes a call that ends before it is known what it asks for. That matters only where reports come.
 func (r *reports) unread(cause error) {
-	if !r.seen.Load() && !r.config.Rules.Rules().TakesReports() {
+	if !r.areExpected() {
 		return
 	}
 	r.countForNext(1)
 	if r.lost.WithLabelValues(lostUnread).Inc(); r.mayLog() {
 		r.log.Error("a call could not be read; if it reported usage, that is lost", "error", cause)
+	}
+}
+
+// noteUnruled counts a request once if it names a call of an account that no rule takes. Another edge, or an earlier
+// process, may have begun that call. Only the rules could tell its end from its begin, and what it costs.
+func (r *reports) noteUnruled(user *auth.User, checks []*check) {
+	first := slices.IndexFunc(checks, (*check).isUnruledCall)
+	if first < 0 {
+		return
+	}
+	r.countForNext(1)
+	r.lost.WithLabelValues(lostNoRule).Inc()
+	if c := checks[first]; r.mayLog() {
+		r.log.Error("a call of an account has no rules, and is not charged", "user", user.Name(), "account", string(c.Key), "call", string(c.Call), "hits", c.hits)
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 // a send. So any sum that it has saved may have been charged since (sum.takeAsSent).
 type saver struct {
 	backlog *backlog
+	// expectsReports says whether a power cut could lose any.
+	expectsReports func() bool
 	// mu is held while the disk is waited for, and comes before the backlog's lock.
 	mu sync.Mutex
 }
@@ -48,6 +50,9 @@ func (s *saver) save() {
 	if errors.Is(files.Touch(time.Now()), fs.ErrNotExist) {
 		b.renewCopy(files)
 	}
+	if s.expectsReports() {
+		b.markUnsaved(files)
+	}
 	if waiting, isNew := b.toSave(); isNew {
 		b.noteSave(files.Save(waiting))
 	}
@@ -69,6 +74,16 @@ func (b *backlog) renewCopy(files *leftover.Files[sum]) {
 	b.copy.log.Warn("the files of the reports of usage that wait have been removed, and are made again", "file", files.ItemsPath())
 	b.copy.note(cmp.Or(files.Renew(), files.Rewrite(maps.All(b.bySerial))))
 	b.copy.isUnsaved = true
+}
+
+// markUnsaved tries again at every save, but logs a failure only now and then.
+func (b *backlog) markUnsaved(files *leftover.Files[sum]) {
+	err := files.MarkUnsaved()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.copy.hasJustFailed() {
+		b.copy.note(err)
+	}
 }
 
 // toSave returns the sums that have had to wait, unless those have been saved. An end's first try counts if it was there last time too.

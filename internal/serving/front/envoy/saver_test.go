@@ -61,6 +61,36 @@ func TestEndsThatWaitAreChargedOnceAfterAReboot(t *testing.T) {
 	}
 }
 
+func TestAPowerCutIsCountedThoughNoReportHadReachedTheDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules      string
+		wasStopped bool
+		lost       int
+	}{
+		"a cut":                   {withAccounts, false, 1},
+		"a reboot after a stop":   {withAccounts, true, 0},
+		"an edge without reports": {everybodysRule, false, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, dir := start(t, c.rules, Config{}), t.TempDir()
+			if err := first.server.Inherit(placeIn(dir)); err != nil {
+				t.Fatal(err)
+			}
+			if c.wasStopped {
+				first.keepEnd("step=end,level=acme,call=a", command.CodeClusterDown)
+				first.server.reports.bequeath()
+			}
+			if sameBoot := startIn(t, asIfKilled(t, first, dir), 1); sameBoot.lost(lostUnsaved) != 0 {
+				t.Error("a kill is counted as a power cut")
+			}
+			next := rebooted(t, first, c.rules, asIfKilled(t, first, dir), 0)
+			if log := next.log.String(); next.lost(lostUnsaved) != c.lost || strings.Count(log, "machine went down") != c.lost {
+				t.Errorf("%d are counted, and the log has:\n%s", next.lost(lostUnsaved), log)
+			}
+		})
+	}
+}
+
 func TestAFirstTryIsSavedOnlyIfItLasts(t *testing.T) {
 	s := startSelling(t, Config{})
 	s.backend.change(func(b *faulty) { b.stalled = []string{acmesKey} })

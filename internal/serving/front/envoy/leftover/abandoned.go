@@ -20,6 +20,8 @@ type Work[T any] struct {
 	// IsExact is false if they are the saved ones. Anything may have happened to those since.
 	IsExact bool
 	Count   int64
+	// WasCutOff means that the machine went down before the process closed its files, so its last work may be in neither Items nor Count.
+	WasCutOff bool
 	// Touched is about when the process ended.
 	Touched time.Time
 
@@ -60,6 +62,9 @@ func visit[T any](path string, isOfThisBoot bool, yield func(*Work[T]) bool) (go
 	}
 	if isOfThisBoot {
 		w.Items, w.IsExact = read[T](w.ItemsPath())
+	} else {
+		_, err := os.Stat(w.path + ".unsaved")
+		w.WasCutOff = err == nil
 	}
 	if !w.IsExact {
 		w.Items = readSaved[T](w.path + ".saved")
@@ -83,7 +88,7 @@ func (w *Work[T]) Take(adopt func(*T)) {
 
 // Discard removes the files.
 func (w *Work[T]) Discard() {
-	for _, ending := range []string{".next", ".saving", ".saved", ".count"} {
+	for _, ending := range []string{".next", ".saving", ".saved", ".unsaved", ".count"} {
 		os.Remove(w.path + ending)
 	}
 	_ = syncFolderOf(w.path)              // or a reboot has them counted again

@@ -31,7 +31,7 @@ type Place struct {
 func (p Place) prefixInThisBoot() string { return p.Path + "-" + p.Boot }
 
 // Files has items by their serial numbers, which begin at 1. Count is safe for concurrent
-// use. Save and Touch may run beside Append and Rewrite, but no other two calls may overlap.
+// use. Save, Touch and MarkUnsaved may run beside Append and Rewrite, but no other two calls may overlap.
 type Files[T any] struct {
 	// Count is the caller's measure of its work, with that which it has no time or no room to write down.
 	Count *Count
@@ -42,6 +42,7 @@ type Files[T any] struct {
 	buffer         *bufio.Writer
 	encoder        *gob.Encoder
 	changes        int
+	isMarked       bool
 }
 
 // Change is stored whole or not at all.
@@ -79,6 +80,7 @@ func (f *Files[T]) Renew() error {
 	}
 	f.counted.Close()
 	f.counted = counted
+	f.isMarked = false
 	return nil
 }
 
@@ -142,6 +144,9 @@ func (f *Files[T]) Close() {
 		f.dropItems()
 		os.Remove(f.path + ".saved")
 		os.Remove(f.path + ".count")
+	}
+	if os.Remove(f.path+".unsaved") == nil {
+		_ = syncFolderOf(f.path)
 	}
 	f.items.Close()
 	unix.Flock(int(f.counted.Fd()), unix.LOCK_UN) // the mapping would keep it

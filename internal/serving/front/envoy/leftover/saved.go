@@ -26,6 +26,16 @@ func (f *Files[T]) Save(items []T) error {
 	return cmp.Or(err, f.counted.Sync(), syncFolderOf(f.path))
 }
 
+// MarkUnsaved notes on the disk that until Close there may be work which neither Save nor Count has brought there.
+func (f *Files[T]) MarkUnsaved() error {
+	if f.isMarked {
+		return nil
+	}
+	err := cmp.Or(writeSynced(f.path+".unsaved", true), f.counted.Sync(), syncFolderOf(f.path))
+	f.isMarked = err == nil
+	return err
+}
+
 func writeSynced(path string, value any) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {

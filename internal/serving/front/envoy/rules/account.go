@@ -153,6 +153,21 @@ func (d *Domain) matchStep(entries []Entry) (Match, bool) {
 	return match, true
 }
 
+// UnruledLabel is that of a match that has an account and a call, but no rule.
+const UnruledLabel = "(no rules)"
+
+// Unruled is the match of a descriptor that no rule takes. It is zero unless that names a call of an account.
+func Unruled(entries []Entry) Match {
+	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Key == CallKey }) {
+		return Match{}
+	}
+	step, hasLevel := new(Domain).matchStep(entries)
+	if !hasLevel {
+		return Match{}
+	}
+	return Match{Key: step.Key, Call: step.Call, Label: UnruledLabel}
+}
+
 var levelEscapes = strings.NewReplacer("%", "%25", "/", "%2F")
 
 // appendLevel keeps a value one level, so that it cannot name another's path.
