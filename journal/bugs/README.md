@@ -878,5 +878,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10700: [SIGTERM dropped the usage of a Python client that another thread had made](10700-sigterm-dropped-the-usage-of-a-client-of-another-thread.md)
 - 10701: [An edge's power cut lost its last reports, uncounted](10701-a-power-cut-lost-reports-uncounted.md)
 - 10702: [The ends of a domain that an edge had never known were dropped, uncounted](10702-the-ends-of-an-unknown-domain-were-dropped-uncounted.md)
+- 10703: [A command ran after its deadline if its client kept writing through a pause](10703-a-command-ran-late-behind-newer-bytes.md)
 
 <!-- End of the generated part. -->

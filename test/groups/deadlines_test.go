@@ -117,6 +117,21 @@ func lateRedisCaller(t *testing.T, p *local.Process, lines string) lateCaller {
 	}
 }
 
+// chattyRedisCaller goes on writing until the pause ends, which makes the kernel take all its input for new.
+func chattyRedisCaller(t *testing.T, p *local.Process, before, inThePause string) lateCaller {
+	conn, replies := dialPlain(t, p.Addr)
+	io.WriteString(conn, before)
+	must(t, errorOf(replies.ReadString('\n')))
+	return lateCaller{
+		send: func() {
+			io.WriteString(conn, inThePause)
+			for end := time.Now().Add(pauseBeyond); time.Now().Before(end); time.Sleep(shortDeadline / 10) {
+				io.WriteString(conn, "PING\r\n")
+			}
+		},
+	}
+}
+
 func lateHTTPCaller(t *testing.T, p *local.Process, line string, hangsUp bool) lateCaller {
 	conn, replies := dialPlain(t, p.HTTP)
 	send := func(line string) {
@@ -182,6 +197,11 @@ func lateCallers(t *testing.T, p *local.Process) (callers []lateCaller) {
 	for _, lines := range lateOverRedis {
 		callers = append(callers, lateRedisCaller(t, p, lines))
 	}
+	deadline, change := fmt.Sprintf("TH.DEADLINE %d\r\n", shortDeadline.Milliseconds()), "TH.DEBIT budget 1\r\n"
+	callers = append(callers,
+		chattyRedisCaller(t, p, deadline, change),
+		chattyRedisCaller(t, p, deadline, strings.Repeat("PING\r\n", 8000)+"APPEND text x\r\n"),
+		chattyRedisCaller(t, p, "PING\r\n", deadline+"TH.CHARGE acme cost 1\r\n"))
 	for _, line := range lateOverHTTP {
 		callers = append(callers, lateHTTPCaller(t, p, line, false), lateHTTPCaller(t, p, line, true))
 	}
@@ -217,6 +237,22 @@ func TestNothingRunsAfterItsDeadlineByAnyWayIn(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestALoneCommandThatComesAsAPauseEndsIsInTime(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	edge := localtest.Start(t, oneCluster(1)).Edges[0]
+	conn, replies := dialPlain(t, edge.Addr)
+	io.WriteString(conn, "TH.DEADLINE 2000\r\n")
+	must(t, errorOf(replies.ReadString('\n')))
+	edge.Freeze()
+	time.Sleep(2100 * time.Millisecond)
+	io.WriteString(conn, "INCR n\r\n")
+	edge.Thaw()
+	if got, err := replies.ReadString('\n'); got != ":1\r\n" {
+		t.Errorf("it got %q, %v", got, err)
 	}
 }
 

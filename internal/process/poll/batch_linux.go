@@ -88,7 +88,9 @@ func (t *task) takeAhead(p []byte) int {
 // readRest adds to the latest read, whose earliest date stands for both. An end is left for the next.
 func (t *task) readRest(p []byte) int {
 	readAfter, earliest := t.readAfter, t.arrived.Earliest
+	unseenSince := t.unseenSince
 	n, _ := t.receiveDated(p)
+	t.unseenSince = unseenSince
 	t.readAfter, t.arrived.Earliest = readAfter, earliest
 	return n
 }

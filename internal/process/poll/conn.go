@@ -63,6 +63,7 @@ type link interface {
 	chargeTo(user string)
 	uses(prefetch.Span)
 	ages() (oldest, newest time.Duration)
+	unseenAge() time.Duration
 	notBefore() time.Time
 	arrival() Arrival
 	need(Arrival) Arrival
@@ -173,6 +174,10 @@ func (c *Conn) Age() time.Duration {
 
 // Ages is Age, and the same for the newest of those bytes.
 func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
+
+// UnseenAge is how long the oldest of those bytes may have waited, if nobody was looking at the socket, as in
+// a pause. Ages may then know only of the newest. It is zero otherwise, and costs nothing.
+func (c *Conn) UnseenAge() time.Duration { return c.unseenAge() }
 
 // NotBefore is like the Arrival's Earliest, but may be earlier, and costs nothing.
 func (c *Conn) NotBefore() time.Time { return c.notBefore() }

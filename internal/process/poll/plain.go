@@ -41,6 +41,8 @@ func (p *plain) prefer()                     {}
 func (p *plain) ages() (_, _ time.Duration)  { return 0, 0 }
 func (p *plain) setReadDeadline(t time.Time) { p.socket.SetReadDeadline(t) }
 
+func (p *plain) unseenAge() time.Duration { return 0 }
+
 func (p *plain) notBefore() time.Time { return p.arrival().Earliest }
 
 func (p *plain) arrival() Arrival {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"golang.org/x/sys/unix"
 )
 
@@ -92,6 +93,8 @@ type task struct {
 	// No byte that is unread came before emptyAt, and none of the latest read before readAfter.
 	emptyAt, readAfter time.Duration
 	backlog            backlog
+	// unseenUntil ends the latest pause in which nobody looked at the socket. unseenSince is emptyAt for a read that may have input of that pause, or zero.
+	unseenSince, unseenUntil time.Duration
 	// arrived is that of the latest read, if it is known. Once anybody has asked for one, each is found out at once.
 	arrived    Arrival
 	datesReads bool
@@ -318,6 +321,7 @@ func (t *task) receiveDated(p []byte) (int, error) {
 		n, err = t.passUrgentByte(p, n, err)
 	}
 	if n > 0 {
+		t.noteUnseen(at)
 		t.readAfter = t.sentAfter(t.emptyAt, at, n, len(p))
 		if t.datesReads {
 			t.arrived = t.socket.arrival(t.readAfter)
@@ -326,6 +330,24 @@ func (t *task) receiveDated(p []byte) (int, error) {
 	t.emptyAt = t.backlog.afterRead(t.fd, t.emptyAt, at, n, len(p))
 	t.backlog.exists = t.backlog.exists || n > 0 && t.mayHaveStopped.Swap(false)
 	return n, err
+}
+
+// noteUnseen takes the start of a read that got something.
+func (t *task) noteUnseen(at time.Duration) {
+	if at-max(t.emptyAt, t.heldBack.readAt) > timeouts.SocketDoubt {
+		t.unseenUntil = at
+	}
+	t.unseenSince = 0
+	if t.emptyAt < t.unseenUntil {
+		t.unseenSince = t.emptyAt
+	}
+}
+
+func (t *task) unseenAge() time.Duration {
+	if t.origin == nil || t.unseenSince == 0 {
+		return 0
+	}
+	return time.Since(t.socket.arrival(t.unseenSince).Earliest)
 }
 
 func (t *task) notBefore() time.Time {
