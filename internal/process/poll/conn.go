@@ -165,14 +165,8 @@ func (c *Conn) Overdue() bool { return c.overdue() }
 // GiveWay lets the others run first.
 func (c *Conn) GiveWay() { c.giveWay() }
 
-// Age is how long the oldest of the bytes that were last read have waited, at
-// least. It is zero if the system does not say.
-func (c *Conn) Age() time.Duration {
-	oldest, _ := c.ages()
-	return oldest
-}
-
-// Ages is Age, and the same for the newest of those bytes.
+// Ages is how long the oldest and the newest of the bytes that were last read have waited, at
+// least. They are zero if the system does not say.
 func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
 
 // UnseenAge is how long the oldest of those bytes may have waited, if nobody was looking at the socket, as in

@@ -19,7 +19,7 @@ func TestAgeCountsTheTimeInTheSocket(t *testing.T) {
 		client.Write([]byte{1})
 		time.Sleep(lain)
 		var age time.Duration
-		if c.Run(func() { c.Read(make([]byte, 1)); age = c.Age() }); age >= lain/2 && age < timeout {
+		if c.Run(func() { c.Read(make([]byte, 1)); age, _ = c.Ages() }); age >= lain/2 && age < timeout {
 			return
 		}
 	}
@@ -70,7 +70,7 @@ func TestFreshBytesDoNotHideHowLongOthersHaveWaited(t *testing.T) {
 	time.Sleep(lain)
 	client.Write([]byte{2})
 	var age time.Duration
-	if c.Run(func() { c.Read(make([]byte, 8)); age = c.Age() }); age < lain {
+	if c.Run(func() { c.Read(make([]byte, 8)); age, _ = c.Ages() }); age < lain {
 		t.Errorf("bytes that had lain for %v had an age of %v", lain, age)
 	}
 }

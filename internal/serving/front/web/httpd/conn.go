@@ -107,7 +107,7 @@ func (c *conn) answer() (more bool) {
 		return false
 	}
 	request.RemoteAddr = c.remote
-	age := c.socket.Age()
+	age, _ := c.socket.Ages()
 	defer c.noteWork(began, age)
 	w, handle := &e.response, c.handleApart
 	w.begin(c, request, began.Add(timeouts.HTTPResponse))

@@ -81,7 +81,10 @@ func (c *conn) noteWork(began time.Time, age time.Duration) {
 	c.slowedUntil.Store(int64(turn + time.Since(began)))
 }
 
-func (c *conn) received() time.Time { return time.Now().Add(-c.socket.Age()) }
+func (c *conn) received() time.Time {
+	age, _ := c.socket.Ages()
+	return time.Now().Add(-age)
+}
 
 // handle reports false if the handler has panicked.
 func (c *conn) handle(w *response, r *http.Request) (ok bool) {
