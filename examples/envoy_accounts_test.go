@@ -206,6 +206,20 @@ func TestEnvoyChargesTheAccountOfItsTokenAndNoOther(t *testing.T) {
 	}
 }
 
+func TestEnvoysRefusedRequestsLeaveNoReceipts(t *testing.T) {
+	needEnvoy(t)
+	t.Parallel()
+	m := startModel(t, localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Rules: "envoy/rules"}).Edges[0], "%UNIQUE_ID%", "%REQ(x-test-id)%")
+	m.do("TH.ACCOUNT", "SET", "acme", "allowance", 0)
+	m.get(member("acme", "ann"), "X-Test-Id: refused").expect(t, 429, "")
+	for patience := localtest.Context(t); !strings.Contains(send("http://"+m.edge.HTTP+"/metrics", "").body, `envoy_calls_total{answer="OK"} 1`); time.Sleep(10 * time.Millisecond) {
+		must(t, patience.Err()) // that is the release
+	}
+	if got := m.do("TH.END", "acme/ann", "refused"); got != int64(2) {
+		t.Errorf("another end of the refused call gets %v, as if it had a receipt", got)
+	}
+}
+
 func TestEnvoyChargesNothingForARedirectOrForOptions(t *testing.T) {
 	needEnvoy(t)
 	t.Parallel()

@@ -74,7 +74,16 @@ static_resources:
                                 metadata_key: {key: usage, path: [{key: tokens}]}
                         # Any other may have a hold all the same, or be about to get one, if its caller hung up before the begin was answered.
                         - apply_on_stream_done: true
-                          actions: [{generic_key: {descriptor_key: step, descriptor_value: release}}, *customer, *member, *call]
+                          actions:
+                            - generic_key: {descriptor_key: step, descriptor_value: release}
+                            - *customer
+                            - *member
+                            - *call
+                            # An edge sets this in a refusal that can leave no hold. The release then takes no room in the store.
+                            - metadata:
+                                descriptor_key: held
+                                metadata_key: {key: envoy.filters.http.ratelimit, path: [{key: held}]}
+                                skip_if_absent: true
                       timeout: 5s
                       rate_limit_service:
                         transport_api_version: V3
@@ -150,10 +159,21 @@ static_resources:
         - {grpc_health_check: {}, interval: 1s, no_traffic_interval: 1s, timeout: 2s, unhealthy_threshold: 2, healthy_threshold: 1}
       common_lb_config: {healthy_panic_threshold: {value: 1}}
       ignore_health_on_host_removal: true
-      typed_extension_protocol_options:
+      typed_extension_protocol_options: &protocol
         envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
           "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
           explicit_http_config: {http2_protocol_options: {}}
+          http_filters:
+            # Tells an edge that another may have the same call, so that they cannot both charge an end after a long outage.
+            - name: envoy.filters.http.header_mutation
+              typed_config:
+                "@type": type.googleapis.com/envoy.extensions.filters.http.header_mutation.v3.HeaderMutation
+                mutations:
+                  request_mutations:
+                    - append: {header: {key: x-envoy-attempt-count, value: "%UPSTREAM_REQUEST_ATTEMPT_COUNT%"}, append_action: OVERWRITE_IF_EXISTS_OR_ADD}
+            - name: envoy.filters.http.upstream_codec
+              typed_config:
+                "@type": type.googleapis.com/envoy.extensions.filters.http.upstream_codec.v3.UpstreamCodec
       load_assignment:
         cluster_name: tallyhouse
         endpoints: &edges
@@ -166,21 +186,7 @@ static_resources:
     - name: tallyhouse-reports
       connect_timeout: 1s
       circuit_breakers: *breakers
-      typed_extension_protocol_options:
-        envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
-          "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
-          explicit_http_config: {http2_protocol_options: {}}
-          http_filters:
-            # Tells an edge that another may have the same end, so that they cannot both charge it after a long outage.
-            - name: envoy.filters.http.header_mutation
-              typed_config:
-                "@type": type.googleapis.com/envoy.extensions.filters.http.header_mutation.v3.HeaderMutation
-                mutations:
-                  request_mutations:
-                    - append: {header: {key: x-envoy-attempt-count, value: "%UPSTREAM_REQUEST_ATTEMPT_COUNT%"}, append_action: OVERWRITE_IF_EXISTS_OR_ADD}
-            - name: envoy.filters.http.upstream_codec
-              typed_config:
-                "@type": type.googleapis.com/envoy.extensions.filters.http.upstream_codec.v3.UpstreamCodec
+      typed_extension_protocol_options: *protocol
       load_assignment: {cluster_name: tallyhouse-reports, endpoints: *edges}
 
     - name: service

@@ -879,5 +879,7 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10701: [An edge's power cut lost its last reports, uncounted](10701-a-power-cut-lost-reports-uncounted.md)
 - 10702: [The ends of a domain that an edge had never known were dropped, uncounted](10702-the-ends-of-an-unknown-domain-were-dropped-uncounted.md)
 - 10703: [A command ran after its deadline if its client kept writing through a pause](10703-a-command-ran-late-behind-newer-bytes.md)
+- 10704: [Requests that were plainly refused behind Envoy left receipts](10704-refused-requests-left-receipts.md)
+- 10705: [The end of a free call was dropped in the middle of an outage](10705-a-free-calls-end-was-dropped-in-an-outage.md)
 
 <!-- End of the generated part. -->

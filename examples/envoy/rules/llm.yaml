@@ -11,3 +11,6 @@ descriptors:
   - key: step
     value: release # an end with no price, whose receipt also shuts out a begin that comes after it
     rate_limit: {algorithm: account, step: end}
+    descriptors:
+      - key: held # a refused request needs no receipt, or a customer with no money could fill its tenant's share
+        rate_limit: {algorithm: account, step: end_if_open}

@@ -35,6 +35,8 @@ type ending struct {
 	Path, ID []byte
 	Amounts  account.Amounts
 	IfOpen   bool
+	// HasPrice means that its rule could charge, so it is meant for a request that was admitted.
+	HasPrice bool
 	// InDoubt means that an earlier try may have run. TriedMs is when that one was sent, or else the latest.
 	InDoubt bool
 	TriedMs int64
@@ -61,6 +63,7 @@ var errEndInDoubt = errors.New("an earlier try may have charged it, and its call
 
 func newEnd(domain, user string, s *step, at time.Time) *sum {
 	end := &ending{Path: s.Path, ID: s.ID, Amounts: s.Amounts, IfOpen: s.IfOpen, TriedMs: at.UnixMilli()}
+	end.HasPrice = slices.ContainsFunc(s.rules, func(r *rules.Rule) bool { return r.PerHit != account.Amounts{} })
 	call := command.AppendBytes(command.AppendBytes([]byte{0}, s.Path), s.ID) // no limit's target begins with an empty key
 	return &sum{ID: sumID{User: user, Target: string(call), Origin: originCall}, Domain: domain, End: end, Reports: 1, CameMs: at.UnixMilli()}
 }

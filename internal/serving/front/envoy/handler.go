@@ -197,6 +197,9 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		}
 		h.server.metrics.countChecks(domain, checks)
 		response, err := answer(domain, checks)
+		if domain != nil && domain.HasAccounts {
+			noteNoHold(response, call, checks)
+		}
 		h.finish(call, response, err)
 	}
 	if domain != nil && domain.HasAccounts {

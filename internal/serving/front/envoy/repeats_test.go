@@ -21,6 +21,29 @@ func (s selling) attemptEnd(attempt string) {
 	rls.NewRateLimitServiceClient(s.conn).ShouldRateLimit(ctx, makeRequest("shop", "step=end,level=acme,level=ann,call=a hits=7"))
 }
 
+func TestOnlyARefusalThatIsSureOfItSaysThatNothingIsHeld(t *testing.T) {
+	s := startSelling(t, Config{})
+	const tooDear, cheap = "step=begin,level=acme,call=a hits=5000", "step=begin,level=acme,call=b hits=1"
+	for _, c := range []struct {
+		attempt     string
+		descriptors []string
+		held        string
+	}{
+		{"1", []string{tooDear}, "nothing"},
+		{"1", []string{"step=other,level=acme,call=a", cheap}, "nothing"},
+		{"2", []string{tooDear}, ""},
+		{"", []string{tooDear}, ""},
+		{"1", []string{tooDear, cheap}, ""},
+		{"1", []string{cheap}, ""},
+	} {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "x-envoy-attempt-count", c.attempt)
+		response, err := rls.NewRateLimitServiceClient(s.conn).ShouldRateLimit(ctx, makeRequest("shop", c.descriptors...))
+		if held := response.GetDynamicMetadata().GetFields()["held"].GetStringValue(); err != nil || held != c.held {
+			t.Errorf("attempt %q at %s got %v, %v", c.attempt, c.descriptors, response, err)
+		}
+	}
+}
+
 func (s selling) awaitConfirmation() {
 	b := s.server.reports.backlog
 	eventually(s.t, "the edge knows that its answer has come", func() bool {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 )
@@ -44,6 +45,19 @@ func describeSteps(response *rls.RateLimitResponse, domain *rules.Domain, checks
 			"refused_by": structpb.NewStringValue(string(verdict.Limit)), "level": structpb.NewNumberValue(float64(verdict.Level)),
 		}})
 	}
+}
+
+// noteNoHold says in a refusal that the request needs no release, and so no receipt. That is sure only of Envoy's first attempt.
+func noteNoHold(response *rls.RateLimitResponse, call *rpc.Call, checks []*check) {
+	if !call.IsRepeatable || call.IsRepeat || response.GetOverallCode() != rls.RateLimitResponse_OVER_LIMIT || slices.ContainsFunc(checks, (*check).mayHold) {
+		return
+	}
+	response.DynamicMetadata = merge(response.DynamicMetadata, &structpb.Struct{Fields: map[string]*structpb.Value{"held": structpb.NewStringValue("nothing")}})
+}
+
+// mayHold takes a check that has its outcome.
+func (c *check) mayHold() bool {
+	return c.isStep() && c.step.Op == account.OpBegin && !c.over && !c.barred
 }
 
 // advice has a wait of -1 if waiting does not help.

@@ -17,6 +17,8 @@ type owner struct {
 	track
 	user   string
 	tenant *usage.Account // only as a name
+	// isOfFreeCalls is for ends that have a price and no hits. Those free a hold, unlike most releases of an outage.
+	isOfFreeCalls bool
 }
 
 // ownerOf can change while a sum waits, as when the edge hears of its group.
@@ -24,7 +26,7 @@ func (r *reports) ownerOf(s *sum) owner {
 	look := s.look()
 	tenant := r.config.Usage.Sheet().For(look)
 	group := r.config.GroupOf(asSent(r.config.Backend, look))
-	return owner{track{s.Domain, group, s.isRefused}, s.ID.User, tenant}
+	return owner{track: track{s.Domain, group, s.isRefused}, user: s.ID.User, tenant: tenant, isOfFreeCalls: s.isRelease() && s.End.HasPrice}
 }
 
 // turns is the queue of a track. It takes the owners in turn, and each one's sums in order.

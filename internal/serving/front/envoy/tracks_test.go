@@ -136,6 +136,24 @@ func TestTheFirstAndTheLastReleasesOfAnOutageFreeTheirHolds(t *testing.T) {
 	})
 }
 
+func TestACallThatEndsForNothingInTheMiddleOfAnOutageFreesItsHold(t *testing.T) {
+	t.Parallel()
+	f := start(t, withAccounts, Config{})
+	f.onAccount(t, "TH.ACCOUNT SET acme allowance 1000")
+	f.onAccount(t, "TH.BEGIN acme redirected cost 10")
+	for i := range 16000 {
+		if i == 8000 {
+			f.keepEnd("step=end,level=acme,call=redirected hits=0", command.CodeClusterDown)
+		}
+		f.keepEnd(fmt.Sprint("step=release,level=acme,call=", i), command.CodeClusterDown)
+	}
+	f.listen(t)
+	f.awaitReports(t)
+	if verdict, _ := account.VerdictOf(f.onAccount(t, "TH.CHARGE acme")); verdict.Available != 1000 {
+		t.Errorf("%d is still held", 1000-verdict.Available)
+	}
+}
+
 func TestAnEdgeThatKnowsNoGroupsYetTakesOverTheEndsOfAll(t *testing.T) {
 	t.Parallel()
 	first := start(t, withAccounts, Config{GroupOf: acmeApart})
