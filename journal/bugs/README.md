@@ -881,5 +881,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10703: [A command ran after its deadline if its client kept writing through a pause](10703-a-command-ran-late-behind-newer-bytes.md)
 - 10704: [Requests that were plainly refused behind Envoy left receipts](10704-refused-requests-left-receipts.md)
 - 10705: [The end of a free call was dropped in the middle of an outage](10705-a-free-calls-end-was-dropped-in-an-outage.md)
+- 10706: [Removing a value's own rule forgot its count, a second time](10706-a-removed-rule-forgot-its-count-again.md)
 
 <!-- End of the generated part. -->

@@ -82,12 +82,36 @@ func TestACountOutlastsTheRemovalOfItsOwnRule(t *testing.T) {
 	e := startEdited(t, start(t, "{domain: shop, descriptors: ["+everybody+", "+own+"]}", Config{}))
 	e.admits(5)
 	e.load("{domain: shop, descriptors: [" + everybody + "]}")
-	knownbug.Expect(t, "K111", "^5 more", func() error {
-		if admitted := e.admits(20); admitted != 0 {
-			return fmt.Errorf("%d more are admitted", admitted)
-		}
-		return nil
-	})
+	e.expect("under the wider rule", 0)
+}
+
+func TestACountOutlastsTheRemovalOfItsOwnRuleAndLaterReloads(t *testing.T) {
+	t.Parallel()
+	e := startEdited(t, start(t, annsRuleToo, Config{}))
+	lagging := e.another(annsRuleToo)
+	e.admits(2)
+	e.load(everybodysRule)
+	e.load(everybodysRule + "\n")
+	e.admits(2)
+	lagging.admits(2)
+	e.expectLeft("user=ann", "4")
+	e.load(annsRuleToo)
+	e.expect("once her rule is back", 4)
+}
+
+func TestARemovedRulesCountIsCarriedIntoOnlyOneWindow(t *testing.T) {
+	t.Parallel()
+	e := startEdited(t, start(t, annsRuleToo, Config{}))
+	idle := e.another(annsRuleToo)
+	e.admits(10)
+	e.load(everybodysRule)
+	idle.load(everybodysRule)
+	e.expect("on that day", 0)
+	e.clock.Add(int64(24 * time.Hour))
+	e.load(everybodysRule + "\n")
+	if got := inTurn(idle, e); got != 10 {
+		t.Errorf("on the next day, %d are admitted", got)
+	}
 }
 
 func TestARuleThatCannotRefuseRaisesNoRefusal(t *testing.T) {

@@ -159,7 +159,7 @@ func (s *Server) newSkimmer() rpc.Skimmer { return newSkimmer(s.config.Rules.Rul
 func (s *Server) ready() bool { return s.config.Ready == nil || s.config.Ready() }
 
 func (s *Server) reload() {
-	switch changed, err := s.config.Rules.Poll(); {
+	switch changed, err := s.config.Rules.Poll(s.config.Now()); {
 	case err != nil:
 		s.metrics.rulesRefused.Set(1)
 		s.config.Log.Error("new rules refused; the old ones stay", "error", err)

@@ -61,6 +61,8 @@ type History struct {
 	sinceMs atomic.Int64             // when the rule got its present shape
 	// confirmed is when the record was last known to be up to date, and asked when an edge last set out to see.
 	confirmed, asked atomic.Pointer[time.Time]
+	// removals is nil unless a reload has taken rate limits out of the domain.
+	removals *removals
 }
 
 // Confirm says that the store had what Learn returned, at some time since now.
@@ -221,6 +223,7 @@ func (m *Match) FindFormers() {
 		former.Key = m.keyUnder(former.Before)
 		m.Formers = append(m.Formers, former)
 	}
+	m.findRemoved()
 	m.stem = nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // plant writes files. A text that begins with "-> " makes a link, in place of any that is there.
@@ -94,8 +95,8 @@ func TestAConfigMapIsLoadedOnceAndFollowed(t *testing.T) {
 		t.Errorf("loaded %s, and warned %q", got, folder.Rules().Warnings)
 	}
 	plant(t, dir, map[string]string{"..data": "-> ..2"})
-	folder.Poll()
-	if _, err := folder.Poll(); err != nil || domainsOf(folder) != "search2 shop2" {
+	folder.Poll(time.Now())
+	if _, err := folder.Poll(time.Now()); err != nil || domainsOf(folder) != "search2 shop2" {
 		t.Errorf("after the swap: %s, %v", domainsOf(folder), err)
 	}
 }

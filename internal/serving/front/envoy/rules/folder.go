@@ -1,6 +1,9 @@
 package rules
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Folder keeps the rules of a folder current.
 //
@@ -18,7 +21,7 @@ type Folder struct {
 // Open loads the rules in a folder and its subfolders.
 func Open(path string) (*Folder, error) {
 	f := &Folder{path: path, seen: read(path)}
-	if err := f.judge(); err != nil {
+	if err := f.judge(time.Time{}); err != nil {
 		return nil, err
 	}
 	return f, nil
@@ -28,20 +31,20 @@ func Open(path string) (*Folder, error) {
 func (f *Folder) Rules() *Set { return f.set.Load() }
 
 // Poll looks at the folder, and reports each change once. If err is not nil,
-// the change was refused and the old rules stay. Calls must not overlap.
+// the change was refused and the old rules stay. The time is the cluster's. Calls must not overlap.
 //
 // A change counts only when two polls in a row agree on it: half of a file
 // that is being written is often valid YAML, with half of the limits.
-func (f *Folder) Poll() (changed bool, err error) {
+func (f *Folder) Poll(now time.Time) (changed bool, err error) {
 	before := f.seen
 	f.seen = read(f.path)
 	if !f.seen.equal(before) || f.seen.equal(f.judged) {
 		return false, nil
 	}
-	return true, f.judge()
+	return true, f.judge(now)
 }
 
-func (f *Folder) judge() error {
+func (f *Folder) judge(now time.Time) error {
 	f.judged = f.seen
 	if f.seen.err != nil {
 		return f.seen.err
@@ -53,6 +56,7 @@ func (f *Folder) judge() error {
 	set.Warnings = append(set.Warnings, f.seen.skipped...)
 	if before := f.set.Load(); before != nil {
 		set.noteRetired(before)
+		set.noteRemovals(before, now)
 	}
 	f.set.Store(set)
 	return nil

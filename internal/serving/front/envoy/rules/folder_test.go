@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestFolder(t *testing.T) {
@@ -23,7 +24,7 @@ func TestFolder(t *testing.T) {
 	}
 	poll := func(wantChange bool, wantError, wantDomain string) {
 		t.Helper()
-		changed, err := folder.Poll()
+		changed, err := folder.Poll(time.Now())
 		if changed != wantChange || (err == nil) != (wantError == "") || err != nil && !strings.Contains(err.Error(), wantError) {
 			t.Fatalf("Poll() = %v, %v", changed, err)
 		}
