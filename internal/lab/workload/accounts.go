@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -54,12 +53,12 @@ func (s *Source) chooseLevels(p *plan, r *Request) {
 var allTokens = &checkPlan{}
 
 func (p *plan) encodeAccountCall(out []byte, r *Request) []byte {
-	name := "*7\r\n$8\r\nTH.BEGIN\r\n$"
+	name := "*7\r\n$8\r\nTH.BEGIN\r\n"
 	if r.Op == Close {
-		name = "*7\r\n$6\r\nTH.END\r\n$"
+		name = "*7\r\n$6\r\nTH.END\r\n"
 	}
-	out = strconv.AppendInt(append(out, name...), int64(p.KeyBytes+len(p.Levels)*(1+levelDigits)), 10)
-	out = p.appendKey(append(out, "\r\n"...), 0, r.keys[0])
+	out = append(append(out, name...), p.wire.keyLength...)
+	out = p.appendKey(out, 0, r.keys[0])
 	for i := range p.Levels {
 		out = appendBase32(append(out, '/'), uint64(r.keys[1+i]), levelDigits)
 	}
@@ -91,8 +90,8 @@ func (w *worker) verifyAccountCall(p *plan, f *flight) bool {
 // verdictFits says whether a reply to TH.BEGIN suits the stream's tiers. A refusal must name a limit that its level has.
 func (p *plan) verdictFits(reply *frame, cost int64) bool {
 	granted, level, wait, available := reply.ints[0], reply.ints[1], reply.ints[2], reply.ints[3]
-	switch terms := p.Tiers[0]; {
-	case available < 0 || available > p.Initial+terms["allowance"]+terms["overdraft"]:
+	switch {
+	case available < 0 || available > p.mostAvailable:
 		return false
 	case granted == 1:
 		return len(reply.text) == 0 && level == 0 && wait == 0

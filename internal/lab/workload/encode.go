@@ -7,7 +7,7 @@ type wireParts struct{ keyLength, limitAndPeriod, ttl, allHead []byte }
 
 func newWireParts(s *Stream) wireParts {
 	return wireParts{
-		keyLength:      []byte("$" + strconv.Itoa(s.KeyBytes) + "\r\n"),
+		keyLength:      []byte("$" + strconv.Itoa(s.KeyBytes+len(s.Levels)*(1+levelDigits)) + "\r\n"),
 		limitAndPeriod: appendNumber(appendNumber(nil, s.Limit), s.PeriodMs),
 		ttl:            appendNumber(nil, s.ttlMs()),
 		allHead:        []byte("*" + strconv.Itoa(1+3*s.allKeys()) + "\r\n$6\r\nTH.ALL\r\n"),
@@ -25,16 +25,24 @@ func AppendCommand(out []byte, args ...string) []byte {
 }
 
 func appendNumber(out []byte, n int64) []byte {
-	switch {
-	case 0 <= n && n < 10:
-		return append(out, '$', '1', '\r', '\n', '0'+byte(n), '\r', '\n')
-	case 10 <= n && n < 100:
-		return append(out, '$', '2', '\r', '\n', '0'+byte(n/10), '0'+byte(n%10), '\r', '\n')
+	if n < 0 || n >= 1e9 {
+		digits := strconv.FormatInt(n, 10)
+		out = append(strconv.AppendInt(append(out, '$'), int64(len(digits)), 10), "\r\n"...)
+		return append(append(out, digits...), "\r\n"...)
 	}
-	var space [20]byte
-	digits := strconv.AppendInt(space[:0], n, 10)
-	out = append(strconv.AppendInt(append(out, '$'), int64(len(digits)), 10), "\r\n"...)
-	return append(append(out, digits...), "\r\n"...)
+	digits := 1
+	for least := int64(10); least <= n; least *= 10 {
+		digits++
+	}
+	out = append(out, "$0\r\n000000000\r\n"...)
+	added := out[len(out)-15:][:4+digits+2]
+	added[1] += byte(digits)
+	for i, left := 3+digits, uint32(n); i > 3; i-- {
+		added[i] = '0' + byte(left%10)
+		left /= 10
+	}
+	copy(added[4+digits:], "\r\n")
+	return out[:len(out)-15+len(added)]
 }
 
 func appendID(out []byte, id uint64) []byte {

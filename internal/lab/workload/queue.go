@@ -28,29 +28,39 @@ func (q *queue[T]) pop() T {
 // longQueue never moves what it holds. Doubling a queue of a million open holds
 // stops its worker for 30 ms, which would be charged to the store.
 type longQueue[T any] struct {
-	blocks queue[[]T]
-	size   int
+	blocks queue[*[blockItems]T]
+	// head is the place of the first item in the first block.
+	head, size int
+	// spare was emptied last. A queue of steady length so allocates nothing.
+	spare *[blockItems]T
 }
 
 const blockItems = 512
 
-func (q *longQueue[T]) first() *T { return &(*q.blocks.at(0))[0] }
+func (q *longQueue[T]) first() *T { return &(*q.blocks.at(0))[q.head] }
 
 func (q *longQueue[T]) push(item T) {
-	if n := q.blocks.size; n == 0 || len(*q.blocks.at(n - 1)) == cap(*q.blocks.at(n - 1)) {
-		*q.blocks.push() = make([]T, 0, blockItems)
+	at := q.head + q.size
+	if at == q.blocks.size*blockItems {
+		if q.spare == nil {
+			q.spare = new([blockItems]T)
+		}
+		*q.blocks.push() = q.spare
+		q.spare = nil
 	}
-	last := q.blocks.at(q.blocks.size - 1)
-	*last = append(*last, item)
+	(*q.blocks.at(at / blockItems))[at%blockItems] = item
 	q.size++
 }
 
 func (q *longQueue[T]) pop() T {
-	item, block := *q.first(), q.blocks.at(0)
-	if *block = (*block)[1:]; cap(*block) == 0 {
-		*block = nil
-		q.blocks.pop()
-	}
+	item := *q.first()
+	q.head++
 	q.size--
+	if q.head == blockItems {
+		q.spare = *q.blocks.at(0)
+		*q.blocks.at(0) = nil
+		q.blocks.pop()
+		q.head = 0
+	}
 	return item
 }
