@@ -114,18 +114,33 @@ func TestARemovedRulesCountIsCarriedIntoOnlyOneWindow(t *testing.T) {
 	}
 }
 
-func TestARuleThatCannotRefuseRaisesNoRefusal(t *testing.T) {
-	t.Parallel()
-	e := startEdited(t, start(t, "{domain: shop, descriptors: [{key: user, shadow_mode: true, rate_limit: {unit: day, requests_per_unit: 5}}]}", Config{}))
+// refusalsInShadowMode sends more requests than a rule allows, and returns an error if the feed tells of any.
+func refusalsInShadowMode(t *testing.T, limit string) error {
+	e := startEdited(t, start(t, "{domain: shop, descriptors: [{key: user, shadow_mode: true, rate_limit: {"+limit+"}}]}", Config{}))
 	e.expect("in shadow mode", 20)
 	page, err := e.backend.Events(t.Context(), events.Query{Count: 10})
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "K112", "^the feed has 1 ", func() error {
-		if len(page.Events) > 0 {
-			return fmt.Errorf("the feed has %d events: %v", len(page.Events), page.Events)
+	if len(page.Events) > 0 {
+		return fmt.Errorf("the feed has %d events: %v", len(page.Events), page.Events)
+	}
+	return nil
+}
+
+func TestARateLimitThatCannotRefuseRaisesNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, algorithm := range []string{"window", "sliding", "bucket"} {
+		for _, charge := range []string{"", ", charge: admitted"} {
+			if err := refusalsInShadowMode(t, "unit: day, requests_per_unit: 5, algorithm: "+algorithm+charge); err != nil {
+				t.Errorf("%s%s: %v", algorithm, charge, err)
+			}
 		}
-		return nil
-	})
+	}
+}
+
+func TestABudgetThatCannotRefuseRaisesNoRefusal(t *testing.T) {
+	t.Parallel()
+	err := refusalsInShadowMode(t, "algorithm: budget, charge: admitted")
+	knownbug.Expect(t, "K112", "^the feed has 1 ", func() error { return err })
 }

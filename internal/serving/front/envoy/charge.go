@@ -287,7 +287,11 @@ func (c *check) waitsForOthers() bool {
 func (r round) commands() []command.Command {
 	commands := make([]command.Command, 0, len(r.apart)+1)
 	for _, c := range r.apart {
-		commands = append(commands, c.alone(c.op()))
+		if c.isQuiet() {
+			commands = append(commands, c.quietly())
+		} else {
+			commands = append(commands, c.alone(c.op()))
+		}
 	}
 	if len(r.together) == 0 {
 		return commands
@@ -304,7 +308,11 @@ func (r round) commands() []command.Command {
 
 func (r round) record(replies []command.Reply, now time.Time) {
 	for i, c := range r.apart {
-		c.recordAlone(replies[i], now)
+		if c.isQuiet() {
+			c.recordQuietly(replies[i], now)
+		} else {
+			c.recordAlone(replies[i], now)
+		}
 	}
 	if len(r.together) == 0 {
 		return
