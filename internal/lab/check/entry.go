@@ -91,7 +91,9 @@ type fields struct {
 	// lent is of books: what SPENDs that ended at their key took of a held allowance, and do not owe yet.
 	lent int64
 	// ofBalance and ofOthers are of books: what their key's balance has paid in the period, and what keys without a plan have.
-	ofBalance, ofOthers int64
+	ofBalance, ofOthers payments
+	// paidAsCredit means that a counter has paid for a SPEND while it had an expiry.
+	paidAsCredit bool
 }
 
 type hold struct {

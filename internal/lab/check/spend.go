@@ -202,8 +202,8 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	s := slices.Clone(before)
 	for i, src := range sp.sources {
 		if due := src.useAllowance(s, shares[i], s[src.key].value.amount()*bit(!format8), format8, now); due > 0 {
+			a.book(s, i, due, 0, now)
 			s[src.key] = a.havingPaid(s[src.key].credit(-due), s[src.key].kind == missing, format8, now)
-			sp.book(s, i, due, now)
 		}
 	}
 	return s, a.showsSpent(s, sp.grants(short), shares, format8, now)
@@ -306,9 +306,9 @@ func (c *clause) closeSpend(first int, s state, at standing, advanced []int64, n
 		payable := min(s[src.key].value.plus(held).amount(), max(shares[i]-paid-advanced[i], 0))
 		due := paid + src.useAllowance(s, shares[i]-paid, payable, at.format8, now)
 		wasMissing := s[src.key].kind == missing
+		a.book(s, i, due, ofBalances.amount-held, now)
 		if s[src.key] = ofBalances.settleCounter(a, due, s[src.key], c.joint.holdName, now); due > 0 {
 			s[src.key] = a.havingPaid(s[src.key], wasMissing, at.format8, now)
-			a.spend.book(s, i, due, now)
 		}
 		unpaid -= shares[i]
 	}

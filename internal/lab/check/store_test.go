@@ -132,6 +132,12 @@ func TestModelAcceptsRefundsOfSpends(t *testing.T) {
 		"TH.PLAN SET P ALLOWANCE 5 OVERDRAFT 6 EVERY 200")
 }
 
+func TestModelAcceptsRefundsToKeysThatAreMadeAnew(t *testing.T) {
+	wantAccepted(t, strings.Split(`TH.ADD W N; TH.ADD W N; DEL W; SET W N PX T; PERSIST W; GET W; GET W; TH.SPEND R N PLAN P THEN W; TH.SPEND R N PLAN P THEN W REFUND;
+		TH.SPEND R N PLAN P THEN W REFUND; TH.HOLD J T SPEND R N PLAN P THEN W; TH.CLOSE J SPEND R N PLAN P THEN W`, ";"),
+		"TH.PLAN SET P OVERDRAFT 6", "SET W 20 PX 150", "TH.HOLD J 550 SPEND R 4 PLAN P THEN W", "TH.SPEND R 9 PLAN P THEN W")
+}
+
 // The rules of format 8, in which a SET can drop holds, must excuse nothing in a later one.
 func TestASetThatDropsAHoldPassesOnlyInFormat8(t *testing.T) {
 	for _, format8 := range []bool{true, false} {

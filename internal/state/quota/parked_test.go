@@ -134,15 +134,35 @@ func TestASpendMarksADebtFromBeforeItsFormat(t *testing.T) {
 	knownbug.Expect(t, "K67", `get k gets nil`, func() error { return tellStory(owed+`at 3000; get k -> "-20"`, untouched) })
 }
 
-func TestARefundGivesNothingOfAnExpiredCreditToALaterOne(t *testing.T) {
-	knownbug.Expect(t, "K66", `get k gets "105"`, func() error {
-		return tellStory(promotion+`spend 100 k=p; at 3000; add k 5; spend 100 k=p refund; get k -> "5"`, untouched)
+func TestARefundGivesNothingOfAnExpiredCreditToALaterCounter(t *testing.T) {
+	const spent, refund = promotion + "spend 100 k=p; at 3000; ", "; spend 100 k=p refund; get k -> "
+	wantStories(t, map[string]string{
+		"a top-up":            spent + "add k 5" + refund + `"5"`,
+		"a charge":            spent + "incrby k -1" + refund + `"-1"`,
+		"a set":               spent + "set k 7" + refund + `"7"`,
+		"a new promotion":     spent + "set k 7 9000" + refund + `"7"`,
+		"two debts":           spent + "spend 1 k=p; spend 1 k=p; add k 5" + refund + `"5"`,
+		"its own comes first": spent + `add k 50; spend 30 k=p; spend 20 k=p refund; get k -> "40"` + refund + `"50"`,
+		"a key with no plan":  promotion + `spend 100 a=p k; at 3000; add k 5; spend 100 a=p k refund; get k -> "5"`,
+		"a late close":        promotion + "hold call 9000 spend 100 k=p; at 3000; add k 5; close call 1000 spend 100 k=p" + refund + `"5"`,
+		"in format 10":        "format 10; " + spent + "add k 5" + refund + `"105"`,
 	})
 }
 
-func TestARefundGivesNothingOfAnExpiredCreditToAKeyThatAChargeHasMade(t *testing.T) {
-	knownbug.Expect(t, "K66", `get k gets "99"`, func() error {
-		return tellStory(promotion+`spend 100 k=p; at 3000; incrby k -1; spend 100 k=p refund; get k -> "-1"`, untouched)
+func TestARefundGoesToACreditWhoseExpiryHasBeenPutOff(t *testing.T) {
+	const spent, refund = promotion + "spend 100 k=p; ", "; at 3000; spend 100 k=p refund; get k -> "
+	wantStories(t, map[string]string{
+		"for good":      spent + "persist k" + refund + `"100"`,
+		"for a while":   spent + "expire k 9000" + refund + `"100"`,
+		"by a set":      spent + "set k 7" + refund + `"107"`,
+		"by a top-up":   spent + "spend 10 k=p; add k 15" + refund + `"105"`,
+		"and in a hold": promotion + "hold call 9000 spend 100 k=p; close call 1000 spend 100 k=p; persist k" + refund + `"100"`,
+	})
+}
+
+func TestARefundGivesNothingOfAnExpiredCreditToALaterOneThatHasPaid(t *testing.T) {
+	knownbug.Expect(t, "K66", `get k gets "107"`, func() error {
+		return tellStory(promotion+`spend 100 k=p; at 3000; set k 7 9000; spend 1 k=p; spend 101 k=p refund; get k -> "7"`, untouched)
 	})
 }
 

@@ -72,6 +72,8 @@ type rules struct {
 	AlikeLengthsShareAPeriod bool
 	// GivesDebtsGrace means that a debt drops its key's expiry, or puts it off by a day, and that its mark may outlive it. See money/format10.go.
 	GivesDebtsGrace bool
+	// RefundsAnyCounter means that a refund gives what an expired credit has paid to a later counter of its name.
+	RefundsAnyCounter bool
 	// feedMissesTopUps means that blind adds raise no event if they empty a key again within a minute.
 	feedMissesTopUps bool
 	// closesNamesBriefly means that a tombstone lasts for BriefTombstoneLife.
@@ -112,6 +114,7 @@ func RulesOf(f format.Number) rules {
 		PadsNoHolds:              f < format.Eleven,
 		AlikeLengthsShareAPeriod: f < format.Eleven,
 		GivesDebtsGrace:          f < format.Eleven,
+		RefundsAnyCounter:        f < format.Eleven,
 		feedMissesTopUps:         f < format.Eleven,
 		closesNamesBriefly:       f < format.Eleven,
 		InspectsLapsedAdvances:   f < format.Eleven,
