@@ -15,3 +15,5 @@
 Holding too long refuses requests, but charges nobody wrongly. An `END` of the old calls ends it at once.
 
 **The test** is `account.TestALoweredLeaseIsInForceForNewCalls`, which is expected to fail.
+
+**Two sums cannot do it.** While the old call is open it needs a sum to itself, since its end is a day away. All calls in the other sum lapse at one moment. Let calls begin all the time. The first must lapse within two leases, and one that began just before that moment must last a lease longer. So they cannot share a sum. Each lowering that meets open calls needs one sum more, so no fixed number is enough, and a lapse would have to visit each call's record. This is an argument, and no mend was built.

@@ -16,3 +16,6 @@
 For such a client no mend can have both. If the replica answers while its disk takes no writes, that disk has the same bytes as in a run in which nobody was answered, and there it must rejoin. If it does not answer, a request fails that a majority has chosen. In every one of these the command is undone all the same, and only the alarm is gained.
 
 **The test.** `sim.TestADiskThatHasJustAnsweredWhatCopiesLack` is expected to fail.
+
+**Every mend needs two syncs in a row.** Compare a run in which the others sync the command and are then put back, with one in which they lose their power before they sync it. They have the same disks in both, and in the second the answering replica must rejoin by itself (P38). So it can stop in the first only if its disk differs. The one thing that differs for it is that it has heard of their syncs, so it must write after hearing that, and sync before it answers. No note that is written in advance will do.
+`sim.TestADiskThatHasAnsweredCanLookLikeOneThatHasNot` shows the two disks to be the same bytes today. The price is therefore the one that was measured, 2.0 to 3.5 ms for every command, and it would still save no command.

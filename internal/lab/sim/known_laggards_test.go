@@ -5,6 +5,9 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -40,6 +43,48 @@ func TestADiskThatHasJustAnsweredWhatCopiesLack(t *testing.T) {
 		w.insist(returning, func() spoken { return add("paid", 500) })
 	})
 	knownbug.Expect(t, "K100", "it has joined the copies", func() error { return err })
+}
+
+// So no replica can tell the two apart unless it syncs once more before each answer, after the others have synced.
+func TestADiskThatHasAnsweredCanLookLikeOneThatHasNot(t *testing.T) {
+	t.Parallel()
+	diskAfterPayment := func(reachesOthers bool) map[string]string {
+		w := servingWorld(plainShape(3))
+		m := w.machines[0]
+		m.diskStalledUntil = w.now + time.Hour
+		for id := range w.machines {
+			w.links[0][id].cut = !reachesOthers
+		}
+		r := w.dial(m).send(add("paid", 500).args, add("paid", 500).command)
+		if w.runUntil(100*ms, r.ran) != reachesOthers {
+			t.Fatalf("it has reached the others: %v; and has run: %v", reachesOthers, r.ran())
+		}
+		m.kill()
+		return filesOf(t, m.disk)
+	}
+	if answered := diskAfterPayment(true); len(answered) == 0 || !maps.Equal(answered, diskAfterPayment(false)) {
+		t.Error("the disks differ, so a replica could notice that it has answered")
+	}
+}
+
+func filesOf(t *testing.T, d *disktest.Memory) map[string]string {
+	names, err := d.List()
+	if err != nil {
+		t.Fatal(err)
+	}
+	files := map[string]string{}
+	for _, name := range names {
+		file, err := d.Open(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		contents, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+		if err != nil {
+			t.Fatal(err)
+		}
+		files[name] = string(contents)
+	}
+	return files
 }
 
 // returnBesideCopies cuts the power after one more command, runs copies of all disks from before that, and puts one original back.
