@@ -875,6 +875,8 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10602: [The judge of accounts gave up long before the outage that it needed](10602-the-judge-gave-up-before-an-outage.md)
 - 10603: [A group that was founded anew bore witness for an old plan](10603-a-new-group-bore-witness-for-an-old-plan.md)
 - 10604: [A plan of the abandoned store outranked a change after a rewind](10604-an-abandoned-plan-outranked-a-later-change.md)
+- 10605: [A refund paid an expired credit into a later counter](10605-a-refund-paid-an-expired-credit-into-a-later-counter.md)
+- 10606: [A rule in shadow mode raised events of refusals](10606-a-shadow-rule-raised-events-of-refusals.md)
 - 10700: [SIGTERM dropped the usage of a Python client that another thread had made](10700-sigterm-dropped-the-usage-of-a-client-of-another-thread.md)
 - 10701: [An edge's power cut lost its last reports, uncounted](10701-a-power-cut-lost-reports-uncounted.md)
 - 10702: [The ends of a domain that an edge had never known were dropped, uncounted](10702-the-ends-of-an-unknown-domain-were-dropped-uncounted.md)
@@ -882,7 +884,5 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10704: [Requests that were plainly refused behind Envoy left receipts](10704-refused-requests-left-receipts.md)
 - 10705: [The end of a free call was dropped in the middle of an outage](10705-a-free-calls-end-was-dropped-in-an-outage.md)
 - 10706: [Removing a value's own rule forgot its count, a second time](10706-a-removed-rule-forgot-its-count-again.md)
-- 10605: [A refund paid an expired credit into a later counter](10605-a-refund-paid-an-expired-credit-into-a-later-counter.md)
-- 10606: [A rule in shadow mode raised events of refusals](10606-a-shadow-rule-raised-events-of-refusals.md)
 
 <!-- End of the generated part. -->
