@@ -45,6 +45,16 @@ func TestTenThousandCallsInOneProcess(t *testing.T) {
 		}
 		g.wantBooks(calls)
 	}}})
+	playAll(t, drivers[2:], []story{{name: "a burst that takes longer than the timeout to send is granted", play: func(g *gateway) {
+		g.url = "redis://" + g.edge
+		g.start(object{"timeout": 0.1})
+		knownbug.Expect(g, "K203", "^Unavailable", func() error {
+			if got := g.do("burst", g.acme, 30_000); got != "ok" {
+				return errors.New(got)
+			}
+			return nil
+		})
+	}}})
 }
 
 // beyondKeep outlasts the shortest receipt.

@@ -30,6 +30,11 @@ const methods: Record<string, (...args: never[]) => unknown> = {
       calls.push(...(await Promise.all(Array.from({ length: Math.min(50, count - start) }, () => th.begin(path, { cost })))));
     }
   },
+  async burst(path: string, count: number) {
+    const outcomes = await Promise.allSettled(Array.from({ length: count }, () => th.charge(path)));
+    const failure = outcomes.find((outcome) => outcome.status === "rejected");
+    if (failure) throw failure.reason;
+  },
   used: (cost: number) => calls.forEach((call) => call.used({ cost })),
   end: () => Promise.all(calls.map((call) => call.end())),
   account: (path: string, options: Options) => th.setAccount(path, options),
