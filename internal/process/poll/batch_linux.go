@@ -90,8 +90,8 @@ func (t *task) readRest(p []byte) int {
 	readAfter, earliest := t.readAfter, t.arrived.Earliest
 	unseenSince := t.unseenSince
 	n, _ := t.receiveDated(p)
-	t.unseenSince = unseenSince
 	t.readAfter, t.arrived.Earliest = readAfter, earliest
+	t.unseenSince = unseenSince
 	return n
 }
 

@@ -170,10 +170,10 @@ func dropReplaced(checks []*check) {
 	}
 }
 
+func (c *check) isUnruledCall() bool { return c.Rule == nil && c.Label == rules.UnruledLabel }
+
 // limited reports whether the check has a key to charge.
 func (c *check) limited() bool { return c.Rule != nil && !c.Rule.Unlimited }
-
-func (c *check) isUnruledCall() bool { return c.Rule == nil && c.Label == rules.UnruledLabel }
 
 // binding reports whether the check has a say in refusing the request.
 func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refund }
