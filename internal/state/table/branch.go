@@ -7,7 +7,7 @@ import "math/bits"
 //
 // Different branches may be used by different goroutines at once, while nobody uses the trunk.
 type Branches struct {
-	trunk *Table
+	trunk *Table // in a branch too
 	all   []*Table
 	// spareBytes is what the trunk's FixedBytes allow for started pages, less what the branches take in any case.
 	spareBytes int64
@@ -20,6 +20,7 @@ func (b *Branches) Add(config Config, count int, besideBytes int64) []*Table {
 	for range count {
 		t := newTable(config, branchOf(&b.trunk.arena))
 		t.hashKeys, t.Filler.turns = b.trunk.hashKeys, b.trunk.Filler.turns
+		t.Branches.trunk = b.trunk
 		b.all = append(b.all, t)
 	}
 	return b.all
@@ -29,7 +30,7 @@ func (b *Branches) Add(config Config, count int, besideBytes int64) []*Table {
 // started, and branches use the rest.
 
 // branchFieldsBytes is a branch's own fields and directories.
-func (c Config) branchFieldsBytes() int64 { return int64(c.Chunks)*128 + 64<<10 }
+func (c Config) branchFieldsBytes() int64 { return int64(c.Chunks)*64 + 64<<10 }
 
 // BranchesThatFit says how many leave ExcessBytes at zero, unless records are of very many sizes. Each has so many bytes besides.
 func (c Config) BranchesThatFit(besideBytes int64) int {
@@ -61,17 +62,8 @@ func (b *Branches) HashAlike(space Space) bool {
 	return true
 }
 
-// AddWeight counts a change to a branch's records in the trunk's chunk, which they crowd too.
-func (b *Branches) AddWeight(chunk int, weight int64) { b.trunk.addWeight(chunk, weight) }
-
-// Filled does that for a chunk that they have all been filled with. It may overlap with Fill.
-func (b *Branches) Filled(chunk int) {
-	b.trunk.Filler.turns.Lock()
-	defer b.trunk.Filler.turns.Unlock()
-	for _, t := range b.all {
-		b.AddWeight(chunk, t.ChunkBytes(chunk))
-	}
-}
+// AddWeight counts a change to a branch's records in the trunk's chunk, which they crowd too. Only Fill does that by itself.
+func (b *Branches) AddWeight(chunk int, weight int64) { b.trunk.crowding.add(chunk, weight) }
 
 // Fetch is FetchEach for keys that have also been dealt out, in a list for each branch. All their waits overlap.
 func (b *Branches) Fetch(keys []*Key, dealt [][]*Key) {

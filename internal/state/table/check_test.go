@@ -27,17 +27,17 @@ func bytesOf[T any](s []T) []byte {
 
 // someMemory is a part of the table, with the small ones as likely as the large.
 func (p *pair) someMemory() []byte {
-	d := &p.index.chunks[0]
-	switch segment := d.entries[p.random.IntN(len(d.entries))].offset(); p.random.IntN(7) {
+	entries, spilled := p.index.chunks[0].entries(), p.index.spills[0].slots
+	switch segment := entries[p.random.IntN(len(entries))].offset(); p.random.IntN(7) {
 	case 0:
-		return bytesOf(d.entries)
+		return bytesOf(entries)
 	case 1:
 		return p.memory[segment:][:rowsBegin]
 	case 2, 3:
 		return p.memory[segment:][:segmentBytes]
 	case 4:
-		if len(d.spilled) > 0 {
-			return bytesOf(d.spilled)
+		if len(spilled) > 0 {
+			return bytesOf(spilled)
 		}
 		return p.memory[p.random.IntN(len(p.memory))&^(heapPageBytes-1):][:linkBytes]
 	}
@@ -170,7 +170,7 @@ func TestADamagedDirectoryHidesNoKey(t *testing.T) {
 		table.Put(&k, nil)
 	}
 	own := table.index.entryOf(k.position)
-	for _, other := range slices.Clone(table.index.chunks[0].entries) {
+	for _, other := range slices.Clone(table.index.chunks[0].entries()) {
 		own.number = other.number
 		Catch(func() {
 			if table.Hash(&k, 0, k.Name); table.Get(&k) == nil {

@@ -124,9 +124,9 @@ func (p *pair) churn(keys int, putChances ...float64) {
 		if scanned, _ := p.scanAll(100, func() {}); !maps.Equal(scanned, p.plain) || !maps.Equal(p.walkAll(func() {}), p.plain) {
 			p.t.Fatal("a scan or a walk does not show the table's records")
 		}
-		d := &p.index.chunks[0]
-		if bytes := p.IndexBytes() + int64(8*len(d.entries)); bytes > int64(2*keys*IndexBytesPerRecord) || p.index.spilled != int64(len(d.spilled)) {
-			p.t.Fatalf("the index takes %d bytes, and %d slots that have spilled count as %d", bytes, len(d.spilled), p.index.spilled)
+		entries, spilled := p.index.chunks[0].entries(), p.index.spills[0].slots
+		if bytes := p.IndexBytes() + int64(8*len(entries)); bytes > int64(2*keys*IndexBytesPerRecord) || p.index.spilled != int64(len(spilled)) {
+			p.t.Fatalf("the index takes %d bytes, and %d slots that have spilled count as %d", bytes, len(spilled), p.index.spilled)
 		}
 	}
 }

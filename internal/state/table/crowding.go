@@ -3,29 +3,32 @@ package table
 // Weight is what a record counts for in its chunk. That is more than its bytes, so that many small ones crowd it too.
 func Weight(nameBytes, valueBytes int) int64 { return int64(nameBytes + valueBytes + 36) }
 
-// crowding counts the chunks whose weight has reached a limit. The zero value has none.
+// crowding counts the chunks whose weight has reached a limit. A branch has none of its own.
 type crowding struct {
+	weights []int64
 	limit   int64
 	crowded int
 }
 
 // SetCrowdedBytes sets the size at which a chunk counts as crowded.
 func (t *Table) SetCrowdedBytes(limit int64) {
-	t.crowding = crowding{limit: limit}
-	for i := range t.index.chunks {
-		if t.index.chunks[i].weight >= limit {
-			t.crowding.crowded++
+	c := &t.crowding
+	c.limit, c.crowded = limit, 0
+	for _, weight := range c.weights {
+		if weight >= limit {
+			c.crowded++
 		}
 	}
 }
 
-func (t *Table) addWeight(chunk int, weight int64) {
-	c, d := &t.crowding, &t.index.chunks[chunk]
-	before := d.weight
-	switch d.weight += weight; {
-	case before < c.limit && d.weight >= c.limit:
+func (c *crowding) add(chunk int, weight int64) {
+	before := c.weights[chunk]
+	after := before + weight
+	c.weights[chunk] = after
+	switch {
+	case before < c.limit && after >= c.limit:
 		c.crowded++
-	case before >= c.limit && d.weight < c.limit:
+	case before >= c.limit && after < c.limit:
 		c.crowded--
 	}
 }
@@ -34,4 +37,4 @@ func (t *Table) addWeight(chunk int, weight int64) {
 func (t *Table) AnyCrowded() bool { return t.crowding.crowded > 0 }
 
 // ChunkBytes is the sum of the Weight of a chunk's records.
-func (t *Table) ChunkBytes(chunk int) int64 { return t.index.chunks[chunk].weight }
+func (t *Table) ChunkBytes(chunk int) int64 { return t.crowding.weights[chunk] }

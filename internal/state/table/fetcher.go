@@ -33,8 +33,7 @@ func (f *fetcher) entries(keys []*Key) {
 	f.addresses = slices.Grow(f.addresses[:0], recordLines*len(keys))
 	addresses := f.addresses[:len(keys)]
 	for i, k := range keys {
-		d := &f.table.index.chunks[k.position.chunk()]
-		addresses[i] = uintptr(unsafe.Pointer(unsafe.SliceData(d.entries))) + uintptr(k.position.tag()>>(d.shift&31))*unsafe.Sizeof(entry{})
+		addresses[i] = f.table.index.chunks[k.position.chunk()].addressOf(k.position)
 	}
 	prefetch.Each(addresses)
 }

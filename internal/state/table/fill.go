@@ -77,17 +77,18 @@ func (f *Filler) Fill(chunk int, b *Batch) {
 		copy(memory[r.at:], b.bytes[start:r.end])
 		start = r.end
 	}
-	d := &f.table.index.chunks[chunk]
+	d, list := &f.table.index.chunks[chunk], &f.table.index.spills[chunk]
 	for _, g := range groups {
 		for i, s := range g.slots {
 			if g.slots[i] = newSlot(s.tag(), b.records[s.offset()/fineStep].at); i >= splitAt {
-				d.spilled, d.spilledCheck = append(d.spilled, g.slots[i]), d.spilledCheck+mix(uint64(g.slots[i]), 0)
+				list.slots, list.check = append(list.slots, g.slots[i]), list.check+mix(uint64(g.slots[i]), 0)
+				d.spills = someSpills
 			}
 		}
 		(*segment)(unsafe.Pointer(&memory[g.at])).build(g.head, g.slots[:min(len(g.slots), splitAt)])
 	}
-	slices.Sort(d.spilled)
-	d.records = len(b.records)
+	slices.Sort(list.slots)
+	d.records = uint32(len(b.records))
 	b.records, b.bytes = b.records[:0], b.bytes[:0]
 }
 
@@ -127,7 +128,7 @@ func (f *Filler) allocate(chunk int, b *Batch, groups []slotGroup) {
 	for i := range b.records {
 		r := &b.records[i]
 		r.at = f.table.push(f.table.slabs.of(int(r.class), chunk), classBytes(int(r.class)))
-		f.table.count(chunk, record(b.bytes[start:]), 1)
+		f.table.Branches.trunk.crowding.add(chunk, f.table.count(record(b.bytes[start:]), 1))
 		start = r.end
 	}
 	for i, g := range groups {

@@ -25,19 +25,33 @@ type index struct {
 	arena    *arena
 	chunks   []directory
 	segments slab
-	spilled  int64 // slots, in all chunks
+	spills   []spill // by chunk
+	spilled  int64   // slots, in all chunks
 }
 
-// directory finds a chunk's segments by the top bits of a tag, as in
-// extendible hashing. It has one entry for every 200 records or so.
+// directory finds a chunk's segments by the top bits of a tag, as in extendible hashing. It has one entry for
+// every 200 records or so. Four of them fit in a cache line, since those of a table and all its branches should stay near.
 type directory struct {
-	entries []entry // empty until the chunk's first record
-	shift   uint32  // from a tag to an entry
-	records int
-	weight  int64 // of the records: see crowding.go
-	// These slots are in order: see spill.go.
-	spilled      []slot
-	spilledCheck uint32
+	first   *entry // nil until the chunk's first record
+	records uint32
+	// It has 2^depth entries, and shift leads from a tag to one. Each follows from the other, so neither can lead astray alone.
+	depth, shift uint8
+	spills       uint16 // zero unless the chunk has slots that have spilled
+}
+
+func (d *directory) entries() []entry {
+	if d.first == nil {
+		return nil
+	}
+	if d.depth+d.shift != tagBits {
+		panic(Damage("a directory"))
+	}
+	return unsafe.Slice(d.first, 1<<d.depth)
+}
+
+// addressOf has not been checked.
+func (d *directory) addressOf(p Position) uintptr {
+	return uintptr(unsafe.Pointer(d.first)) + uintptr(p.tag()>>(d.shift&31))*unsafe.Sizeof(entry{})
 }
 
 // entry leads to a segment. It has no check, since the rows have theirs.
@@ -53,11 +67,12 @@ func (e entry) offset() offset { return offset(e.number)*segmentStride + linkByt
 // entryOf returns nil if the chunk has no segment. Any other leads to memory that is safe to read, but may be the wrong place.
 func (x *index) entryOf(p Position) *entry {
 	d := &x.chunks[p.chunk()]
-	if i := int(p.tag() >> (d.shift & 31)); i < len(d.entries) {
-		if e := &d.entries[i]; int(e.offset())+segmentBytes <= len(x.arena.memory) {
+	if d.depth+d.shift == tagBits && d.first != nil {
+		e := (*entry)(unsafe.Add(unsafe.Pointer(d.first), uintptr(p.tag()>>(d.shift&31))*unsafe.Sizeof(entry{})))
+		if int(e.offset())+segmentBytes <= len(x.arena.memory) {
 			return e
 		}
-	} else if d.records == 0 {
+	} else if *d == (directory{}) {
 		return nil
 	}
 	panic(Damage("a directory"))
@@ -67,7 +82,7 @@ func (x *index) entryOf(p Position) *entry {
 func (x *index) firstEntryOf(p Position) *entry {
 	d := &x.chunks[p.chunk()]
 	others := tagBits - uint32(x.entryOf(p).depth)
-	return &d.entries[p.tag()>>others<<others>>(d.shift&31)]
+	return &d.entries()[p.tag()>>others<<others>>(d.shift&31)]
 }
 
 // wayTo reports false if the chunk has no segment.
@@ -97,17 +112,18 @@ func (x *index) segmentAt(p Position) *segment {
 // register points the directory at a segment.
 func (x *index) register(at offset, head segmentHead, used int) {
 	d := &x.chunks[head.first.chunk()]
-	if d.entries == nil {
-		d.entries, d.shift = make([]entry, 1), tagBits
+	if d.first == nil {
+		d.first, d.shift = new(entry), tagBits
 	}
-	for tagBits-head.depth < d.shift {
-		doubled := make([]entry, 2*len(d.entries))
+	for head.depth > uint32(d.depth) {
+		old := d.entries()
+		doubled := make([]entry, 2*len(old))
 		for i := range doubled {
-			doubled[i] = d.entries[i/2]
+			doubled[i] = old[i/2]
 		}
-		d.entries, d.shift = doubled, d.shift-1
+		d.first, d.depth, d.shift = &doubled[0], d.depth+1, d.shift-1
 	}
-	entries := d.entries[head.first.tag()>>d.shift:][:head.span()>>d.shift]
+	entries := d.entries()[head.first.tag()>>d.shift:][:head.span()>>d.shift]
 	for i := range entries {
 		entries[i] = entry{uint32(at / segmentStride), uint16(head.depth), uint16(used)}
 	}
@@ -132,8 +148,8 @@ func (x *index) insert(p Position, at offset) {
 	}
 	d, e := &x.chunks[p.chunk()], x.firstEntryOf(p)
 	for d.records++; e.used >= splitAt; e = x.firstEntryOf(p) {
-		if uint32(e.depth) >= deepest(d.records) {
-			x.spill(d, newSlot(p.tag(), at))
+		if uint32(e.depth) >= deepest(int(d.records)) {
+			x.spill(p.chunk(), newSlot(p.tag(), at))
 			return
 		}
 		x.split(p)
@@ -145,8 +161,8 @@ func (x *index) insert(p Position, at offset) {
 
 // repoint makes a record's slot lead to another place.
 func (x *index) repoint(p Position, from, to offset) {
-	if d := &x.chunks[p.chunk()]; x.unspill(d, newSlot(p.tag(), from)) {
-		x.spill(d, newSlot(p.tag(), to))
+	if x.unspill(p.chunk(), newSlot(p.tag(), from)) {
+		x.spill(p.chunk(), newSlot(p.tag(), to))
 	} else {
 		x.changeSlot(p, from, newSlot(p.tag(), to), 0)
 	}
@@ -161,9 +177,8 @@ func (x *index) changeSlot(p Position, from offset, to slot, passing int8) {
 }
 
 func (x *index) remove(p Position, at offset) {
-	d := &x.chunks[p.chunk()]
-	d.records--
-	if x.unspill(d, newSlot(p.tag(), at)) {
+	x.chunks[p.chunk()].records--
+	if x.unspill(p.chunk(), newSlot(p.tag(), at)) {
 		return
 	}
 	x.changeSlot(p, at, 0, -1)

@@ -156,7 +156,7 @@ func (x *index) slotsAt(p Position, yield func(slot) bool) {
 		}
 		more = w.stepBeyond(r)
 	}
-	for _, s := range x.chunks[p.chunk()].spilledBetween(p.tag(), p.tag()+1) {
+	for _, s := range x.spilledBetween(p.chunk(), p.tag(), p.tag()+1) {
 		if !yield(s) {
 			return
 		}

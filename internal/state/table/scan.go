@@ -133,7 +133,7 @@ func (w *Walker) slotsFrom(group, groups int, from, end uint32, about int, check
 			if checked {
 				s.checkRows()
 			}
-			slots = append(append(slots, s.slotsIn(slotsOfTags(from, until), &space)...), w.table.index.chunks[chunk].spilledBetween(tag, min(s.end(), until))...)
+			slots = append(append(slots, s.slotsIn(slotsOfTags(from, until), &space)...), w.table.index.spilledBetween(chunk, tag, min(s.end(), until))...)
 			if tag = s.end(); len(slots) > 2*mostSlots {
 				keepFirst()
 			}

@@ -21,48 +21,68 @@ func deepest(records int) uint32 {
 // spillBytes is a slot in a list that may be half empty.
 const spillBytes = 2 * 8
 
-func (x *index) spill(d *directory, s slot) {
-	d.checkSpilled() // or it might go in the wrong place
-	i, _ := slices.BinarySearch(d.spilled, s)
-	d.spilled = slices.Insert(d.spilled, i, s)
-	d.spilledCheck += mix(uint64(s), 0)
+// spill is one chunk's list, in order.
+type spill struct {
+	slots []slot
+	check uint32
+}
+
+// someSpills marks a directory. It has many bits, since with none the list is not looked at.
+const someSpills = 1<<16 - 1
+
+func (x *index) spill(chunk int, s slot) {
+	list := &x.spills[chunk]
+	list.verify() // or it might go in the wrong place
+	i, _ := slices.BinarySearch(list.slots, s)
+	list.slots = slices.Insert(list.slots, i, s)
+	list.check += mix(uint64(s), 0)
+	x.chunks[chunk].spills = someSpills
 	x.spilled++
 }
 
 // unspill removes a slot from the list, and reports whether it was there.
-func (x *index) unspill(d *directory, s slot) bool {
-	if len(d.spilled) == 0 {
+func (x *index) unspill(chunk int, s slot) bool {
+	if x.chunks[chunk].spills == 0 {
 		return false
 	}
-	i, found := slices.BinarySearch(d.spilled, s)
+	list := &x.spills[chunk]
+	i, found := slices.BinarySearch(list.slots, s)
 	if !found {
 		return false
 	}
-	if d.spilled = slices.Delete(d.spilled, i, i+1); 2*len(d.spilled) < cap(d.spilled)-8 || len(d.spilled) == 0 {
-		d.spilled = append([]slot(nil), d.spilled...)
+	if list.slots = slices.Delete(list.slots, i, i+1); 2*len(list.slots) < cap(list.slots)-8 || len(list.slots) == 0 {
+		list.slots = append([]slot(nil), list.slots...)
 	}
-	d.spilledCheck -= mix(uint64(s), 0)
+	list.check -= mix(uint64(s), 0)
+	if len(list.slots) == 0 {
+		x.chunks[chunk].spills = 0
+	}
 	x.spilled--
 	return true
 }
 
-func (d *directory) checkSpilled() {
+func (list *spill) verify() {
 	var check uint32
-	for _, s := range d.spilled {
+	for _, s := range list.slots {
 		check += mix(uint64(s), 0)
 	}
-	if check != d.spilledCheck {
+	if check != list.check {
 		panic(Damage("the slots that have spilled"))
 	}
 }
 
-// spilledBetween returns the spilled slots whose tags are from from up to until.
-func (d *directory) spilledBetween(from, until uint32) []slot {
-	if d.checkSpilled(); len(d.spilled) == 0 {
+// spilledBetween returns a chunk's spilled slots whose tags are from from up to until.
+func (x *index) spilledBetween(chunk int, from, until uint32) []slot {
+	if x.chunks[chunk].spills == 0 {
 		return nil
 	}
+	return x.spills[chunk].between(from, until)
+}
+
+func (list *spill) between(from, until uint32) []slot {
+	list.verify()
 	byTag := func(s slot, tag uint32) int { return int(s.tag()) - int(tag) }
-	first, _ := slices.BinarySearchFunc(d.spilled, from, byTag)
-	count, _ := slices.BinarySearchFunc(d.spilled[first:], until, byTag)
-	return d.spilled[first:][:count]
+	first, _ := slices.BinarySearchFunc(list.slots, from, byTag)
+	count, _ := slices.BinarySearchFunc(list.slots[first:], until, byTag)
+	return list.slots[first:][:count]
 }

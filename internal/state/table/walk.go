@@ -39,7 +39,7 @@ func (w *Walker) gather(from Position, space *segmentSpace) (slots []slot, next 
 		return nil, ChunkStart(from.chunk() + 1)
 	}
 	s.checkRows()
-	slots = append(s.slotsIn(slotsOfTags(from.tag(), s.end()), space), w.table.index.chunks[from.chunk()].spilledBetween(from.tag(), s.end())...)
+	slots = append(s.slotsIn(slotsOfTags(from.tag(), s.end()), space), w.table.index.spilledBetween(from.chunk(), from.tag(), s.end())...)
 	for _, each := range slots[:min(len(slots), lookahead)] {
 		w.table.prefetch(each.offset(), cacheLineBytes)
 	}

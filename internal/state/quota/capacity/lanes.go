@@ -4,7 +4,7 @@ package capacity
 const MostLanes = 32
 
 // LaneBytes is what a lane takes beside its table: a sweep map, a copy of the tiers, and working space.
-func (c Config) LaneBytes() int64 { return int64(c.Chunks)*128 + 768<<10 }
+func (c Config) LaneBytes() int64 { return int64(c.Chunks)*64 + 768<<10 }
 
 // LanesThatFit take no room from the records, since the table's fixed memory has enough to spare for them.
 func (c Config) LanesThatFit() int { return min(c.Table().BranchesThatFit(c.LaneBytes()), MostLanes) }

@@ -23,8 +23,10 @@ type sweepMap struct {
 	lostHolds int64
 }
 
-func newSweepMap(config capacity.Config, t *table.Table) sweepMap {
-	stretches := 16 * uint64(config.Chunks)
+// newSweepMap is for one of so many lanes, which share the stretches out.
+func newSweepMap(config capacity.Config, t *table.Table, lanes int) sweepMap {
+	const inAChunk = 16
+	stretches := inAChunk * max(uint64(config.Chunks)>>bits.Len(uint(lanes-1)), 1)
 	return sweepMap{quietUntil: make([]command.Time, stretches), shift: bits.TrailingZeros64(t.Walker.Cursors() / stretches)}
 }
 
