@@ -23,6 +23,12 @@ func (b *Burst) AddBytes(bytes []byte) {
 	b.AddRun(uintptr(unsafe.Pointer(unsafe.SliceData(bytes))), len(bytes))
 }
 
+// AddEnds takes the lines of the first and the last of some bytes.
+func (b *Burst) AddEnds(bytes []byte) {
+	first := uintptr(unsafe.Pointer(unsafe.SliceData(bytes)))
+	b.addresses = append(b.addresses, first, first+uintptr(len(bytes)-1))
+}
+
 // Len is how many lines wait.
 func (b *Burst) Len() int { return len(b.addresses) }
 

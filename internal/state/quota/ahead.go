@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -10,9 +12,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
-// ahead runs commands on accounts side by side, before the Applier's loop. Each lane runs the first so many of its
-// own: those that are sure to run. The loop then judges every command as ever, and where it would run one of those,
-// it takes the reply. If it leaves any untaken, the machine fails. docs/internals/lanes.md has more.
+// ahead runs commands on accounts side by side, before the Applier's loop. Each lane runs the first so many of its own:
+// those that are sure to run. The loop then takes their replies in order, and runs all the rest. docs/internals/lanes.md has more.
 type ahead struct {
 	store    *store.Store
 	sessions *replies.Sessions
@@ -33,11 +34,16 @@ type ahead struct {
 	burst     prefetch.Burst
 }
 
-// ticket names the task of a command. Its lane is nil if it has none.
+// ticket is what the loop needs to know of a command. Its lane is nil unless it has been made a task there.
 type ticket struct {
-	lane *lane
-	task int
+	lane      *lane
+	task      int32
+	numbered  bool
+	numbering command.Numbering
+	after     command.Predecessors
 }
+
+func (t *ticket) body() command.Command { return t.lane.tasks[t.task].body }
 
 // sweepingLoad is about as many commands as a page of sweeping takes.
 const sweepingLoad = 32
@@ -84,7 +90,7 @@ func (h *ahead) pays(batches []Batch) bool {
 	for b := range batches {
 		commands += len(batches[b].Commands)
 	}
-	return h.onAccounts > 0 && h.crew.Pays((commands*h.onAccounts+h.ofAll-1)/h.ofAll)
+	return commands > 0 && h.onAccounts > 0 && h.crew.Pays((commands*h.onAccounts+h.ofAll-1)/h.ofAll)
 }
 
 // deal changes no state. It ends at a command that may change a tier.
@@ -93,12 +99,12 @@ func (h *ahead) deal(batches []Batch) {
 	h.timings = h.timings[:0]
 	for b := range batches {
 		h.timings = append(h.timings, batches[b].Timing)
-		for _, c := range batches[b].Commands {
-			h.burst.AddBytes(c[:min(len(c), headBytes)])
-		}
-		h.burst.Fetch()
 	}
+	h.expectHeads(batches[0].Commands)
 	for b := range batches {
+		if b+1 < len(batches) {
+			h.expectHeads(batches[b+1].Commands)
+		}
 		for _, c := range batches[b].Commands {
 			if mayGoOn := h.dealOne(c, &h.timings[b]); !mayGoOn {
 				return
@@ -107,8 +113,14 @@ func (h *ahead) deal(batches []Batch) {
 	}
 }
 
-// headBytes of a command mostly have its numbering and its customer.
-const headBytes = 48
+// expectHeads asks for the bytes that mostly have a command's numbering and its customer.
+func (h *ahead) expectHeads(commands []command.Command) {
+	const headBytes = 48
+	for _, c := range commands {
+		h.burst.AddEnds(c[:min(len(c), headBytes)])
+	}
+	h.burst.Fetch()
+}
 
 func (h *ahead) dealOne(c command.Command, timing *txn.Timing) (mayGoOn bool) {
 	sure := !timing.Perishable
@@ -117,70 +129,74 @@ func (h *ahead) dealOne(c command.Command, timing *txn.Timing) (mayGoOn bool) {
 		conditions, c = claim.Unwrap(c)
 		sure = sure && conditions.IsInTime(h.store.Clock) && !conditions.Relies()
 	}
-	var n command.Numbering
-	var after command.Predecessors
-	r := command.NewReader(c)
-	numbered := r.Kind() == command.KindNumbered
-	if numbered {
-		after = r.Numbering(&n)
+	h.tickets = slices.Grow(h.tickets, 1)[:len(h.tickets)+1]
+	t := &h.tickets[len(h.tickets)-1]
+	t.numbered = c.Kind() == command.KindNumbered
+	if t.numbered {
+		r := command.NewReader(c)
+		t.after = r.Numbering(&t.numbering)
+		c = r.Rest()
 	}
-	if r.Kind() == command.KindPlan {
-		return false
+	if c.Kind() == command.KindAccount {
+		h.dealAccount(t, c, timing, sure)
+	} else if t.numbered {
+		h.foresight.Note(&t.numbering)
 	}
-
-	var l *lane
-	body, i := command.Command(r.Rest()), 0
-	if r.Kind() == command.KindAccount {
-		customer := command.CustomerOf(body)
-		i = h.store.Lanes.Index(customer)
-		l = h.lanes[i]
-		sure = sure && !l.closed && h.store.Place.Serves(customer)
-	}
-	switch {
-	case !numbered:
-	case l != nil && sure:
-		sure = h.foresight.WillRun(&n, after, timing.RunsAt(), i)
-	default:
-		h.foresight.Note(&n)
-	}
-
-	var t ticket
-	if l != nil && sure {
-		t = ticket{l, len(l.tasks)}
-		l.tasks = append(l.tasks, task{body, timing, numbered})
-	} else if l != nil {
-		l.closed = true
-	}
-	h.tickets = append(h.tickets, t)
-	return true
+	return c.Kind() != command.KindPlan
 }
 
-// laneThatRan must be told the place of each command on an account. It returns nil unless that has run ahead.
-func (h *ahead) laneThatRan(place int) *lane {
-	h.onAccounts++
-	if place >= len(h.tickets) {
-		return nil
+// dealAccount takes a command without its number. sure says that its conditions hold.
+func (h *ahead) dealAccount(t *ticket, c command.Command, timing *txn.Timing, sure bool) {
+	customer := command.CustomerOf(c)
+	i := h.store.Lanes.Index(customer)
+	l := h.lanes[i]
+	sure = sure && !l.closed && h.store.Place.Serves(customer)
+	if t.numbered && sure {
+		sure = h.foresight.WillRun(&t.numbering, t.after, timing.RunsAt(), i)
+	} else if t.numbered {
+		h.foresight.Note(&t.numbering)
 	}
-	t := h.tickets[place]
-	if t.lane == nil || t.task >= len(t.lane.results) {
-		return nil
+	if !sure {
+		l.closed = true
+		return
 	}
-	return t.lane
+	t.lane, t.task = l, int32(len(l.tasks))
+	l.tasks = append(l.tasks, task{c, timing, t.numbered})
+}
+
+// expectOutcomes asks for the memory in which the sessions will keep so many.
+func (h *ahead) expectOutcomes(commands int) {
+	if len(h.tickets) > 0 {
+		h.sessions.ExpectLogs(&h.burst, commands)
+		h.burst.Fetch()
+	}
+}
+
+// ticketThatRan takes a command's place among those in hand. It returns nil unless that has run ahead.
+func (h *ahead) ticketThatRan(place int) *ticket {
+	if place < len(h.tickets) {
+		if t := &h.tickets[place]; t.lane != nil && int(t.task) < len(t.lane.results) {
+			return t
+		}
+	}
+	return nil
 }
 
 // end follows the loop over so many commands.
 func (h *ahead) end(commands int) {
 	const remembered = 4096
+	if len(h.tickets) > 0 {
+		clear(h.tickets)
+		h.tickets = h.tickets[:0]
+		for _, l := range h.lanes {
+			h.ran += uint64(len(l.results))
+			h.onAccounts += len(l.results)
+			l.end()
+		}
+	}
 	h.ofAll += commands
 	if h.ofAll > remembered {
 		h.onAccounts /= 2
 		h.ofAll /= 2
-	}
-	if len(h.tickets) == 0 {
-		return
-	}
-	h.tickets = h.tickets[:0]
-	for _, l := range h.lanes {
-		h.ran += uint64(l.end())
 	}
 }

@@ -17,10 +17,9 @@ type lane struct {
 	tasks []task
 	// closed means that no later one of the commands in hand may run ahead.
 	closed bool
-	// results are those of the first so many tasks, with their replies end to end. taken of them have been used.
+	// results are those of the first so many tasks, with their replies end to end.
 	results []result
 	replies []byte
-	taken   int
 	damage  error
 	_       cpu.CacheLinePad
 
@@ -105,29 +104,22 @@ func (l *lane) expectResults() {
 	prefetch.Slice(l.replies)
 }
 
-// take appends the next reply.
-func (l *lane) take(dst command.Reply) (command.Reply, account.Outcome) {
+func (l *lane) resultOf(task int32) (command.Reply, account.Outcome) {
 	var start uint32
-	if l.taken > 0 {
-		start = l.results[l.taken-1].end
+	if task > 0 {
+		start = l.results[task-1].end
 	}
-	r := l.results[l.taken]
-	l.taken++
-	return append(dst, l.replies[start:r.end]...), r.outcome
+	r := l.results[task]
+	return l.replies[start:r.end:r.end], r.outcome
 }
 
-// end lets go of the commands in hand, and says how many of them it has run.
-func (l *lane) end() (ran int) {
+// end lets go of the commands in hand.
+func (l *lane) end() {
 	const keptBytes = 64 << 10
-	ran = len(l.results)
-	if l.taken != ran {
-		panic("a command has run ahead that was not to run")
-	}
 	if cap(l.replies) > keptBytes {
 		l.replies, l.txn.Out = nil, nil
 	}
 	clear(l.tasks)
 	l.tasks, l.results, l.replies = l.tasks[:0], l.results[:0], l.replies[:0]
-	l.taken, l.closed = 0, false
-	return ran
+	l.closed = false
 }
