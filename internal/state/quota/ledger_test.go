@@ -30,8 +30,7 @@ func sharing(shareBytes int64, prefixes ...string) *tenant.Set {
 func expectLedgerOfTable(t *testing.T, m *Machine) {
 	t.Helper()
 	want := store.EmptyLedger(m.store.Census.Ledger.Set)
-	for at := m.store.Table.Walker.Walk(0, want.CountStored); at != 0; at = m.store.Table.Walker.Walk(at, want.CountStored) {
-	}
+	m.store.WalkAll(want.CountStored)
 	if want = store.NewLedger(want.Set, want.Used); !slices.Equal(m.store.Census.Ledger.Used, want.Used) || m.store.Census.Ledger.Unused != want.Unused {
 		t.Fatalf("the ledger has %v used and %v unused, and the table %v and %v", m.store.Census.Ledger.Used, m.store.Census.Ledger.Unused, want.Used, want.Unused)
 	}
