@@ -202,7 +202,7 @@ func TestAnUpdateReachesTheLanes(t *testing.T) {
 	tw.both(func(m *Machine) { m.SetTenants(sharing(1<<20, "c1")) })
 	tw.send(100, 20, shortLivedOf("levels", 1))
 	tw.alone.TakeChanges()
-	tellAccounts(t, tw.alone, "2000 th.tier set pro calls 1 => OK\n2000 th.account set c2 tier pro => OK\n2000 th.account set c3 suspended 1 => OK\n2000 th.account del c3 => 1\n90000\n90000 th.end c1 x => ")
+	tellAccounts(t, tw.alone, "2000 th.tier set pro calls 1 => OK\n2000 th.account set c2 tier pro => OK\n2000 th.account set c3 suspended yes => OK\n2000 th.account del c3 => 1\n90000\n90000 th.end c1 x => ")
 	if err := updateFrom(tw.alone, tw.laned); err != nil {
 		t.Fatal(err)
 	}
