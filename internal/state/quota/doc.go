@@ -1,6 +1,6 @@
 // Package quota is the replicated state machine: it runs the commands of package
 // command on counters, rate limits, holds, TH.ONCE ids and client sessions. It does
-// no I/O, reads no clock, and depends on no scheduling.
+// no I/O, reads no clock, and depends on no scheduling. A crew may run its accounts' lanes side by side: see ahead.go.
 //
 // A [Machine] passes barriers, and is saved and loaded. Its [Applier] runs batches of commands, and its [Browser]
 // answers scans and listings. It joins these packages, each of which uses only those above it:
