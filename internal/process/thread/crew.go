@@ -9,18 +9,22 @@ import (
 // MostParts is how many parts a Crew can share out at once.
 const MostParts = 64
 
-// patience is how long the caller of Run spins for the last parts before it sleeps. A part
-// takes about half of that, and sleeping and waking again would cost as much.
-const patience = 100 * time.Microsecond
+const (
+	// patience is how long the caller of Run spins for the last parts. To sleep and wake again would cost about as much.
+	patience = 100 * time.Microsecond
+	// nap is how long it then sleeps before it looks whether their helpers are running.
+	nap = 200 * time.Microsecond
+)
 
-// Crew shares out work that takes a fraction of a millisecond, between its caller and some helpers.
+// Crew shares out work that takes a millisecond or less, between its caller and some helpers.
 //
-// Whoever is free takes any part that nobody has begun. So the caller never waits for a helper to wake,
-// and on crowded cores it simply does most of the work itself. Helpers never spin.
+// Whoever is free takes any part that nobody has begun. So the caller never waits for a helper to wake, and on crowded
+// cores it simply does most of the work itself. A helper that loses its core within a part is lent the caller's.
+// Helpers neither spin nor claim cores, since both made answers later (journal/10101).
 type Crew struct {
-	helpers []*bell
-	// shares has, for the caller and each helper, the parts that it takes first. So a part's memory tends to stay in one core's cache.
-	shares []uint64
+	helpers []*helper
+	// share is the caller's.
+	share  uint64
 	joined *bell
 	closed atomic.Bool
 
@@ -33,16 +37,27 @@ type Crew struct {
 	unfinished atomic.Int32
 }
 
+type helper struct {
+	bell *bell
+	// share is the parts that it takes first, so that a part's memory tends to stay in one core's cache.
+	share uint64
+	// thread is zero while it sleeps.
+	thread atomic.Int64
+	// loan belongs to the caller of Run.
+	loan loan
+}
+
 // StartCrew starts all but one of so many threads, since the caller of Run works too.
 func StartCrew(threads int) *Crew {
-	c := &Crew{shares: make([]uint64, threads), joined: newBell()}
+	shares := make([]uint64, threads)
 	for part := range MostParts {
-		c.shares[part%threads] |= 1 << part
+		shares[part%threads] |= 1 << part
 	}
-	for _, share := range c.shares[1:] {
-		b := newBell()
-		c.helpers = append(c.helpers, b)
-		go c.help(b, share)
+	c := &Crew{share: shares[0], joined: newBell()}
+	for _, share := range shares[1:] {
+		h := &helper{bell: newBell(), share: share}
+		c.helpers = append(c.helpers, h)
+		go c.help(h)
 	}
 	return c
 }
@@ -50,28 +65,38 @@ func StartCrew(threads int) *Crew {
 // Run does the work of each part whose load is not zero, and returns when all of it has ended.
 // Work must not panic. Calls must not overlap.
 func (c *Crew) Run(loads []int, work func(part int)) {
-	var open uint64
+	var parts uint64
+	sum := 0
 	for part, load := range loads {
 		if load != 0 {
 			c.loads[part].Store(int32(load))
-			open |= 1 << part
+			parts |= 1 << part
+			sum += load
 		}
 	}
-	parts := bits.OnesCount64(open)
-	c.work = work
-	c.unfinished.Store(int32(parts))
-	c.open.Store(open)
-	for i := range min(len(c.helpers), parts-1) {
-		c.helpers[i].ring()
+	if parts == 0 {
+		return
 	}
-	c.takeParts(c.shares[0])
+	// Nothing can end before the heaviest part, so that begins at once, and only so many wake as can do the rest meanwhile.
+	first := c.heaviest(parts)
+	wanted := (sum - 1) / loads[first]
+	c.work = work
+	c.unfinished.Store(int32(bits.OnesCount64(parts)))
+	c.open.Store(parts &^ (1 << first))
+	for _, h := range c.helpers[:min(len(c.helpers), wanted)] {
+		h.bell.ring()
+	}
+	c.finish(first)
+	c.takeParts(c.share)
 	c.join()
 	c.work = nil
 }
 
-func (c *Crew) help(b *bell, share uint64) {
-	for b.wait(); !c.closed.Load(); b.wait() {
-		c.takeParts(share)
+func (c *Crew) help(h *helper) {
+	for h.bell.wait(); !c.closed.Load(); h.bell.wait() {
+		h.thread.Store(currentID())
+		c.takeParts(h.share)
+		h.thread.Store(0)
 	}
 }
 
@@ -107,19 +132,25 @@ func (c *Crew) finish(part int) {
 	}
 }
 
-// join gives up its core if a part takes long, since that part's helper may be waiting for one.
 func (c *Crew) join() {
-	for began := time.Now(); c.unfinished.Load() > 0; {
-		if time.Since(began) > patience {
-			c.joined.wait() // it may have rung for an earlier Run
+	began := time.Now()
+	for c.unfinished.Load() > 0 && time.Since(began) < patience {
+	}
+	for c.unfinished.Load() > 0 {
+		for _, h := range c.helpers {
+			h.loan.review(h.thread.Load())
 		}
+		c.joined.waitAtMost(nap) // it may have rung for an earlier Run
+	}
+	for _, h := range c.helpers {
+		h.loan.end()
 	}
 }
 
 // Close ends the helpers. After that the caller of Run does everything.
 func (c *Crew) Close() {
 	c.closed.Store(true)
-	for _, b := range c.helpers {
-		b.ring()
+	for _, h := range c.helpers {
+		h.bell.ring()
 	}
 }

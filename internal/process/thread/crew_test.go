@@ -44,7 +44,7 @@ func TestACrewRunsPartsSideBySideAndWaitsForTheSlowest(t *testing.T) {
 			begun.Done()
 			begun.Wait()
 			if part == call%threads {
-				time.Sleep(5 * patience)
+				time.Sleep(3 * nap)
 				ended = true
 			}
 		})

@@ -26,6 +26,8 @@ type Pin struct {
 // process has all the pins, since cores are the whole process's.
 var process = struct {
 	spreading atomic.Bool
+	// lent means that a loan has ended. A thread that was started during it may still have only that core.
+	lent atomic.Bool
 
 	mu   sync.Mutex
 	pins []*Pin

@@ -57,7 +57,7 @@ func (s *spreader) review() {
 	}
 	allowed, idle := coresOf(s.thread), s.idleShares(period)
 	confined := place(allowed, idle, period)
-	if confined || s.confined {
+	if lent := process.lent.Swap(false); lent || confined || s.confined {
 		enforce(s.thread)
 	}
 	s.confined = confined
