@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -27,7 +29,7 @@ func serveCommand() *cobra.Command {
 		self   identityFlags
 		follow []string
 		shared nodeFlags
-		own    = driver.Config{MaxDiskBytes: int64(4 * settings.GiB), MaxMemoryBytes: int64(4 * settings.GiB), System: driver.OS, LeastDivided: driver.LeastDivided}
+		own    = driver.Config{MaxDiskBytes: int64(4 * settings.GiB), MaxMemoryBytes: int64(4 * settings.GiB), System: driver.OS}
 	)
 	cmd := &cobra.Command{
 		Use:   "serve --id N --peers A0,A1,.. --data DIR --listen ADDR --http ADDR",
@@ -53,9 +55,11 @@ After "members set" its folder says which of the two it is, so its flags may sta
 			if own.SpareAfter != 0 && own.SpareAfter < timeouts.LeastSpareAfter {
 				return fmt.Errorf("--spare-after must be at least %v", timeouts.LeastSpareAfter)
 			}
-			if own.ApplyThreads < 1 || own.ApplyThreads > driver.MostApplyThreads {
+			if own.ApplyThreads < 0 || own.ApplyThreads > driver.MostApplyThreads {
 				return fmt.Errorf("--apply-threads must be from 1 to %d", driver.MostApplyThreads)
 			}
+			// Until resolve, GOMAXPROCS is the cores that the process may use, by its affinity and its container's quota.
+			own.ApplyThreads = cmp.Or(own.ApplyThreads, driver.DefaultApplyThreads(min(shared.threads, runtime.GOMAXPROCS(0))))
 			config, err := shared.resolve()
 			if err != nil {
 				return err
@@ -87,9 +91,7 @@ After "members set" its folder says which of the two it is, so its flags may sta
 	// This lets four of five serve after a power cut with no operator. It is off because two old disks could then undo commands;
 	// turn it on where disks are never put back to old copies. journal/1972 has the reasons.
 	flags.BoolVar(&own.ResumeEarly, "resume-early", false, "after a reboot, wait only for one more than a majority, such as four of five; that is safe from one old folder, but not from two")
-	// More threads raise the peak of commands on accounts. They are off until they have been timed with five replicas; turn
-	// them on where cores are spare (journal/10101).
-	flags.IntVar(&own.ApplyThreads, "apply-threads", 1, "threads that apply commands on accounts")
+	flags.IntVar(&own.ApplyThreads, "apply-threads", 0, "threads that apply commands on accounts (default: 3 with eight cores and --threads, 2 with six, and otherwise 1)")
 	shared.declare(flags, driver.LeastThreads)
 	declareTestHooks(flags, &own)
 	return cmd

@@ -44,6 +44,7 @@ func (n voter) describe(s *Status) {
 		return
 	}
 	state, machine := n.paxos.State(), n.executor.Summary()
+	s.CommandsDivided = machine.RanAhead
 	s.Incarnation, s.Coordinator = state.Incarnation.Count(), state.Coordinator
 	s.Fullness, s.RefusesNewSessions = n.path.Admission().Fullness(*machine), n.path.Admission().RefusesNewSessions(*machine)
 	describeTenants(s, n.path.Admission(), machine)

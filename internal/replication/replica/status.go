@@ -48,7 +48,7 @@ type Status struct {
 	CommandsClassic uint64 `json:"commands_classic"`
 	// CommandsApplied counts the commands of every lane.
 	CommandsApplied uint64 `json:"commands_applied"`
-	// CommandsDivided are those of them that were divided among the threads that apply commands on accounts.
+	// CommandsDivided are those of them that were divided among the threads that apply commands on accounts, since the keys were loaded.
 	CommandsDivided uint64 `json:"commands_divided"`
 	// Commands answered with TRYAGAIN, LOADING or CLUSTERDOWN; with OOM; with UNKNOWN.
 	CommandsShed    uint64 `json:"commands_shed"`

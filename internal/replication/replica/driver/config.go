@@ -63,8 +63,9 @@ type Config struct {
 	ScrubPeriod time.Duration
 	// ApplyThreads is how many threads apply commands on accounts, with the executor. Zero means one.
 	ApplyThreads int
-	// LeastDivided is the fewest such commands that are divided among them.
-	LeastDivided int
+	// ForceLanes gives them lanes however small the memory is, and runs those however small a job is. It is off because
+	// that takes room from the keys, and gains nothing; only the fault tests turn it on (journal/10102).
+	ForceLanes bool
 
 	System System
 
@@ -165,7 +166,7 @@ func (c Config) settings() (shared.Settings, error) {
 	plan, err := c.Bounds()
 	plan.Machine.MaxIDLife, plan.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
 	plan.Machine.Usage = c.Usage
-	plan.Machine.Lanes = lanesFor(c.ApplyThreads)
+	plan.Machine.Lanes = c.lanes(plan.Machine)
 	s := system.Settings(c.ID, c.Peers, plan, cmp.Or(c.Log, slog.Default()))
 	s.Protocol.StrictStart, s.Protocol.ResumeEarly, s.Protocol.Timeouts = c.StrictStart, c.ResumeEarly, timeouts.Defaults(c.ElectionTimeout)
 	s.Follow, s.Self, s.SpareAfter, s.Barred = c.Follow, c.contact(), c.SpareAfter, c.Barred

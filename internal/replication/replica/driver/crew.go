@@ -1,50 +1,52 @@
 package driver
 
 import (
-	"sync/atomic"
-
 	"github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
+// journal/10101 has the figures behind these numbers.
 const (
 	// lanesForEachThread lets a thread that is done take work from one that is not.
-	lanesForEachThread = 2
+	lanesForEachThread = 3
 	// MostApplyThreads bounds Config.ApplyThreads.
 	MostApplyThreads = capacity.MostLanes / lanesForEachThread
-	// LeastDivided is the usual Config.LeastDivided. Smaller jobs come only while the executor keeps up.
-	LeastDivided = 64
+	// leastDivided commands on accounts pay for waking the helpers. Smaller jobs come only while the executor keeps up.
+	leastDivided = 96
 )
 
-// lanesFor is zero for the executor alone, to which lanes are only a cost.
-func lanesFor(applyThreads int) int {
-	if applyThreads < 2 {
+// DefaultApplyThreads is for a process that may run so many threads at once, on as many cores.
+func DefaultApplyThreads(threads int) int {
+	const most = 3
+	spareCores := max(threads-LeastThreads, 0)
+	return min(1+spareCores/2, most)
+}
+
+// lanes takes no room from the keys, unless they are forced. It is zero for the executor alone, to which lanes are only a cost.
+func (c Config) lanes(machine capacity.Config) int {
+	lanes := lanesForEachThread * c.ApplyThreads
+	if !c.ForceLanes {
+		lanes = min(lanes, machine.LanesThatFit())
+	}
+	if min(lanes, c.ApplyThreads) < 2 {
 		return 0
 	}
-	return lanesForEachThread * applyThreads
+	return lanes
 }
 
 // crew runs the lanes of a Server's machines, of which only one at a time applies commands.
 type crew struct {
-	threads *thread.Crew
-	least   int
-	// commands is the sum of all loads.
-	commands atomic.Uint64
+	*thread.Crew
+	threads, least int
 }
 
-func startCrew(c Config) *crew {
-	return &crew{threads: thread.StartCrew(max(c.ApplyThreads, 1)), least: c.LeastDivided}
+func startCrew(c Config, lanes int) crew {
+	threads, least := max(min(c.ApplyThreads, lanes), 1), leastDivided
+	if c.ForceLanes {
+		least = 1
+	}
+	return crew{thread.StartCrew(threads), threads, least}
 }
 
 // Pays implements capacity.Crew.
-func (c *crew) Pays(commands int) bool { return commands >= c.least }
-
-// Run implements capacity.Crew.
-func (c *crew) Run(loads []int, work func(lane int)) {
-	c.threads.Run(loads, work)
-	commands := 0
-	for _, load := range loads {
-		commands += load
-	}
-	c.commands.Add(uint64(commands))
-}
+func (c crew) Pays(commands int) bool { return commands >= c.least }

@@ -37,7 +37,7 @@ type Server struct {
 	settings shared.Settings
 	lock     io.Closer // of the folder
 	env      *realEnv
-	crew     *crew
+	crew     crew
 	mailbox  *mailbox
 	decoders sync.Pool
 	scripts  *library.Exchange
@@ -104,7 +104,7 @@ func Start(c Config) (*Server, error) {
 		id = roster.Nobody
 	}
 	s.ties.Store(&shared.Ties{ID: id, Voters: found.Roster()})
-	s.crew = startCrew(c)
+	s.crew = startCrew(c, settings.Bounds.Machine.Lanes)
 	s.settings.Bounds.Machine.Crew = s.crew
 	s.env = newRealEnv(transport, s.mailbox, c.System.WallClock)
 	s.env.tied = func(t *shared.Ties) {
@@ -121,7 +121,7 @@ func Start(c Config) (*Server, error) {
 	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - bounds.ProgramBytes/2)
 	debug.SetGCPercent(400)
 	settings.Log.Info("starting", "id", id, "replicas", cmp.Or(len(found.Roster().Members), len(c.Peers)),
-		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.MaxUnsavedLogBytes(), "apply_threads", max(c.ApplyThreads, 1))
+		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.MaxUnsavedLogBytes(), "apply_threads", s.crew.threads)
 	s.notReady.Store(health.Loading)
 	members.RecallFences(&s.settings)
 	s.raiseFences()
@@ -233,7 +233,7 @@ func (s *Server) run() {
 	s.settings.Handover.Path.TendWithoutPath(new(mail), s.env.Now())
 	s.mailbox.close()
 	s.env.close()
-	s.crew.threads.Close()
+	s.crew.Close()
 	s.unlock()
 	close(s.done)
 }

@@ -123,12 +123,6 @@ func (s *Server) publishReadiness(reason health.Reason) {
 
 // Status describes the replica.
 func (s *Server) Status() replica.Status {
-	status := s.statusOfNode()
-	status.CommandsDivided = s.crew.commands.Load()
-	return status
-}
-
-func (s *Server) statusOfNode() replica.Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.node != nil {
