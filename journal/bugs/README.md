@@ -884,8 +884,6 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10704: [Requests that were plainly refused behind Envoy left receipts](10704-refused-requests-left-receipts.md)
 - 10705: [The end of a free call was dropped in the middle of an outage](10705-a-free-calls-end-was-dropped-in-an-outage.md)
 - 10706: [Removing a value's own rule forgot its count, a second time](10706-a-removed-rule-forgot-its-count-again.md)
-- 10605: [A refund paid an expired credit into a later counter](10605-a-refund-paid-an-expired-credit-into-a-later-counter.md)
-- 10606: [A rule in shadow mode raised events of refusals](10606-a-shadow-rule-raised-events-of-refusals.md)
 - 10707: [Five faults of the packages and of edited rules that stay open](10707-five-faults-that-stay-open.md)
 
 <!-- End of the generated part. -->
