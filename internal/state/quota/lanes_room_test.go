@@ -28,7 +28,7 @@ func newLaneTwins(t *testing.T, config capacity.Config, lanes, customers int) *l
 	tw := &laneTwins{alone: NewMachine(config), laned: NewMachine(withLanes(config, lanes)), now: epoch}
 	t.Cleanup(func() { tw.both((*Machine).Close) })
 	tw.pass(0)
-	tw.send(customers, customers, func(i int) command.Command { return onAccount("th.account set c%d", i) })
+	tw.send(customers, customers, func(i int) command.Command { return onAccount("th.account set c%d lease 3700000", i) })
 	return tw
 }
 
@@ -60,13 +60,14 @@ func (tw *laneTwins) pass(seconds int) {
 }
 
 // shortLivedOf gives commands of one customer, or on keys, whose records end within two minutes.
+// Calls last for over an hour, so that no list leads to them.
 func shortLivedOf(kind string, customer int) func(i int) command.Command {
 	return func(i int) command.Command {
 		switch kind {
 		case "receipts":
 			return onAccount("th.end c%d %06d", customer, i)
-		case "levels":
-			return onAccount("th.charge c%d/%06d", customer, i)
+		case "calls":
+			return onAccount("th.begin c%d %06d", customer, i)
 		}
 		return parse(fmt.Sprintf("window w%06d 1 5 1", i))
 	}
@@ -75,23 +76,32 @@ func shortLivedOf(kind string, customer int) func(i int) command.Command {
 // What has ended in one lane must make room for what comes in another, or among the keys, and stay out of unused shares.
 func TestLanesKeepNoMoreGarbageThanOneTable(t *testing.T) {
 	t.Parallel()
-	for _, atOnce := range []int{1, 50} {
-		for _, shareBytes := range []int64{0, 700 << 10} {
-			config := capacity.Config{Chunks: 16, MaxMemoryBytes: 2 << 20}
-			tw := newLaneTwins(t, config, 8, 8)
-			if shareBytes > 0 {
-				tw.both(func(m *Machine) { m.SetTenants(sharing(shareBytes, "unused")) })
-			}
-			for turn := range 24 {
-				tw.send(1500, atOnce, shortLivedOf([]string{"receipts", "levels", "keys"}[turn/2%3], turn%8))
-				tw.pass(200)
-			}
-			if most := tw.mostAlone.Plus(config.Limits().Records.Over(capacity.ShortestLap)); !tw.mostLaned.Within(most) {
-				t.Errorf("with %d at once and a share of %d, the records take %v, and in one table %v", atOnce, shareBytes, tw.mostLaned, tw.mostAlone)
-			}
-			tw.both(sweepAll)
-			expectAlike(t, tw.laned, tw.alone, tw.now)
+	for _, c := range []struct {
+		kinds      []string
+		atOnce     int
+		shareBytes int64
+	}{
+		{[]string{"receipts"}, 2, 0},
+		{[]string{"receipts"}, 50, 0},
+		{[]string{"calls"}, 2, 0},
+		{[]string{"calls"}, 50, 0},
+		{[]string{"receipts", "calls", "keys"}, 50, 0},
+		{[]string{"receipts", "calls", "keys"}, 50, 520 << 10},
+	} {
+		config := capacity.Config{Chunks: 16, MaxMemoryBytes: 1 << 20}
+		tw := newLaneTwins(t, config, 8, 8)
+		if c.shareBytes > 0 {
+			tw.both(func(m *Machine) { m.SetTenants(sharing(c.shareBytes, "unused")) })
 		}
+		for turn := range 24 {
+			tw.send(600, c.atOnce, shortLivedOf(c.kinds[turn/2%len(c.kinds)], turn%8))
+			tw.pass(4000)
+		}
+		if !tw.mostLaned.Within(tw.mostAlone.Plus(tw.mostAlone.Over(8))) {
+			t.Errorf("with %+v the records take %v, and in one table %v", c, tw.mostLaned, tw.mostAlone)
+		}
+		tw.both(sweepAll)
+		expectAlike(t, tw.laned, tw.alone, tw.now)
 	}
 }
 
@@ -200,7 +210,7 @@ func TestAnUpdateReachesTheLanes(t *testing.T) {
 	t.Parallel()
 	tw := newLaneTwins(t, worldConfig, 3, 10)
 	tw.both(func(m *Machine) { m.SetTenants(sharing(1<<20, "c1")) })
-	tw.send(100, 20, shortLivedOf("levels", 1))
+	tw.send(100, 20, shortLivedOf("receipts", 1))
 	tw.alone.TakeChanges()
 	tellAccounts(t, tw.alone, "2000 th.tier set pro calls 1 => OK\n2000 th.account set c2 tier pro => OK\n2000 th.account set c3 suspended yes => OK\n2000 th.account del c3 => 1\n90000\n90000 th.end c1 x => ")
 	if err := updateFrom(tw.alone, tw.laned); err != nil {
