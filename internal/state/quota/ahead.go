@@ -10,10 +10,11 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/replies"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// ahead runs commands on accounts side by side, before the Applier's loop. Each lane runs the first so many of its own:
-// those that are sure to run. The loop then takes their replies in order, and runs all the rest. docs/internals/lanes.md has more.
+// ahead runs commands on accounts side by side, before the Applier's loop. Lanes run the first so many of each
+// customer's: those that are sure to run. The loop then takes their replies in order, and runs all the rest. docs/internals/lanes.md has more.
 type ahead struct {
 	store    *store.Store
 	sessions *replies.Sessions
@@ -31,7 +32,9 @@ type ahead struct {
 	timings   []txn.Timing // by batch
 	loads     []int
 	foresight replies.Foresight
-	burst     prefetch.Burst
+	// doubted have a command that may or may not run, so their later ones must wait for the loop.
+	doubted customers
+	burst   prefetch.Burst
 }
 
 // ticket is what the loop needs to know of a command. Its lane is nil unless it has been made a task there.
@@ -43,7 +46,32 @@ type ticket struct {
 	after     command.Predecessors
 }
 
-func (t *ticket) body() command.Command { return t.lane.tasks[t.task].body }
+func (t *ticket) body() command.Command { return t.lane.tasks[t.task].body() }
+
+// customers is a set that may have others besides those that were added.
+type customers struct {
+	any  bool
+	bits [16]uint64
+}
+
+func (cs *customers) add(customer []byte) {
+	word, bit := cs.placeOf(customer)
+	cs.any = true
+	*word |= bit
+}
+
+func (cs *customers) mayHave(customer []byte) bool {
+	if !cs.any {
+		return false
+	}
+	word, bit := cs.placeOf(customer)
+	return *word&bit != 0
+}
+
+func (cs *customers) placeOf(customer []byte) (word *uint64, bit uint64) {
+	hash := table.CheckOfBytes(customer)
+	return &cs.bits[hash/64%uint32(len(cs.bits))], 1 << (hash % 64)
+}
 
 // sweepingLoad is about as many commands as a page of sweeping takes.
 const sweepingLoad = 32
@@ -96,6 +124,7 @@ func (h *ahead) pays(batches []Batch) bool {
 // deal changes no state. It ends at a command that may change a tier.
 func (h *ahead) deal(batches []Batch) {
 	h.foresight.Begin(h.sessions, h.store.Clock)
+	h.doubted = customers{}
 	h.timings = h.timings[:0]
 	for b := range batches {
 		h.timings = append(h.timings, batches[b].Timing)
@@ -123,12 +152,8 @@ func (h *ahead) expectHeads(commands []command.Command) {
 }
 
 func (h *ahead) dealOne(c command.Command, timing *txn.Timing) (mayGoOn bool) {
-	sure := !timing.Perishable
-	if c.Kind() == command.KindConditional {
-		var conditions claim.Conditions
-		conditions, c = claim.Unwrap(c)
-		sure = sure && conditions.IsInTime(h.store.Clock) && !conditions.Relies()
-	}
+	logged := c
+	c = claim.Bare(c)
 	h.tickets = slices.Grow(h.tickets, 1)[:len(h.tickets)+1]
 	t := &h.tickets[len(h.tickets)-1]
 	t.numbered = c.Kind() == command.KindNumbered
@@ -138,30 +163,33 @@ func (h *ahead) dealOne(c command.Command, timing *txn.Timing) (mayGoOn bool) {
 		c = r.Rest()
 	}
 	if c.Kind() == command.KindAccount {
-		h.dealAccount(t, c, timing, sure)
+		h.dealAccount(t, task{logged, timing, int32(len(logged) - len(c)), t.numbered})
 	} else if t.numbered {
 		h.foresight.Note(&t.numbering)
 	}
 	return c.Kind() != command.KindPlan
 }
 
-// dealAccount takes a command without its number. sure says that its conditions hold.
-func (h *ahead) dealAccount(t *ticket, c command.Command, timing *txn.Timing, sure bool) {
-	customer := command.CustomerOf(c)
-	i := h.store.Lanes.Index(customer)
-	l := h.lanes[i]
-	sure = sure && !l.closed && h.store.Place.Serves(customer)
-	if t.numbered && sure {
-		sure = h.foresight.WillRun(&t.numbering, t.after, timing.RunsAt(), i)
-	} else if t.numbered {
-		h.foresight.Note(&t.numbering)
+func (h *ahead) dealAccount(t *ticket, k task) {
+	customer := command.CustomerOf(k.body())
+	i, forecast := h.store.Lanes.Index(customer), replies.WillRun
+	switch {
+	case k.timing.Perishable || h.doubted.mayHave(customer) || !h.store.Place.Serves(customer):
+		forecast = replies.MayRun
+		if t.numbered {
+			h.foresight.Note(&t.numbering)
+		}
+	case t.numbered:
+		forecast = h.foresight.Foresee(&t.numbering, t.after, k.timing.RunsAt(), i)
 	}
-	if !sure {
-		l.closed = true
-		return
+	switch forecast {
+	case replies.WillRun:
+		l := h.lanes[i]
+		t.lane, t.task = l, int32(len(l.tasks))
+		l.tasks = append(l.tasks, k)
+	case replies.MayRun:
+		h.doubted.add(customer)
 	}
-	t.lane, t.task = l, int32(len(l.tasks))
-	l.tasks = append(l.tasks, task{c, timing, t.numbered})
 }
 
 // expectOutcomes asks for the memory in which the sessions will keep so many.

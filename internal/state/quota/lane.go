@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/accounts"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
@@ -15,8 +16,6 @@ import (
 // lane runs commands on the accounts of one of the store's lanes, on whichever thread the crew chooses.
 type lane struct {
 	tasks []task
-	// closed means that no later one of the commands in hand may run ahead.
-	closed bool
 	// results are those of the first so many tasks, with their replies end to end.
 	results []result
 	replies []byte
@@ -28,16 +27,20 @@ type lane struct {
 	txn     *txn.Txn
 	keeper  *accounts.Keeper
 	sweeper store.LaneSweeper
-	ops     [store.GroupCommands]command.Op
+	finder  *room.Finder
+	parts   [store.GroupCommands]command.Part
 	burst   prefetch.Burst
 	_       cpu.CacheLinePad
 }
 
 type task struct {
-	body     command.Command
+	logged   command.Command
 	timing   *txn.Timing
+	bodyAt   int32 // behind its conditions and its numbering
 	numbered bool
 }
+
+func (k *task) body() command.Command { return k.logged[k.bodyAt:] }
 
 type result struct {
 	end     uint32 // of its reply
@@ -45,7 +48,7 @@ type result struct {
 }
 
 func newLane(s *store.Store, sweeper store.LaneSweeper) *lane {
-	return &lane{store: s, txn: txn.New(s), keeper: accounts.NewKeeper(s), sweeper: sweeper}
+	return &lane{store: s, txn: txn.New(s), keeper: accounts.NewKeeper(s), finder: room.NewFinder(s, nil), sweeper: sweeper}
 }
 
 func (l *lane) runGuarded() { l.damage = catch(l.run) }
@@ -56,7 +59,7 @@ func (l *lane) run() {
 	l.store.Accounts.Tiers.Recheck()
 	l.txn.Out = l.replies
 	for rest, goesOn := l.tasks, true; len(rest) > 0 && goesOn; {
-		groups := (len(rest) + len(l.ops) - 1) / len(l.ops)
+		groups := (len(rest) + len(l.parts) - 1) / len(l.parts)
 		size := (len(rest) + groups - 1) / groups
 		goesOn = l.runGroup(rest[:size])
 		rest = rest[size:]
@@ -69,24 +72,29 @@ func (l *lane) run() {
 	l.store.Changes.Seal()
 }
 
-// runGroup stops behind a command whose reply is no outcome, since a later one may be chained to it.
+// runGroup stops at a command whose conditions fail, and behind one whose reply is no outcome. A later one may be chained to it.
 func (l *lane) runGroup(group []task) (goesOn bool) {
 	for i := range group {
-		l.burst.AddBytes(group[i].body)
+		l.burst.AddBytes(group[i].body())
 	}
 	l.burst.Fetch()
 	l.keeper.Reset()
 	for i := range group {
-		r := command.NewReader(group[i].body)
-		r.Op(&l.ops[i])
-		l.keeper.Expect(&l.ops[i])
+		p := &l.parts[i]
+		p.Bytes = group[i].body()
+		r := command.NewReader(p.Bytes)
+		r.Op(&p.Op)
+		l.keeper.Expect(&p.Op)
 	}
 	l.keeper.Fetch()
 	t := l.txn
 	for i := range group {
 		start := len(t.Out)
 		t.SetTime(group[i].timing, group[i].numbered)
-		outcome := runOnAccount(l.store, l.keeper, t, &l.ops[i], group[i].body)
+		if c := group[i].logged; c.Kind() == command.KindConditional && !meetsConditions(c, l.parts[i:i+1], l.store, t, l.finder) {
+			return false
+		}
+		outcome := runOnAccount(l.store, l.keeper, t, &l.parts[i].Op, l.parts[i].Bytes)
 		l.results = append(l.results, result{uint32(len(t.Out)), outcome})
 		if !entry.HasRun(t.Out[start:]) {
 			return false
@@ -121,5 +129,4 @@ func (l *lane) end() {
 	}
 	clear(l.tasks)
 	l.tasks, l.results, l.replies = l.tasks[:0], l.results[:0], l.replies[:0]
-	l.closed = false
 }
