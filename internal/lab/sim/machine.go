@@ -217,6 +217,9 @@ func (m *machine) start() {
 	}
 	p.giveFlags()
 	m.process, m.refusal = p, nil
+	if w.beforeOpen != nil {
+		w.beforeOpen(p)
+	}
 	p.open()
 }
 

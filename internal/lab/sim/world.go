@@ -90,6 +90,8 @@ type world struct {
 	// spareAfter is in every machine's flags, and trap is told of every rare path.
 	spareAfter time.Duration
 	trap       func(m *machine, path string)
+	// beforeOpen, if set, sees each process that is about to open its folder for the first time.
+	beforeOpen func(*process)
 
 	rehearsals rehearsals
 	upgrade    upgrade

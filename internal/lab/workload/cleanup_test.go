@@ -16,7 +16,7 @@ import (
 // It reports the processor's time and the bytes written for each command, and the time that a peer's catch-up
 // takes for each key. Run it with -benchtime 1x.
 func BenchmarkCleanup(b *testing.B) {
-	for _, name := range []string{"metered", "norrland", "calls"} {
+	for _, name := range []string{"metered", "accounts", "norrland", "calls"} {
 		b.Run(name, func(b *testing.B) {
 			s := newSaver(b, name)
 			for b.Loop() {

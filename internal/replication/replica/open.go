@@ -36,6 +36,7 @@ func Open(s shared.Settings, env shared.Env) (*Node, error) {
 	began := n.shared.Now
 	err := n.recover()
 	s.Handover.DropUsedMachine()
+	s.Handover.Outrun.End()
 	if err == nil {
 		s.Handover.Damage, s.Handover.HeardOf = "", lineage.Name{}
 		return n, nil

@@ -7,11 +7,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/frames"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/propose"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/shared"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -182,6 +184,18 @@ func (m *mail) keepHistory(h *catchup.HistoryReader, known format.Number, now ti
 		}
 		if piece, ok := f.Frame.Body.(*catchup.Piece); ok && piece.IsHistory() {
 			h.Hear(now, f.From, piece)
+		}
+	}
+}
+
+// noteOffers is for the beacons of fellow voters that have something to give.
+func (m *mail) noteOffers(o *shared.Outrun) {
+	for _, f := range m.frames {
+		if f.Frame == nil || f.From >= roster.FirstPlanned {
+			continue
+		}
+		if b, ok := f.Frame.Body.(*beacon.Beacon); ok && b.Voting && b.Offer.Head != 0 {
+			o.Hear(f.Frame.Name, f.Frame.Epoch, b.Offer.HistoryFrom)
 		}
 	}
 }

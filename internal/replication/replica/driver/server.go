@@ -255,6 +255,7 @@ func (s *Server) meanwhile(work func()) {
 		}
 		s.mailbox.collectWithoutNode(&mail)
 		s.settings.Handover.Path.TendWithoutPath(&mail, s.env.Now())
+		mail.noteOffers(&s.settings.Handover.Outrun)
 		mail.keepHistory(history, s.settings.Handover.Format.Get(), s.env.Now())
 		return timeouts.DefaultDeadline, true // a loader's wait may end meanwhile
 	})

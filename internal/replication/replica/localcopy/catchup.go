@@ -30,6 +30,8 @@ type Fetcher struct {
 	// wholeAt is the last cut that the machine is known to have reached, or zero if it means nothing. used is set by an install: see reuse.go.
 	wholeAt uint64
 	used    *shared.UsedMachine
+	// loadAt is when a Node with an unloaded state stops waiting for a transfer to begin, or zero.
+	loadAt time.Duration
 	// offers is by replica id.
 	offers []catchup.Offer
 	// receiver belongs to the StateWorker. That has a bundle while storing, and the transfer's last step while committing.
@@ -49,6 +51,7 @@ func (f *Fetcher) Advance() (more bool) {
 		f.advanceTransfer()
 	case f.needsAState():
 		f.beginTransfer()
+		f.loadAfterAll()
 	case f.history.Reading() || !f.history.Stalled(f.shared.Now, f.paxos.NextIsOnItsWay()) || !f.room.mayApply(false):
 	case base == 0 && f.anyOffer() && f.donors.lacksChosen():
 		f.beginTransfer() // it has no state to build on, and the whole log may be far longer than a state
@@ -96,7 +99,7 @@ func (f *Fetcher) useHistory() (more bool) {
 
 // leastCut is the oldest cut that would do this replica any good.
 func (f *Fetcher) leastCut() uint64 {
-	if f.saved.Hollow() {
+	if f.saved.givenUp() {
 		return max(f.paxos.Base(), f.shared.Handover.HaltedAt)
 	}
 	return max(f.paxos.Base()+1, f.shared.Handover.HaltedAt)

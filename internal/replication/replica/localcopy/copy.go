@@ -67,7 +67,7 @@ func (c *Copy) Attach(f *LoadedFolder, on Transitions) {
 	c.Executor.Worked = func() time.Duration { return state.Env.Worked(shared.MachineWorker) }
 	c.Executor.Failed = c.machineFailed
 	c.Log = &Log{shared: state, paxos: c.Paxos, Wal: f.Wal}
-	c.Saved = &Saved{shared: state, paxos: c.Paxos, executor: c.Executor, beacons: beacons, log: c.Log, Store: f.store}
+	c.Saved = &Saved{shared: state, paxos: c.Paxos, executor: c.Executor, beacons: beacons, log: c.Log, Store: f.store, unloaded: f.unloaded}
 	c.Room = &Room{shared: state, paxos: c.Paxos, executor: c.Executor, log: c.Log, saved: c.Saved}
 	c.Barriers = &Barriers{shared: state, paxos: c.Paxos, executor: c.Executor, beacons: beacons, log: c.Log, saved: c.Saved, room: c.Room}
 	c.Slots = &Slots{shared: state, executor: c.Executor, Ownership: f.ownership, Encoded: f.Cover.Identity.Ownership, KnownAt: f.Cover.Base}
@@ -126,7 +126,7 @@ func (c *Copy) PlaysDead() bool {
 
 // MayHoldOnlyCopy reports a follower whose state is not one that these voters have just given it.
 func (c *Copy) MayHoldOnlyCopy() bool {
-	return c.shared.Standing != shared.Blank && !c.Saved.Hollow() && !c.shared.Handover.Filling && !c.shared.MembershipUnder(c.shared.Handover.Newest).Votes()
+	return c.shared.Standing != shared.Blank && !c.Saved.givenUp() && !c.shared.Handover.Filling && !c.shared.MembershipUnder(c.shared.Handover.Newest).Votes()
 }
 
 // Lag is the age of the copy. Until it has once been level, that goes by its last barrier, if it has passed any.

@@ -58,7 +58,7 @@ func (r *Digests) Testimony() digest.Testimony {
 	return t
 }
 
-func (s *Saved) isCopy() bool { return s.Store.View().Unconfirmed || s.Hollow() }
+func (s *Saved) isCopy() bool { return s.Store.View().Unconfirmed || s.givenUp() }
 
 // Disputed reports that this replica's state differs from another's, and nobody can tell yet whose is right.
 func (r *Digests) Disputed() bool { return r.disputedAt > r.ConfirmedAt }

@@ -14,6 +14,6 @@
 //	Digests   digest.go   whether the state is the same as the peers', and what follows if not
 //	Donor     donate.go   serving followers, and peers that are catching up
 //
-// open.go loads a folder and replays its log. lowered.go and outgrown.go are for bounds that
+// open.go loads a folder and replays its log, and unloaded.go leaves out a state that is too old. lowered.go and outgrown.go are for bounds that
 // are too small, and halt.go and salvage.go for a bug in the state machine.
 package localcopy

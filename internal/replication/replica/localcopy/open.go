@@ -30,6 +30,8 @@ type LoadedFolder struct {
 	// Cover is the history that led to the machine's state.
 	Cover     paxos.Cover
 	ownership *slot.Ownership
+	// unloaded means that the machine is empty, though the store is not: see unloaded.go.
+	unloaded bool
 }
 
 // Load keeps whatever it has opened or read, even if it fails.
@@ -63,16 +65,24 @@ func (f *LoadedFolder) Load(s *shared.Settings, env shared.Env, kept *label.Kept
 	if reused := f.reuse(s); reused {
 		return nil
 	}
-	f.Machine = newMachine(s)
-	f.Machine.SetFormat(cover.Format)
-	f.Machine.SetSecrets(cover.Identity.Secrets)
-	if v.Hollow {
+	f.beginMachine(s)
+	if !v.Hollow {
+		if err := f.loadUnlessOutrun(s, env); err != nil {
+			return err
+		}
+	}
+	if v.Hollow || f.unloaded {
 		f.Machine.Resume(v.Head.Moment)
-	} else if err := f.store.Load(f.Machine, env.Each); err != nil {
-		return err
 	}
 	f.Machine.SetOwnership(f.ownership)
 	return nil
+}
+
+// beginMachine makes an empty one, for the history of the cover.
+func (f *LoadedFolder) beginMachine(s *shared.Settings) {
+	f.Machine = newMachine(s)
+	f.Machine.SetFormat(f.Cover.Format)
+	f.Machine.SetSecrets(f.Cover.Identity.Secrets)
 }
 
 func newMachine(s *shared.Settings) *quota.Machine {

@@ -35,6 +35,8 @@ type Saved struct {
 	cutBytes, mostBytes int64
 	// Parting asks for one more cut, because the process is about to stop: see LastSave.
 	Parting bool
+	// unloaded means that the machine was never given the state: see unloaded.go.
+	unloaded bool
 	// confirming means that the store is being told that its state is no longer a mere copy.
 	confirming bool
 	// FoundedAt is the base at which this Node, or its replay, has left its parent. See replica/child.go.
@@ -89,9 +91,11 @@ func (s *Saved) due() checkpoint.Need {
 	return need
 }
 
-// Hollow reports that the folder has given up its state for one that it is still fetching.
-// The standing says the same, except while replaying or fetching.
-func (s *Saved) Hollow() bool { return s.Store.View().Hollow }
+// Hollow reports that the machine means nothing. The standing says the same, except while replaying or fetching.
+func (s *Saved) Hollow() bool { return s.unloaded || s.givenUp() }
+
+// givenUp reports that the folder has given up its state for one that it is still fetching.
+func (s *Saved) givenUp() bool { return s.Store.View().Hollow }
 
 // standingAtRest is that of a Node which has stopped replaying or fetching.
 func (s *Saved) standingAtRest() shared.Standing {

@@ -49,7 +49,7 @@ func (p *Slots) Publish() {
 func (f *Fetcher) LeaveParent() {
 	f.learner.branched = true
 	f.history.Stop(f.request)
-	if f.saved.Store.View().Fetching() && !f.saved.Hollow() {
+	if f.saved.Store.View().Fetching() && !f.saved.givenUp() {
 		f.shared.Background(shared.StateWorker, func() error { return f.saved.Store.ForgetAfter(0) }, func() {})
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // beginTransfer is the only way to lose the state, so this is where the proof is asked for.
 func (f *Fetcher) beginTransfer() {
-	if f.shared.Standing == shared.Whole && (!f.donors.lacksChosen() || f.paxos.StopIfLeftOut()) {
+	if !f.saved.givenUp() && (!f.donors.lacksChosen() || f.paxos.StopIfLeftOut()) {
 		return
 	}
 	if !f.anyOffer() || f.paxos.Err() != nil {
@@ -87,7 +87,7 @@ func (f *Fetcher) storeBundle() {
 		f.storing = false
 		t.Stored(received)
 		f.saved.renewOffer()
-		if f.saved.Hollow() {
+		if f.saved.givenUp() {
 			f.shared.Trace.Print("gave up its only copy")
 		}
 	})

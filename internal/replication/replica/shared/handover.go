@@ -57,6 +57,8 @@ type Handover struct {
 	Filling bool
 	// Used is the last one's machine, if the next may reuse it.
 	Used *UsedMachine
+	// Outrun may spare the first of them a load.
+	Outrun Outrun
 	// Joined is set once any of them has joined.
 	Joined bool
 	// Vouched means that an operator has just said that the folder is not an old copy.

@@ -23,7 +23,7 @@ const (
 	// Fetching is receiving a newer state from its peers. Any bundle may cost it its own, to make room.
 	Fetching
 	// Hollow has given its state up, and no peer offers the rest of the new one just now.
-	// It keeps its promises and votes, and its machine means nothing.
+	// It keeps its promises and votes, and its machine means nothing. So does a Node that has left its state unloaded, and expects to fetch one.
 	Hollow
 )
 
