@@ -59,9 +59,12 @@ func (b *Background) GiveWay() {
 	}
 }
 
-func (b *Background) yields() bool {
+func (b *Background) yields() bool { return b.IsCaller() && time.Since(b.began) < longestCourtesy }
+
+// IsCaller reports that it is called from within a Run. It is false on systems that have no priorities for threads.
+func (b *Background) IsCaller() bool {
 	id := currentID()
-	return id != 0 && id == b.id.Load() && time.Since(b.began) < longestCourtesy
+	return id != 0 && id == b.id.Load()
 }
 
 // Close ends the thread once its present piece is done.

@@ -82,7 +82,7 @@ type outflow struct {
 
 // NewDonor returns a Donor that serves from a log and a store.
 func NewDonor(config Config, log *wal.Log, store *checkpoint.Store) *Donor {
-	return &Donor{Config: config, log: log, reader: store.NewReader(), peers: make([]recipient, config.Replicas+config.Followers)}
+	return &Donor{Config: config, log: log, reader: store.NewDonorsReader(), peers: make([]recipient, config.Replicas+config.Followers)}
 }
 
 // Hear takes in a request.
@@ -179,8 +179,8 @@ func (d *Donor) due(now time.Duration, r *recipient, logEnd wal.Position) (oldes
 }
 
 // Done says that a Step has run, and how long it took. After a step of a bundle the worker
-// rests for as long again, so that peers get at most half of one core, however fast their links
-// are. The rest is no longer than the Timeout, because a step that took longer than that was
+// rests for as long again, so that peers get at most half of the time of its few threads, however
+// fast their links are. The rest is no longer than the Timeout, because a step that took longer than that was
 // stalled and not working.
 func (d *Donor) Done(now time.Duration, peer int, step Step, took time.Duration) {
 	if d.peers[peer].busy = false; step.Bundle {

@@ -78,7 +78,7 @@ func (c *Copy) Attach(f *LoadedFolder, on Transitions) {
 	c.Fetcher = &Fetcher{
 		shared: state, paxos: c.Paxos, sender: c.sender, log: c.Log, saved: c.Saved, room: c.Room, learner: historyLearner{Node: c.Paxos, room: c.Room, applier: c.Applier},
 		donors:  donors{shared: state, paxos: c.Paxos, beacons: beacons, sources: c.sources, sender: c.sender},
-		history: c.shared.Handover.History, offers: make([]catchup.Offer, roster.FirstSeat), receiver: f.store.NewReader(),
+		history: c.shared.Handover.History, offers: make([]catchup.Offer, roster.FirstSeat), receiver: f.store.NewReceiver(),
 	}
 	c.Scrubber = &scrubber{shared: state, wal: f.Wal, store: f.store, barriers: c.Barriers, dueAt: c.shared.Now + c.shared.ScrubPeriod}
 	c.Digests = &Digests{shared: state, paxos: c.Paxos, executor: c.Executor, beacons: beacons, saved: c.Saved, barriers: c.Barriers}

@@ -33,7 +33,7 @@ type Env interface {
 	// GiveWay is for the middle of long work. At low priority it lets a waiting thread have the core.
 	GiveWay()
 	// Each calls work for 0 to n-1, perhaps in parallel, and returns an error
-	// if any call does.
+	// if any call does. The calls have the caller's priority.
 	Each(n int, work func(i int) error) error
 }
 

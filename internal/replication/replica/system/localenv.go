@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/thread"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -16,11 +17,17 @@ type Env struct {
 	Start      time.Time
 	wall       func() time.Time
 	background *thread.Background
+	// helpers share the work that it spreads with Each.
+	helpers []*thread.Background
 }
 
-// NewEnv starts a thread, which lasts until Close.
+// NewEnv starts some threads, which last until Close.
 func NewEnv(wall func() time.Time) Env {
-	return Env{Start: time.Now(), wall: wall, background: thread.StartBackground()}
+	e := Env{Start: time.Now(), wall: wall, background: thread.StartBackground()}
+	for range checkpoint.MostDonorThreads {
+		e.helpers = append(e.helpers, thread.StartBackground())
+	}
+	return e
 }
 
 func (e *Env) Now() time.Duration { return time.Since(e.Start) }
@@ -29,15 +36,31 @@ func (e *Env) Wall() command.Time { return command.Time(e.wall().UnixNano()) }
 
 func (e *Env) AtLowPriority(work func() error) error { return e.background.Run(work) }
 
-func (e *Env) GiveWay() { e.background.GiveWay() }
+func (e *Env) GiveWay() {
+	e.background.GiveWay()
+	for _, helper := range e.helpers {
+		helper.GiveWay()
+	}
+}
 
 func (e *Env) Each(n int, work func(int) error) error {
 	var g errgroup.Group
 	g.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	atLowPriority := e.background.IsCaller()
 	for i := range n {
-		g.Go(func() error { return work(i) })
+		part := func() error { return work(i) }
+		if atLowPriority {
+			g.Go(func() error { return e.helpers[i%len(e.helpers)].Run(part) })
+		} else {
+			g.Go(part)
+		}
 	}
 	return g.Wait()
 }
 
-func (e *Env) Close() { e.background.Close() }
+func (e *Env) Close() {
+	e.background.Close()
+	for _, helper := range e.helpers {
+		helper.Close()
+	}
+}

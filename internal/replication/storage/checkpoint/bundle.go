@@ -95,21 +95,11 @@ func (s *Store) changesTooMuch(list layers, chunk int, since, until uint64) bool
 // Step folds about so many bytes of entries. It returns nil until the bundle is
 // whole, and then that and the chunk at which it ends.
 func (p *Bundler) Step(stepBytes int64) (bundle []byte, end int, err error) {
-	r, of := p.reader, &p.of
-	var compressed []byte
-	for ; of.end < p.end && len(p.body) < p.bytes; of.end++ {
-		if stepBytes <= 0 {
+	of := &p.of
+	for from := p.FoldedBytes; of.end < p.end && len(p.body) < p.bytes && err == nil; err = p.addRun() {
+		if p.FoldedBytes-from >= stepBytes {
 			return nil, 0, nil
 		}
-		if of.end > of.first && r.store.changesTooMuch(p.list, of.end, of.since, of.cut.ID) {
-			break // the next bundle has it whole
-		}
-		if compressed, err = r.appendChunk(compressed[:0], p.list, of.end, of.since, of.cut.ID, p.filter); err != nil {
-			break
-		}
-		p.body.Bytes(compressed)
-		folded := r.found.rawBytes(of.end)
-		stepBytes, p.FoldedBytes = stepBytes-folded, p.FoldedBytes+folded
 	}
 	if of.end == of.first {
 		return nil, 0, cmp.Or(err, ErrGone)
@@ -120,6 +110,55 @@ func (p *Bundler) Step(stepBytes int64) (bundle []byte, end int, err error) {
 	w = append(w, p.body...)
 	binary.LittleEndian.PutUint64(w, xxh3.Hash(w[8:]))
 	return w, of.end, nil
+}
+
+// addRun adds the next chunks, up to the first that fails. Where a run ends does not depend on the size of a
+// step, so a bundle that is made again comes out the same.
+func (p *Bundler) addRun() error {
+	r, of := p.reader, &p.of
+	mostBytes := min(r.store.RunBytes, r.store.segmentBytes()-int64(len(p.body)))
+	results, _ := r.foldRun(r.runWithin(run{of.end, p.end}, mostBytes, p.list, of.since, of.cut.ID), nil, p.fold)
+	for _, f := range results {
+		if f.err != nil {
+			return f.err
+		}
+		p.body.Bytes(f.compressed)
+		of.end++
+		p.FoldedBytes += f.readBytes
+	}
+	return nil
+}
+
+// errBetterWhole ends a bundle of changes before a chunk that the next one has whole.
+var errBetterWhole = errors.New("the chunk has changed too much")
+
+// fold gives a chunk in its compressed form, or nothing if it has no entries. A single layer needs no folding.
+func (p *Bundler) fold(r *Reader, chunk int) folded {
+	since, until := p.of.since, p.of.cut.ID
+	if chunk > p.of.first && r.store.changesTooMuch(p.list, chunk, since, until) {
+		return folded{err: errBetterWhole}
+	}
+	found, ok := p.list.between(r.found[:0], chunk, since, until)
+	if r.found = found; ok && len(found) == 1 {
+		return r.packAsItLies(found[0], chunk)
+	}
+	entries, err := r.read(p.list, chunk, since, until, p.filter.Fork(), nil)
+	if err != nil {
+		return folded{err: err}
+	}
+	f := r.pack(entries)
+	f.readBytes = r.found.rawBytes(chunk)
+	return f
+}
+
+func (r *Reader) packAsItLies(s *segment, chunk int) folded {
+	compressed, err := s.readCompressed(r.store.file, chunk, &r.compressed)
+	if err != nil {
+		return folded{err: r.explain(err, s, chunk)}
+	}
+	start := len(r.packed)
+	r.packed = append(r.packed, compressed...)
+	return folded{compressed: r.packed[start:], readBytes: int64(s.section(chunk).rawBytes)}
 }
 
 // Bundle makes one in a single step.
@@ -146,24 +185,6 @@ func (v *View) spanFor(want Want) (of span, ok bool) {
 		}
 	}
 	return of, false
-}
-
-// appendChunk appends a chunk in its compressed form, or nothing if it has no entries. A
-// single layer needs no folding.
-func (r *Reader) appendChunk(dst []byte, list layers, chunk int, since, until uint64, filter *entry.Filter) ([]byte, error) {
-	found, ok := list.between(r.found[:0], chunk, since, until)
-	if r.found = found; ok && len(found) == 1 {
-		compressed, err := found[0].readCompressed(r.store.file, chunk, &r.compressed)
-		if err != nil {
-			return dst, r.explain(err, found[0], chunk)
-		}
-		return append(dst, compressed...), nil
-	}
-	entries, err := r.read(list, chunk, since, until, filter, nil)
-	if err != nil || len(entries) == 0 {
-		return dst, err
-	}
-	return Compress(dst, entries), nil
 }
 
 // Received returns the cut that each chunk of the state being fetched has
@@ -227,7 +248,6 @@ func (r *Reader) unwrap(bundle []byte) (*segmentWriter, error) {
 	if in.End() != nil {
 		return w, ErrBundle
 	}
-	// The replica has nothing else to do with its threads.
 	checked, err := r.foldRun(run{w.first, w.end}, nil, func(r *Reader, chunk int) folded { return r.checkSection(sections[chunk-w.first]) })
 	w.buffer = make([]byte, 0, len(bundle))
 	for i, f := range checked {

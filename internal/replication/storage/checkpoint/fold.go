@@ -131,17 +131,39 @@ type Reader struct {
 	fold                     fold
 	found                    layers
 	compressed, decompressed []byte
-	// packed and crew are for foldRun.
-	packed []byte
-	crew   []*Reader
+	// packed and crew are for foldRun, which uses up to so many threads.
+	packed  []byte
+	crew    []*Reader
+	threads int
 	// Folded counts the images that Receive has written to make room.
 	Folded int
 }
 
 // NewReader returns a Reader with buffers of its own.
 func (s *Store) NewReader() *Reader {
-	return &Reader{store: s, fold: s.newFold()}
+	return &Reader{store: s, fold: s.newFold(), threads: s.Threads}
 }
+
+// MostDonorThreads is enough for four donors to keep a peer's threads and disk busy.
+const MostDonorThreads = 4
+
+// NewDonorsReader is for making bundles. It leaves a thread to the deltas, so up to five cores it has only one.
+func (s *Store) NewDonorsReader() *Reader {
+	r := s.NewReader()
+	r.threads = min(s.Threads-1, MostDonorThreads)
+	return r
+}
+
+// NewReceiver is for a replica that has nothing else to do with its cores.
+func (s *Store) NewReceiver() *Reader {
+	r := s.NewReader()
+	if s.Threads > 1 {
+		r.threads = min(2*s.Threads, mostReceiverThreads)
+	}
+	return r
+}
+
+const mostReceiverThreads = 8
 
 // Read returns a chunk at a cut. The error is ErrGone or a *Damage.
 func (r *Reader) Read(chunk int, cut uint64, filter *entry.Filter) ([]byte, error) {

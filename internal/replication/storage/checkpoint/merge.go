@@ -75,23 +75,12 @@ func (m *merge) step(r *Reader, bytes int64) error {
 
 // nextRun never has both owners and dependents, since the filter must see all owners first.
 func (m *merge) nextRun(r *Reader) run {
-	const mostForEachThread = 8
 	s, first := r.store, len(m.digests)
-	if !m.late || s.Threads <= 1 {
+	if !m.late {
 		return run{first, first + 1}
 	}
-	end := min(first+mostForEachThread*s.Threads, (first/(s.Chunks/2)+1)*(s.Chunks/2))
-	count := 0
-	for bytes := int64(0); first+count < end; count++ {
-		r.found, _ = s.View().current.between(r.found[:0], first+count, 0, m.cut.ID)
-		if bytes += r.found.rawBytes(first + count); bytes > s.RunBytes {
-			break
-		}
-	}
-	if count > s.Threads {
-		count -= count % s.Threads
-	}
-	return run{first, first + max(count, 1)}
+	half := run{first, (first/(s.Chunks/2) + 1) * (s.Chunks / 2)}
+	return r.runWithin(half, s.RunBytes, s.View().current, 0, m.cut.ID)
 }
 
 func (m *merge) fold(r *Reader, chunk int) folded {

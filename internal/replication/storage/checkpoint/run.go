@@ -31,11 +31,31 @@ func (r *Reader) pack(entries []byte) folded {
 	return folded{compressed: r.packed[start:], rawBytes: len(entries)}
 }
 
+// runWithin returns the first of some chunks, and as many more as keep the Reader's threads evenly busy and are folded from at most so many bytes.
+func (r *Reader) runWithin(chunks run, mostBytes int64, list layers, since, until uint64) run {
+	const mostForEachThread = 8
+	if r.threads <= 1 {
+		return run{chunks.first, chunks.first + 1}
+	}
+	first, end := chunks.first, min(chunks.first+mostForEachThread*r.threads, chunks.end)
+	count := 0
+	for bytes := int64(0); first+count < end; count++ {
+		r.found, _ = list.between(r.found[:0], first+count, since, until)
+		if bytes += r.found.rawBytes(first + count); bytes > mostBytes {
+			break
+		}
+	}
+	if count > r.threads {
+		count -= count % r.threads
+	}
+	return run{first, first + max(count, 1)}
+}
+
 // foldRun calls fold for each chunk, with a Reader that no other thread is using. If there are
 // several chunks, it flushes w meanwhile, unless that is nil. The error is from that.
 func (r *Reader) foldRun(chunks run, w *segmentWriter, fold func(r *Reader, chunk int) folded) ([]folded, error) {
 	results := make([]folded, chunks.end-chunks.first)
-	threads := min(max(r.store.Threads, 1), len(results))
+	threads := min(max(r.threads, 1), len(results))
 	if r.crew == nil {
 		r.crew = []*Reader{r}
 	}
@@ -53,13 +73,13 @@ func (r *Reader) foldRun(chunks run, w *segmentWriter, fold func(r *Reader, chun
 	if threads == 1 {
 		return results, foldPart(0)
 	}
+	if w == nil {
+		return results, r.store.Each(threads, foldPart)
+	}
 	return results, r.store.Each(threads+1, func(part int) error {
-		switch {
-		case part < threads:
-			return foldPart(part)
-		case w != nil:
+		if part == 0 { // first, since it mostly waits
 			return w.flush(requestBytes)
 		}
-		return nil
+		return foldPart(part - 1)
 	})
 }
