@@ -34,8 +34,8 @@
 //   - Each chunk is fetched at whatever cut is the newest then, and is durable at once.
 //   - A chunk at one cut is brought to a later one by its changes alone, from any
 //     donor. That is done in time, before donors drop those changes.
-//   - When no chunk is missing, all are brought to one cut. That is installed once the
-//     history after it has begun to come, which goes on while it is loaded.
+//   - When no chunk is missing, all are brought to one cut, and to newer ones while that takes less and
+//     less time. The last is installed once the history after it has begun to come, which goes on while it is loaded.
 //   - If a donor that was ahead dies, the others are asked to cut, so that its chunks stay of use.
 //   - Donors cut more often meanwhile, so that little history follows the cut that is installed.
 //   - A piece that comes late is still used.

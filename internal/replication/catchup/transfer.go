@@ -41,8 +41,9 @@ type Transfer struct {
 	// received is the cut that each chunk has reached on the disk, or zero.
 	received []uint64
 	// target is the cut that all chunks are being brought to, once none is missing. When that
-	// round began, the oldest chunk was lag extensions behind it.
+	// round began, at roundAt, the oldest chunk was lag extensions behind it.
 	target, lag uint64
+	roundAt     time.Duration
 	donors      []donorState // by donor
 	// turn is the donor that was last given a stream.
 	turn int
@@ -181,6 +182,8 @@ func (t *Transfer) Advance(now time.Duration, offers []Offer, leastCut uint64, s
 		return Outcome{ForgetAfter: best.Head}
 	case t.awaited != 0:
 		t.target = best.Head
+	case level && t.gainsByAnotherRound(now, best.Head-min(oldest, best.Head)):
+		t.beginRound(now, oldest, best.Head, offers, send)
 	case level && t.history.follows(oldest, best.HistoryFrom):
 		return Outcome{Install: oldest}
 	case level && t.history.awaitsAnswer(): // it is about to tell whether this cut will do
@@ -216,7 +219,13 @@ func (t *Transfer) beginRound(now time.Duration, oldest, target uint64, offers [
 	default:
 		t.history.Stop(send)
 	}
-	t.target, t.lag = target, lag
+	t.target, t.lag, t.roundAt = target, lag, now
+}
+
+// gainsByAnotherRound reports that the last round was long, and that the next would be much shorter. Under load
+// the commands that came meanwhile take far longer to apply than their changes take to fetch.
+func (t *Transfer) gainsByAnotherRound(now time.Duration, lag uint64) bool {
+	return lag > 0 && lag <= t.lag/3*2 && now-t.roundAt > t.Timeout && t.history.streamID == 0
 }
 
 // reliable returns a test for the donors that have something to offer. It leaves out those that

@@ -200,6 +200,17 @@ func TestAReplicaThatWasBrieflyAwayFetchesOnlyChanges(t *testing.T) {
 	}
 }
 
+// The first round takes over a second. All that comes meanwhile would have to be applied as history.
+func TestLongRoundsAreFollowedByShorterOnes(t *testing.T) {
+	s := newScene(t, 0)
+	s.cutEvery, s.changeBytes, s.keptCuts = 100*tick, 10, 90
+	s.disk = slices.Repeat([]uint64{50}, chunks)
+	s.Transfer = NewTransfer(s.history, slices.Clone(s.disk))
+	if cut := s.run(time.Minute, never); cut+2 < s.heads[0] || s.now > 3*time.Second {
+		t.Errorf("after %v it installed cut %d, and the donors were at %d", s.now, cut, s.heads[0])
+	}
+}
+
 // Each piece takes forty times the least timeout.
 func TestALatePieceIsStillUsed(t *testing.T) {
 	s := newScene(t, 0)
