@@ -13,13 +13,13 @@ import (
 func (s *Store) Load(machine *quota.Machine, each func(n int, work func(i int) error) error) error {
 	head := s.View().Head
 	machine.Resume(head.Moment)
-	readers := sync.Pool{New: func() any { return s.NewReader() }}
+	loaders := sync.Pool{New: func() any { return &loader{owners: s.NewReader(), dependents: s.NewReader()} }}
 	for first, end := 0, 0; first < s.Chunks; first = end {
 		end = s.loadedTogether(first)
 		err := each(end-first, func(i int) error {
-			r := readers.Get().(*Reader)
-			defer readers.Put(r)
-			return quota.Catch(func() error { return r.load(machine, first+i, head) })
+			l := loaders.Get().(*loader)
+			defer loaders.Put(l)
+			return quota.Catch(func() error { return l.load(machine, first+i, head) })
 		})
 		if err == nil && s.CheckLoad != nil {
 			err = s.CheckLoad(machine)
@@ -31,15 +31,36 @@ func (s *Store) Load(machine *quota.Machine, each func(n int, work func(i int) e
 	return quota.Catch(func() error { return asDamage(machine.Loaded()) })
 }
 
-func (r *Reader) load(machine *quota.Machine, chunk int, head Cut) error {
-	entries, err := r.Read(chunk, head.ID, entry.FilterForChunks(head.Moment))
-	if _, unreadable := err.(*Damage); unreadable {
+// loader is for one thread. It has a Reader for each half, since a Reader expects a chunk to be like its last.
+type loader struct {
+	owners, dependents *Reader
+	tombstones         []byte
+}
+
+// load reads each chunk of dependents twice: first for its tombstones, which go in with the owners, on many threads.
+func (l *loader) load(machine *quota.Machine, chunk int, head Cut) error {
+	half := l.owners.store.Chunks / 2
+	dependents, err := l.dependents.readToLoad(half+chunk%half, head)
+	if err != nil {
 		return err
 	}
-	if err == nil {
-		err = machine.Load(chunk, entries)
+	l.tombstones, dependents = entry.SiftTombstones(l.tombstones[:0], dependents)
+	if chunk >= half {
+		return asDamage(machine.Load(chunk, dependents))
 	}
-	return asDamage(err)
+	owners, err := l.owners.readToLoad(chunk, head)
+	if err != nil {
+		return err
+	}
+	return asDamage(machine.LoadWithTombstones(chunk, owners, l.tombstones))
+}
+
+func (r *Reader) readToLoad(chunk int, head Cut) ([]byte, error) {
+	entries, err := r.Read(chunk, head.ID, entry.FilterForChunks(head.Moment))
+	if _, unreadable := err.(*Damage); unreadable {
+		return nil, err
+	}
+	return entries, asDamage(err)
 }
 
 // Update brings a machine to the state at Head. It must have reached the cut since, and have nothing that Head lacks.
@@ -55,9 +76,16 @@ func (s *Store) Update(machine *quota.Machine, since uint64) error {
 // first. Owners must all be in before what depends on them.
 func (s *Store) loadedTogether(first int) (end int) {
 	list := s.View().current.without(s.View().isSpare)
-	bytes := list.rawBytes(first)
-	for end = first + 1; end%(s.Chunks/2) != 0; end++ {
-		if bytes += list.rawBytes(end); s.LoadBytes != 0 && bytes > s.LoadBytes {
+	half := s.Chunks / 2
+	readFor := func(chunk int) int64 {
+		if chunk < half {
+			return list.rawBytes(chunk) + list.rawBytes(half+chunk)
+		}
+		return list.rawBytes(chunk)
+	}
+	bytes := readFor(first)
+	for end = first + 1; end%half != 0; end++ {
+		if bytes += readFor(end); s.LoadBytes != 0 && bytes > s.LoadBytes {
 			break
 		}
 	}
