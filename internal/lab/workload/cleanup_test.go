@@ -1,20 +1,25 @@
 package workload
 
 import (
+	"flag"
 	"log/slog"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica/system"
 	saving "github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
+var cleanupLate = flag.Bool("cleanup.late", false, "BenchmarkCleanup hurries its work on several threads, and reports the time on the wall")
+
 // BenchmarkCleanup saves what BenchmarkReplay's commands change, from one checkpoint to the next, on a disk that is as full as the default one.
 // It reports the processor's time and the bytes written for each command, and the time that a peer's catch-up
-// takes for each key. Run it with -benchtime 1x.
+// takes for 100 bytes of the state. Run it with -benchtime 1x.
 func BenchmarkCleanup(b *testing.B) {
 	for _, name := range []string{"metered", "accounts", "norrland", "calls"} {
 		b.Run(name, func(b *testing.B) {
@@ -35,6 +40,7 @@ type saver struct {
 	manager *saving.Manager
 	cuts    uint64
 	clock   time.Duration
+	logged  uint64
 	// worked is the worker's time, and longestCut the executor's.
 	worked, longestCut time.Duration
 }
@@ -57,7 +63,12 @@ func newSaver(b *testing.B, name string) *saver {
 	s.manager = saving.NewManager(saving.Config{
 		ChangesBytes: s.plan.ChangesBytes, DeltaLogBytes: 1, LeastCheckpointBytes: 1, BytesPerSecond: s.plan.CleanupBytesPerSecond, ScrubPeriod: 1e6 * time.Hour,
 		Go: func(_ bool, work func() error, done func()) {
-			s.worked += timed(func() { s.must(work()) })
+			began := time.Now()
+			took := timed(func() { s.must(work()) })
+			if *cleanupLate {
+				took = time.Since(began)
+			}
+			s.worked += took
 			done()
 		},
 		Saved: func(*saving.View) {}, Log: slog.Default(), Totals: new(saving.Totals),
@@ -74,7 +85,13 @@ func (s *saver) must(err error) {
 func (s *saver) openStore(dir string) *saving.Store {
 	folder, err := disk.OpenOS(dir)
 	s.must(err)
-	store, err := saving.Open(folder, s.plan.StoreOptions())
+	options := s.plan.StoreOptions()
+	if *cleanupLate {
+		env := system.NewEnv(time.Now)
+		s.b.Cleanup(env.Close)
+		options.Threads, options.RunBytes, options.Each = runtime.GOMAXPROCS(0)/2, s.plan.ChangesBytes/8, env.Each
+	}
+	store, err := saving.Open(folder, options)
 	s.must(err)
 	s.b.Cleanup(func() { store.Close(); folder.Close() })
 	return store
@@ -121,7 +138,10 @@ func (s *saver) cut(isCheckpoint bool) {
 func (s *saver) advanceWhile(unfinished func() bool) {
 	for s.executor.Flush(); unfinished(); s.executor.Flush() {
 		s.clock += time.Millisecond
-		s.manager.Advance(s.clock, saving.LogState{End: 1, Durable: 1}, false)
+		if *cleanupLate { // by the log's growth, all is overdue
+			s.logged += 1 << 32
+		}
+		s.manager.Advance(s.clock, saving.LogState{End: 1 + s.logged, Durable: 1}, false)
 	}
 }
 
@@ -148,6 +168,6 @@ func (s *saver) catchUp(peer *saving.Store) {
 		}))
 	})
 	for unit, total := range map[string]time.Duration{"give": giving, "take": taking, "load": loading} {
-		s.b.ReportMetric(float64(total)/float64(m.Keys()), unit+"-ns/key")
+		s.b.ReportMetric(float64(total)/float64(m.SavedBytes().Owners)*100, unit+"-ns/100B")
 	}
 }

@@ -3,7 +3,6 @@ package table
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 )
 
@@ -43,7 +42,7 @@ type Filler struct {
 type turns struct {
 	sync.Mutex
 	// touched is how much of the arena some caller has had the kernel back.
-	touched atomic.Int64
+	touched int64
 }
 
 // Fill moves a batch into a chunk that is empty. Calls for different chunks may
@@ -55,7 +54,6 @@ func (f *Filler) Fill(chunk int, b *Batch) {
 	if len(b.records) == 0 {
 		return
 	}
-	f.touchAhead(len(b.bytes) + len(b.records)*IndexBytesPerRecord/2)
 	b.slots = b.slots[:0]
 	for i, r := range b.records {
 		b.slots = append(b.slots, newSlot(r.tag, offset(i)*fineStep)) // the place is not known yet
@@ -66,7 +64,11 @@ func (f *Filler) Fill(chunk int, b *Batch) {
 	f.allocate(chunk, b, groups)
 	memory := f.table.memory
 	if f.table.warmer != nil {
+		from, to := f.turns.claimAhead(len(memory))
 		f.turns.Unlock()
+		for at := from; at < to; at += hugePageBytes {
+			f.table.warmer.touchAt(at)
+		}
 	} else {
 		defer f.turns.Unlock() // on the heap, the next caller may move all memory
 	}
@@ -92,14 +94,12 @@ func (f *Filler) Fill(chunk int, b *Batch) {
 	b.records, b.bytes = b.records[:0], b.bytes[:0]
 }
 
-func (f *Filler) touchAhead(bytes int) {
-	if f.table.warmer == nil {
-		return
-	}
-	end := f.turns.touched.Add(int64(bytes))
-	for at := (end - int64(bytes) + hugePageBytes - 1) &^ (hugePageBytes - 1); at < end; at += hugePageBytes {
-		f.table.warmer.touchAt(at + 2*warmAheadBytes)
-	}
+// claimAhead returns the pages that the caller is to touch after its turn. One that was first touched in a turn would keep all others waiting.
+func (t *turns) claimAhead(usedBytes int) (from, to int64) {
+	usedEnd := int64(usedBytes) &^ (hugePageBytes - 1)
+	from = max(t.touched, usedEnd)
+	t.touched = max(from, usedEnd+2*warmAheadBytes)
+	return from, t.touched
 }
 
 // slotGroup is the slots that will share a segment.
