@@ -24,14 +24,18 @@ var lossFaults = []func(*storm, *machine){
 // give up their state. It ends by losing a minority of the disks for good. Unlike a
 // rehearsal's (durability.go), those survivors run on with what they have in memory.
 func RunLosses(seed uint64, trace io.Writer) Result {
+	w := newLossWorld(seed, trace)
+	return w.runSeed(seed, w.loseDisks)
+}
+
+func newLossWorld(seed uint64, trace io.Writer) *world {
 	rng := rand.New(rand.NewPCG(seed, 3))
 	s := randomShape(rng).crowd()
 	s.replicas, s.strictStart, s.loss = pick(rng, 3, 3, 3, 5), false, 0
 	// A quick scrub makes a replica cut while it is alone.
 	s.stateBytes, s.scrubPeriod = brimmingStateBytes, pick(rng, 100*ms, 100*ms, time.Hour)
 	s.cleanupPace = max(s.cleanupPace, 64<<10) // slower merges are for tryCrowded: they take minutes to simulate
-	w := newWorld(s, rng, trace)
-	return w.runSeed(seed, w.loseDisks)
+	return newWorld(s, rng, trace)
 }
 
 func (w *world) loseDisks() {

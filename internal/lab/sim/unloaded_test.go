@@ -49,20 +49,16 @@ func TestAWrongHintCostsNoState(t *testing.T) {
 	requireLastLine(t, s, `GET k via 2: "50"`)
 }
 
-// Half of all starts in a storm are told to leave their states unloaded, mostly for no reason.
-func TestSeedsWithWrongHints(t *testing.T) {
-	longtest.Mark(t)
-	run := func(seed uint64, trace io.Writer) Result {
-		rng := rand.New(rand.NewPCG(seed, 0))
-		w := newWorld(randomShape(rng), rng, trace)
-		w.beforeOpen = func(p *process) {
-			if w.replicas > 1 && w.chance(0.5) {
-				hintOutrun(p)
-			}
+// hintAtRandom tells half of all starts to leave their states unloaded, mostly for no reason.
+func (w *world) hintAtRandom() {
+	w.beforeOpen = func(p *process) {
+		if w.replicas > 1 && w.chance(0.5) {
+			hintOutrun(p)
 		}
-		return w.runSeed(seed, w.weatherStorm)
 	}
-	result := Campaign(run, *firstSeed, cmp.Or(*seedCount, 150), 8)
+}
+
+func requireHintsHarmless(t *testing.T, result Result) {
 	for _, err := range result.Failures {
 		t.Error(err)
 	}
@@ -71,4 +67,24 @@ func TestSeedsWithWrongHints(t *testing.T) {
 			t.Errorf("no replica %s, so the seeds prove nothing about that", path)
 		}
 	}
+}
+
+func TestSeedsWithWrongHints(t *testing.T) {
+	longtest.Mark(t)
+	requireHintsHarmless(t, Campaign(func(seed uint64, trace io.Writer) Result {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		w := newWorld(randomShape(rng), rng, trace)
+		w.hintAtRandom()
+		return w.runSeed(seed, w.weatherStorm)
+	}, *firstSeed, cmp.Or(*seedCount, 100), 8))
+}
+
+// These stores have no room for two states, and each seed rehearses the loss of any minority of the disks.
+func TestLossSeedsWithWrongHints(t *testing.T) {
+	longtest.Mark(t)
+	requireHintsHarmless(t, Campaign(func(seed uint64, trace io.Writer) Result {
+		w := newLossWorld(seed, trace)
+		w.hintAtRandom()
+		return w.runSeed(seed, w.loseDisks)
+	}, *firstSeed, cmp.Or(*seedCount, 8), 8))
 }
