@@ -222,10 +222,10 @@ func (t *Transfer) beginRound(now time.Duration, oldest, target uint64, offers [
 	t.target, t.lag, t.roundAt = target, lag, now
 }
 
-// gainsByAnotherRound reports that the last round was long, and that the next would be much shorter. Under load
-// the commands that came meanwhile take far longer to apply than their changes take to fetch.
+// gainsByAnotherRound reports that the last round was long, and that the next would take half of that at most. Under load the
+// commands that came meanwhile take far longer to apply than their changes take to fetch. On a thin link they do not.
 func (t *Transfer) gainsByAnotherRound(now time.Duration, lag uint64) bool {
-	return lag > 0 && lag <= t.lag/3*2 && now-t.roundAt > t.Timeout && t.history.streamID == 0
+	return lag > 0 && lag <= t.lag/2 && now-t.roundAt > t.Timeout && t.history.streamID == 0
 }
 
 // reliable returns a test for the donors that have something to offer. It leaves out those that
