@@ -41,9 +41,8 @@ type Transfer struct {
 	// received is the cut that each chunk has reached on the disk, or zero.
 	received []uint64
 	// target is the cut that all chunks are being brought to, once none is missing. When that
-	// round began, at roundAt, the oldest chunk was lag extensions behind it.
+	// round began, the oldest chunk was lag extensions behind it.
 	target, lag uint64
-	roundAt     time.Duration
 	donors      []donorState // by donor
 	// turn is the donor that was last given a stream.
 	turn int
@@ -73,6 +72,8 @@ type donorState struct {
 	// until no chunk is before renewBefore.
 	renewing    bool
 	renewBefore uint64
+	// roundLogEnd is where its log ended when the last round began, or zero.
+	roundLogEnd uint64
 }
 
 // fetch is one stream of bundles. Its slot is taken until they are all on the disk.
@@ -182,7 +183,7 @@ func (t *Transfer) Advance(now time.Duration, offers []Offer, leastCut uint64, s
 		return Outcome{ForgetAfter: best.Head}
 	case t.awaited != 0:
 		t.target = best.Head
-	case level && t.gainsByAnotherRound(now, best.Head-min(oldest, best.Head)):
+	case level && t.gainsByAnotherRound(best.Head-min(oldest, best.Head), offers):
 		t.beginRound(now, oldest, best.Head, offers, send)
 	case level && t.history.follows(oldest, best.HistoryFrom):
 		return Outcome{Install: oldest}
@@ -219,13 +220,27 @@ func (t *Transfer) beginRound(now time.Duration, oldest, target uint64, offers [
 	default:
 		t.history.Stop(send)
 	}
-	t.target, t.lag, t.roundAt = target, lag, now
+	t.target, t.lag = target, lag
+	for donor, offer := range offers {
+		t.donors[donor].roundLogEnd = offer.LogEnd
+	}
 }
 
-// gainsByAnotherRound reports that the last round was long, and that the next would take half of that at most. Under load the
-// commands that came meanwhile take far longer to apply than their changes take to fetch. On a thin link they do not.
-func (t *Transfer) gainsByAnotherRound(now time.Duration, lag uint64) bool {
-	return lag > 0 && lag <= t.lag/2 && now-t.roundAt > t.Timeout && t.history.streamID == 0
+// heavyHistoryBytes of log keep an executor busy for about a tenth of a second.
+const heavyHistoryBytes = 8 << 20
+
+// gainsByAnotherRound reports that many commands have come during the last round, and that the next would be half
+// as long at most. Under such a load the commands take far longer to apply than their changes take to fetch.
+func (t *Transfer) gainsByAnotherRound(lag uint64, offers []Offer) bool {
+	if lag == 0 || lag > t.lag/2 || t.history.streamID != 0 {
+		return false
+	}
+	for donor, offer := range offers {
+		if from := t.donors[donor].roundLogEnd; from != 0 && offer.LogEnd > from+heavyHistoryBytes {
+			return true
+		}
+	}
+	return false
 }
 
 // reliable returns a test for the donors that have something to offer. It leaves out those that

@@ -36,6 +36,8 @@ type scene struct {
 	keptCuts    uint64
 	heads       [3]uint64
 	dead        [3]bool
+	// logBytes is the history between two cuts.
+	logBytes uint64
 
 	bytesPerTick int
 	loss         float64
@@ -64,7 +66,7 @@ func newScene(t *testing.T, seed uint64) *scene {
 
 func (s *scene) offers() (offers []Offer) {
 	for donor, head := range s.heads {
-		offer := Offer{checkpoint.Offer{Head: head, ChangesFrom: head - s.keptCuts, ExpiringBefore: head - s.keptCuts/2}, head - s.keptCuts/4, 0}
+		offer := Offer{checkpoint.Offer{Head: head, ChangesFrom: head - s.keptCuts, ExpiringBefore: head - s.keptCuts/2}, head - s.keptCuts/4, head * s.logBytes}
 		if s.dead[donor] {
 			offer = Offer{}
 		}
@@ -203,7 +205,7 @@ func TestAReplicaThatWasBrieflyAwayFetchesOnlyChanges(t *testing.T) {
 // The first round takes over a second. All that comes meanwhile would have to be applied as history.
 func TestLongRoundsAreFollowedByShorterOnes(t *testing.T) {
 	s := newScene(t, 0)
-	s.cutEvery, s.changeBytes, s.keptCuts = 100*tick, 10, 90
+	s.cutEvery, s.changeBytes, s.keptCuts, s.logBytes = 100*tick, 10, 90, 4<<20
 	s.disk = slices.Repeat([]uint64{50}, chunks)
 	s.Transfer = NewTransfer(s.history, slices.Clone(s.disk))
 	if cut := s.run(time.Minute, never); cut+2 < s.heads[0] || s.now > 3*time.Second {
