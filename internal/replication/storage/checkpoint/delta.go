@@ -59,7 +59,7 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 			if err := d.deal(s, until-d.work); err != nil {
 				return err
 			}
-		} else if d.block < d.bands.BlocksThrough(d.chunk) {
+		} else if d.listsMore(s, bytes) {
 			if !d.bands.Intact(d.block) {
 				return errDamagedChanges
 			}
@@ -68,6 +68,9 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 		} else if err := d.addRun(r, listed); err != nil {
 			return err
 		}
+	}
+	if d.chunk < s.Chunks && d.isWide(s) && int64(len(d.writer.buffer)) <= s.RunBytes { // it is written beside the next run
+		return nil
 	}
 	if d.chunk < s.Chunks {
 		return d.writer.flushPieces()
@@ -90,11 +93,19 @@ func (d *delta) deal(s *Store, bytes int64) error {
 	return nil
 }
 
+// isWide reports that the next run may have many chunks.
+func (d *delta) isWide(s *Store) bool { return d.late && s.Threads > 1 && d.listedBytes <= s.RunBytes }
+
+// listsMore lets a wide run have a whole step's changes. Each run waits for the disk once, and one band is too little for that.
+func (d *delta) listsMore(s *Store, stepBytes int64) bool {
+	widens := d.isWide(s) && d.block < len(d.bands.Blocks) && d.listedBytes < min(stepBytes, s.RunBytes/2)
+	return widens || d.block < d.bands.BlocksThrough(d.chunk)
+}
+
 // addRun takes the next chunk, or if the delta is late, all whose changes have been listed.
 func (d *delta) addRun(r *Reader, listed places) error {
 	s, end := r.store, d.chunk+1
-	wide := d.late && s.Threads > 1 && d.listedBytes <= s.RunBytes
-	for wide && end < s.Chunks && d.bands.BlocksThrough(end) == d.block {
+	for d.isWide(s) && end < s.Chunks && d.bands.BlocksThrough(end) <= d.block {
 		end++
 	}
 	results, err := r.foldRun(run{d.chunk, end}, d.writer, func(r *Reader, chunk int) folded { return d.gather(r, &listed[chunk]) })
