@@ -185,6 +185,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6302: [Cleanup and a catch-up, against a baseline](6302-cleanup-and-catch-up-against-a-baseline.md)
 - 6303: [What the log's write costs beside the skeleton's](6303-the-logs-write.md)
 - 8301: [Where a rejoin takes its time](8301-where-a-rejoin-takes-its-time.md)
+- 10400: [A quicker rejoin](10400-a-quicker-rejoin.md)
+- 10401: [What checkpoints cost with accounts](10401-what-checkpoints-cost-with-accounts.md)
 
 ## The speed of a request
 

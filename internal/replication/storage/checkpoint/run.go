@@ -2,7 +2,7 @@ package checkpoint
 
 // One thread keeps up with the deltas and merges of most loads. Work that has fallen behind
 // folds a run of chunks on several threads, while one more writes what the run before has made.
-// The bytes that reach the disk are the same either way.
+// The bytes that reach the disk are the same either way. Bundles are made and checked in runs too.
 
 // run is the chunks from first up to end.
 type run struct{ first, end int }
