@@ -33,7 +33,7 @@ const busyPlaces, busyPlacesOnTheHeap, mostHeat = 4096, 4, 7
 // newBusyRecords is for one of so many lanes, which share the places out.
 func newBusyRecords(offHeap bool, lanes int) busyRecords {
 	if offHeap {
-		return busyRecords{places: make([]busyRecord, busyPlaces>>bits.Len(uint(lanes-1)))}
+		return busyRecords{places: make([]busyRecord, busyPlaces>>(bits.Len(uint(lanes))-1))}
 	}
 	return busyRecords{places: make([]busyRecord, busyPlacesOnTheHeap)}
 }
