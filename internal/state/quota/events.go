@@ -13,8 +13,7 @@ func (m *Machine) closeEvents(clock command.Time) {
 		m.store.Lapses.NoteThrough(clock)
 		m.store.Feed.Barrier(clock, m.changedEvents)
 	}
-	m.store.Lapses.OpenHolds.DropThrough(clock)
-	m.store.Lapses.JointHolds.DropThrough(clock)
+	m.store.Lapses.DropThrough(clock)
 }
 
 // ForgetEvents empties the feed just after a barrier, in a group that has been split off there.

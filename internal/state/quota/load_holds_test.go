@@ -28,7 +28,12 @@ func withOpenHolds(holds, counters int) *Machine {
 
 // Holds that were entered one by one would lie in the order of their hashes.
 func TestALoadEntersManyHoldsInTheOrderOfTheirEnds(t *testing.T) {
-	const holds, counters = 6400, 2
+	const holds = 25 * store.FewHolds
+	checkOrderOfLoadedHolds(t, holds, 2, 0) // which have lists of their own
+	checkOrderOfLoadedHolds(t, holds, 25, holds/(store.BlockEndings/2))
+}
+
+func checkOrderOfLoadedHolds(t *testing.T, holds, counters, sharedBlocks int) {
 	live := withOpenHolds(holds, counters)
 	defer live.Close()
 	loaded := restore(t, live.store.Config, snapshot(live))
@@ -36,20 +41,20 @@ func TestALoadEntersManyHoldsInTheOrderOfTheirEnds(t *testing.T) {
 	if got, want := loaded.store.Lapses.OpenHolds.Count(), live.store.Lapses.OpenHolds.Count(); got != want {
 		t.Errorf("%d endings are listed, and not %d", got, want)
 	}
-	if blocks := len(loaded.store.Lapses.OpenHolds.Shared.Blocks); blocks != counters*store.FewHolds/(store.BlockEndings/2) {
+	if blocks := len(loaded.store.Lapses.OpenHolds.Shared.Blocks); blocks != sharedBlocks {
 		t.Errorf("the shared endings were split into %d blocks", blocks)
 	}
-	if got, want := loaded.store.Deadlines.Usage(), live.store.Deadlines.Usage(); got.UsedBytes != want.UsedBytes {
+	if got, want := loaded.store.Deadlines.Usage(), live.store.Deadlines.Usage(); sharedBlocks == 0 && got.UsedBytes != want.UsedBytes {
 		t.Errorf("the trees take %+v, and %+v when their holds come in order", got, want)
 	}
 	for i := range counters {
 		var c record.Cell
 		loaded.store.Hash(&loaded.store.PartKey, record.SpaceKeys, benchKey(i))
 		loaded.txn.Fetch(&c, &loaded.store.PartKey)
-		if c.Holds.Count != holds/counters {
+		if int(c.Holds.Count) != holds/counters {
 			t.Errorf("a tree has %d holds", c.Holds.Count)
 		}
-		get, halfLapsed := command.Op{Kind: command.KindGet, Key: benchKey(i)}.Append(nil), epoch+1e5*command.Second+holds/2*1000
+		get, halfLapsed := command.Op{Kind: command.KindGet, Key: benchKey(i)}.Append(nil), epoch+1e5*command.Second+command.Time(holds)/2*1000
 		if want, got := apply(live, get, halfLapsed), apply(loaded, get, halfLapsed); !slices.Equal(want, got) {
 			t.Errorf("a counter has %v, and after a load %v", want, got)
 		}

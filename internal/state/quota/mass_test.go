@@ -162,11 +162,45 @@ func TestAWriteLooksAtFewEndingsOfOtherKeys(t *testing.T) {
 		apply(m, parse(fmt.Sprintf("hold j%d 1000 debit k 1", i)), epoch+2*i)
 		apply(m, parse(fmt.Sprintf("reserve other%d h 0 1000", i)), epoch+2*i+1)
 	}
-	knownbug.Expect(t, "K3", `through 5120 endings`, func() error {
+	for _, m := range []*Machine{restore(t, m.store.Config, snapshot(m)), m} {
+		m.Barrier(at(500))
 		before := m.store.Lapses.EndingsLookedAt
 		if apply(m, parse("debit k 1"), at(2000)); m.store.Lapses.EndingsLookedAt-before > 4*store.FewHolds {
-			return fmt.Errorf("one write went through %d endings", m.store.Lapses.EndingsLookedAt-before)
+			t.Errorf("one write went through %d endings", m.store.Lapses.EndingsLookedAt-before)
 		}
-		return nil
-	})
+	}
+}
+
+// A counter that hovers round FewHolds has holds of both kinds, which a load puts in other lists than the commands did.
+func TestEveryLapseOfACounterThatGrowsAndShrinksIsReportedOnce(t *testing.T) {
+	for seed := range uint64(4) {
+		w, m := newWorld(seed), NewMachine(capacity.Config{Chunks: 4, FeedBytes: 4 << 20})
+		apply(m, parse("set k 9999999"), epoch)
+		open, settled := map[int]bool{}, 0
+		const holds = 3000
+		for i := range holds {
+			now := at(int64(i))
+			if w.IntN(3) == 0 {
+				apply(m, parse(fmt.Sprintf("hold h%d %d debit k 1", i, 200+w.IntN(170))), now)
+			} else {
+				apply(m, parse(fmt.Sprintf("reserve k h%d 1 %d", i, 200+w.IntN(170))), now)
+				open[i] = true
+			}
+			if earlier := i - w.IntN(150); open[earlier] && w.IntN(4) == 0 {
+				apply(m, parse(fmt.Sprintf("settle k h%d 1", earlier)), now)
+				open[earlier] = false
+				settled++
+			}
+			if w.IntN(50) == 0 {
+				m.Barrier(now)
+			}
+			if w.IntN(400) == 0 {
+				m = restore(t, m.store.Config, snapshot(m))
+			}
+		}
+		m.Barrier(at(2 * holds))
+		if got, dropped := feedOf(t, m); len(got) != holds-settled || dropped || m.store.Lapses.OpenHolds.Count() != 0 {
+			t.Errorf("seed %d: %d of %d lapses are reported, and some are dropped: %t", seed, len(got), holds-settled, dropped)
+		}
+	}
 }

@@ -127,16 +127,19 @@ func (ls *Lapses) NoteOf(key []byte, v record.Value, now command.Time) {
 		ls.unlistThrough(key, &v.Holds, min(now, v.Deadline()-1))
 		return
 	}
-	count := lapseCount{left: MostLapsesAtAWrite}
+	count, own := lapseCount{left: MostLapsesAtAWrite}, ls.OpenHolds.ownOf(key, v.Holds.Generation)
+	if own.hasAll() && own.Count == 0 {
+		return
+	}
 	ownerOf := func(name []byte) *record.Value {
 		if other, _ := record.SplitHoldName(name); !bytes.Equal(other, key) {
 			return nil
 		}
 		return &v
 	}
-	ls.visitEndingsOf(key, &v.Holds, ls.OpenHolds.ownOf(key, v.Holds.Generation), min(now, v.Deadline()-1), func(at Ending, found bool) bool {
+	ls.visitEndingsOf(key, &v.Holds, own, min(now, v.Deadline()-1), func(at Ending, found bool) bool {
 		if left := count.left; found {
-			if ls.noteAt(at, &count, ownerOf); count.left < left {
+			if ls.noteAt(at, &count, ownerOf); count.left < left && !own.hasAll() {
 				ls.unlistDisowned(at)
 			}
 		} else if at.ownerBits() != ownerBits(key) {

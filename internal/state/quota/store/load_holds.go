@@ -67,7 +67,7 @@ func (ld *Loader) gatherEndings() {
 
 // enterGathered ends a load.
 func (ld *Loader) enterGathered() {
-	ld.store.Lapses.OpenHolds.changeAll((*Endings).sortGathered)
+	ld.store.Lapses.changeAll((*Endings).sortGathered)
 	ld.store.Lapses.JointHolds.sortGathered()
 	counters := ld.holds.counters
 	ld.holds = gatheredHolds{}
@@ -78,6 +78,9 @@ func (ld *Loader) enterGathered() {
 		slices.SortFunc(counter.holds, func(a, b gatheredHold) int { return cmp.Compare(a.deadline, b.deadline) })
 		for _, h := range counter.holds {
 			ld.store.Deadlines.Enter(&c.Holds, record.Hold{Deadline: h.deadline, Amount: h.amount})
+		}
+		if c.Holds.Count > FewHolds {
+			ld.store.Lapses.SetApart(c.Key.Name, &c.Holds)
 		}
 		ld.store.Put(&c)
 		counters[i] = gatheredCounter{}

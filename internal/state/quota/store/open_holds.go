@@ -13,7 +13,7 @@ import (
 //
 // A command can take any number of holds from their counter in one step, by deleting it or by passing their ends. No barrier
 // should have to look at those. So the command takes a few out of the shared list, and a counter with
-// more than a few has the rest in a list of its own, which one look at the counter settles.
+// more than a few, of either kind, has all in a list of its own, which one look at the counter settles.
 type OpenHolds struct {
 	Shared Endings
 	// own is by key. ownCount and ownSparseBytes are its totals.
@@ -30,7 +30,11 @@ const FewHolds = MostLapsesAtAWrite
 type ownEndings struct {
 	Endings
 	generation uint64
+	// isWhole means that the set needs none in the shared list. That is so for any large one, unless it is from format 8.
+	isWhole bool
 }
+
+func (l *ownEndings) hasAll() bool { return l != nil && l.isWhole }
 
 // Count is how many are listed.
 func (o *OpenHolds) Count() int64 { return o.Shared.Count + o.ownCount }
@@ -57,18 +61,26 @@ func (o *OpenHolds) ownOf(key []byte, generation uint64) *ownEndings {
 	return nil
 }
 
-// addOwn replaces the list of any earlier set, which will never own a hold again.
-func (o *OpenHolds) addOwn(key []byte, generation uint64, x Ending) {
+// makeOwn replaces the list of any earlier set, which will never own a hold again.
+func (o *OpenHolds) makeOwn(key []byte, generation uint64) *ownEndings {
 	l := o.own[string(key)]
+	if l != nil && l.generation == generation {
+		return l
+	}
 	if l != nil {
 		o.count(l, len(key), -1)
 	}
-	if l == nil || l.generation != generation {
-		if l = (&ownEndings{generation: generation}); o.own == nil {
-			o.own = map[string]*ownEndings{}
-		}
-		o.own[string(key)] = l
+	if o.own == nil {
+		o.own = map[string]*ownEndings{}
 	}
+	l = &ownEndings{generation: generation}
+	o.own[string(key)] = l
+	o.count(l, len(key), 1)
+	return l
+}
+
+func (o *OpenHolds) addOwn(l *ownEndings, key []byte, x Ending) {
+	o.count(l, len(key), -1)
 	l.gathering = o.Shared.gathering
 	l.add(x)
 	o.count(l, len(key), 1)
@@ -85,12 +97,13 @@ func (o *OpenHolds) removeOwn(key []byte, generation uint64, x Ending) (found bo
 	return found
 }
 
-// changeAll changes every list, and forgets those that are empty.
-func (o *OpenHolds) changeAll(change func(*Endings)) {
+// changeAll changes every list of open holds, and forgets those that are empty and no longer needed.
+func (ls *Lapses) changeAll(change func(*Endings)) {
+	o := &ls.OpenHolds
 	change(&o.Shared)
 	for key, l := range o.own {
 		o.count(l, len(key), -1)
-		if change(&l.Endings); l.Count > 0 {
+		if change(&l.Endings); l.Count > 0 || l.isWhole && ls.isLarge(key, l.generation) {
 			o.count(l, len(key), 1)
 		} else {
 			delete(o.own, key)
@@ -101,9 +114,37 @@ func (o *OpenHolds) changeAll(change func(*Endings)) {
 	}
 }
 
-// DropThrough removes all that end by a time.
-func (o *OpenHolds) DropThrough(time command.Time) {
-	o.changeAll(func(l *Endings) { l.DropThrough(time) })
+func (ls *Lapses) isLarge(key string, generation uint64) bool {
+	set := ls.store.ValueOf([]byte(key)).Holds
+	return set.Generation == generation && set.Count > FewHolds
+}
+
+// DropThrough removes all holds that end by a time, of both kinds.
+func (ls *Lapses) DropThrough(time command.Time) {
+	ls.changeAll(func(l *Endings) { l.DropThrough(time) })
+	ls.JointHolds.DropThrough(time)
+}
+
+// SetApart moves a large set's holds from the shared list to its own. It takes a step for each deadline, so a command may call it only
+// when the set has just become large. No write then has to search the shared list, where others' holds may lie between its deadlines.
+func (ls *Lapses) SetApart(key []byte, set *record.HoldSet) {
+	if ls.store.Feed == nil || ls.store.Holds.SetsWithoutStep() {
+		return
+	}
+	own := ls.OpenHolds.makeOwn(key, set.Generation)
+	if own.isWhole {
+		return
+	}
+	own.isWhole = true
+	ls.visitEndingsOf(key, set, nil, set.Latest, func(x Ending, found bool) bool {
+		if found {
+			for range ls.countOfSet(x, key, set) {
+				ls.OpenHolds.addOwn(own, key, x)
+				ls.unlistDisowned(x)
+			}
+		}
+		return true
+	})
 }
 
 // In an ending, a few bits of a hash of the hold's key lie above the position of its record.
@@ -131,8 +172,12 @@ func (ls *Lapses) listHold(held *table.Key, h record.Hold, among uint32) {
 		return
 	}
 	key, _ := record.SplitHoldName(held.Name)
-	if x := (Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}); among > FewHolds {
-		ls.OpenHolds.addOwn(key, h.Generation, x)
+	x, own := Ending{h.Deadline, ownerBits(key) | uint64(held.Position())}, ls.OpenHolds.ownOf(key, h.Generation)
+	if own == nil && among > FewHolds {
+		own = ls.OpenHolds.makeOwn(key, h.Generation)
+	}
+	if own != nil {
+		ls.OpenHolds.addOwn(own, key, x)
 	} else {
 		ls.OpenHolds.Shared.add(x)
 	}
@@ -163,7 +208,7 @@ func (ls *Lapses) unlistShared(x Ending) {
 	}
 }
 
-// unlistDisowned is for a hold that its counter is about to lose, and whose record stays.
+// unlistDisowned is for a hold that its counter is about to lose, or has in its own list, and whose record stays.
 func (ls *Lapses) unlistDisowned(x Ending) {
 	ls.OpenHolds.disownedUntil = max(ls.OpenHolds.disownedUntil, x.time)
 	ls.unlistShared(x)
@@ -191,7 +236,10 @@ func (ls *Lapses) visitEndingsOf(key []byte, set *record.HoldSet, own *ownEnding
 		} else if deadline > next.time {
 			next = Ending{deadline, owner}
 		}
-		x := ls.OpenHolds.Shared.firstFrom(next)
+		x := Ending{time: command.Never}
+		if !own.hasAll() {
+			x = ls.OpenHolds.Shared.firstFrom(next)
+		}
 		if own != nil {
 			if other := own.firstFrom(next); other.before(x) {
 				x = other
@@ -207,9 +255,12 @@ func (ls *Lapses) visitEndingsOf(key []byte, set *record.HoldSet, own *ownEnding
 
 // unlistThrough takes from the shared list a few holds that a set is about to lose, since they end by a time.
 func (ls *Lapses) unlistThrough(key []byte, set *record.HoldSet, last command.Time) {
+	if ls.OpenHolds.ownOf(key, set.Generation).hasAll() {
+		return
+	}
 	steps := 0
 	ls.visitEndingsOf(key, set, nil, last, func(x Ending, found bool) bool {
-		if found && ls.isOfSet(x, key, set) {
+		if found && ls.countOfSet(x, key, set) > 0 {
 			ls.unlistDisowned(x)
 		}
 		steps++
@@ -217,12 +268,12 @@ func (ls *Lapses) unlistThrough(key []byte, set *record.HoldSet, last command.Ti
 	})
 }
 
-func (ls *Lapses) isOfSet(x Ending, key []byte, set *record.HoldSet) (is bool) {
+func (ls *Lapses) countOfSet(x Ending, key []byte, set *record.HoldSet) (count int64) {
 	ls.visitHoldsAt(x, func(name []byte, h record.Hold) {
 		owner, _ := record.SplitHoldName(name)
-		is = is || h.Generation == set.Generation && bytes.Equal(owner, key)
+		count += record.OneIf(h.Generation == set.Generation && bytes.Equal(owner, key))
 	})
-	return is
+	return count
 }
 
 // dueEndings goes through several lists as if they were one. It is a heap of those that have any left.

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/int128"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -35,6 +36,9 @@ func (t *Txn) AddHold(c *record.Cell, deadline command.Time, amount int64) recor
 	}
 	h := record.Hold{Deadline: deadline, Amount: amount, Generation: c.Holds.Generation}
 	t.store.Deadlines.Enter(&c.Holds, h)
+	if c.Holds.Count == store.FewHolds+1 {
+		t.store.Lapses.SetApart(c.Key.Name, &c.Holds)
+	}
 	return h
 }
 
