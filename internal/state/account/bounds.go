@@ -17,10 +17,8 @@ func (ch *chain) stopCounts() {
 	totals[totalTokens] = min(totals[totalTokens], maxSum)
 	totals[totalUnits] = min(totals[totalUnits], maxSum)
 	for _, l := range ch.levels {
-		if l.inDay.bits()|l.inPeriod.bits() > maxSum {
-			l.inDay.stopAtBound()
-			l.inPeriod.stopAtBound()
-		}
+		l.inDay.stopAtBound()
+		l.inPeriod.stopAtBound()
 	}
 }
 

@@ -127,10 +127,12 @@ func (ch *chain) charge(amounts Amounts) {
 		amounts[Cost] = min(amounts[Cost], cu.moneyRoom())
 	}
 	cu.pay(&amounts)
+	counts := cu.totals[totalTokens] | cu.totals[totalUnits]
 	for _, l := range ch.levels {
 		l.charge(&amounts)
+		counts |= l.inDay.bits() | l.inPeriod.bits()
 	}
-	if !cu.inFormat10 {
+	if uint64(counts) > maxSum && !cu.inFormat10 {
 		ch.stopCounts()
 	}
 }

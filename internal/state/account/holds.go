@@ -26,12 +26,15 @@ func (h *holds) lapse(now int64) {
 
 // follow is lapse for a lower level, which keeps only the ends that its customer still has.
 func (h *holds) follow(customer *holds) {
-	for i := range h {
-		if end := h[i].end; end != 0 && end != customer[0].end && end != customer[1].end {
-			h[i].end, h[i].sum = 0, Amounts{}
-		}
+	if customer.lacks(h[0].end) {
+		h[0].end, h[0].sum = 0, Amounts{}
+	}
+	if customer.lacks(h[1].end) {
+		h[1].end, h[1].sum = 0, Amounts{}
 	}
 }
+
+func (h *holds) lacks(end int64) bool { return end != 0 && end != h[0].end && end != h[1].end }
 
 // has reports whether one of the sums can be said to include a call.
 func (h *holds) has(k *call) bool {
@@ -39,9 +42,7 @@ func (h *holds) has(k *call) bool {
 	if s.end != k.end {
 		s = &h[1]
 	}
-	rest := s.sum
-	rest.subtract(&k.held)
-	return s.end == k.end && rest.bits() >= 0
+	return s.end == k.end && s.sum.covers(&k.held)
 }
 
 func (h *holds) calls() int64 { return h[0].sum[Requests] + h[1].sum[Requests] }

@@ -33,6 +33,10 @@ func (a *Amounts) subtract(b *Amounts) {
 	a[Units] -= b[Units]
 }
 
+func (a *Amounts) covers(b *Amounts) bool {
+	return (a[Cost]-b[Cost])|(a[Requests]-b[Requests])|(a[Tokens]-b[Tokens])|(a[Units]-b[Units]) >= 0
+}
+
 // bits is no less than any of them, and quicker.
 func (a *Amounts) bits() int64 { return a[Cost] | a[Requests] | a[Tokens] | a[Units] }
 
