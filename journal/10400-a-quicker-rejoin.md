@@ -44,6 +44,7 @@ The figures without a machine are from 18 cores of an Intel machine, on a folder
 The Node then acts as a hollow one, which the protocol already knows: it accepts nothing and does not stand. But its folder is whole, so it needs the proof of [68](68-proof-before-giving-up-a-state.md) to begin a transfer. Without one it loads after all, half a second later.
 So the hint can be wrong at no risk. `TestSeedsWithWrongHints` and `TestLossSeedsWithWrongHints` give it to half of all starts, at random. The ordinary seeds give none, since a simulated load hears no frames.
 
+A peer that has just started offers only the history after its newest cut, until it has surveyed its log. Its word does not count, or a restart of several would fetch states for no reason.
 Peers that the flags do not name are dialled only after the load. A replica whose voters have all changed since its flags were written loads in vain, as before.
 
 ## Fetching
@@ -53,7 +54,8 @@ Threads at the donor need neither, and serve a replica of 0.4 too. A donor with 
 
 ## Wrong guesses
 
-- **That four donors with four threads would fetch in 1.5 s.** It took 3.8, with the rounds of changes. The receiver checks and syncs one bundle at a time, which takes 1.4 s by itself. We have no profile of the rest.
+- **That four donors with four threads would fetch in 1.5 s.** It took 3.8, with the rounds of changes. The receiver checks and syncs one bundle at a time, which takes 1.4 s by itself. On crowded cores a bundle took it 50 to 100 ms, in place of 22.
+- **That donors idle because four streams claim all the owners.** Streams that claim only two bundles' worth gave 1.36 and 1.72 s, against 1.30 and 1.78, with a third of the keys on 18 crowded cores. That was not kept. It may yet count where round trips are long.
 - **That another round is always harmless.** At first any round of over 100 ms was followed by another, if that was a third shorter. One of 200 simulated catch-ups on thin links then fell behind again after it was level, which looks like K88. Asking for half did not change that. On such a link changes cost as much as commands, so the round gains nothing. Now it needs 8 MB of history to have come during the last, which none of those has. K88 itself is not mended.
 
 ## What is left

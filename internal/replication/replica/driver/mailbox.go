@@ -188,13 +188,13 @@ func (m *mail) keepHistory(h *catchup.HistoryReader, known format.Number, now ti
 	}
 }
 
-// noteOffers is for the beacons of fellow voters that have something to give.
+// noteOffers is for the beacons of fellow voters. One that has just started names its newest cut, until it knows how far back its log goes.
 func (m *mail) noteOffers(o *shared.Outrun) {
 	for _, f := range m.frames {
 		if f.Frame == nil || f.From >= roster.FirstPlanned {
 			continue
 		}
-		if b, ok := f.Frame.Body.(*beacon.Beacon); ok && b.Voting && b.Offer.Head != 0 {
+		if b, ok := f.Frame.Body.(*beacon.Beacon); ok && b.Voting && b.Offer.HistoryFrom < b.Offer.Head {
 			o.Hear(f.Frame.Name, f.Frame.Epoch, b.Offer.HistoryFrom)
 		}
 	}
