@@ -34,8 +34,8 @@ func (h pathHost) Fetching() bool { return h.node.shared.Standing == shared.Fetc
 
 func (h pathHost) Voters() int { return h.node.shared.Protocol.Replicas }
 
-func (h pathHost) Backlog() time.Duration {
-	return h.node.backlogs.ofCluster(h.Now(), h.node.local.Applier.Backlog(), h.Voters())
+func (h pathHost) Backlog(overloaded bool) time.Duration {
+	return h.node.backlogs.ofCluster(h.Now(), h.node.local.Applier.Backlog(), h.Voters(), overloaded)
 }
 
 func (h pathHost) LogHasRoom() bool { return h.node.local.Room.ForBatch() && !h.node.local.Log.Full() }

@@ -109,6 +109,7 @@ func (c *Client) Flush(now time.Duration) *Effects {
 	out.Questions, out.Sends, out.Pings, out.Answers = out.Questions[:0], out.Sends[:0], out.Pings[:0], out.Answers[:0]
 
 	c.tendQueue(now)
+	c.links.findLaggards()
 	c.hedger.hedge(now)
 	c.sweep(now)
 	c.retrier.mend(now)

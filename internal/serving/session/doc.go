@@ -15,7 +15,7 @@
 //	  - order.go: if its source wants order, it names the commands that must run before it.
 //	  - clock.go, dates.go: a try with an id or a hold is dated, by the cluster's time when it came.
 //	  - guests.go: on an edge, a user who needs more than a little has sessions, and a part of the links, of its own.
-//	  - links.go: packs go to the healthy replicas in turn, and by distance.go to the near ones. A script goes to its key's replica.
+//	  - links.go: packs go to the healthy replicas in turn, by distance.go to the near ones, and by lag.go to those that keep up. A script goes to its key's replica.
 //	  - receiver.go: an outcome goes to its source, and ledger.go gives back what its run has held.
 //
 // A command that is refused, or whose pack is late or lost, leaves its pack and becomes a stray (stray.go):

@@ -198,7 +198,7 @@ func (h *hedger) sent(now time.Duration, commands int, probe entryRef) {
 	var cmd *stray
 	for i := range h.links.all {
 		l := &h.links.all[i]
-		if !l.onProbation || now < l.restUntil || l.health(now) != Slow || l == probe.pack.link {
+		if !l.needsProbe(now) || l == probe.pack.link {
 			continue
 		}
 		if _, waiting := l.waitingSince(); !waiting {
@@ -207,7 +207,10 @@ func (h *hedger) sent(now time.Duration, commands int, probe entryRef) {
 			}
 			h.retrier.writeCopy(now, cmd, l, nil)
 			// Whatever becomes of this copy, the next is not sent at once.
-			l.restUntil, l.restingAs = now+h.links.trip.suspectAfter(), Slow
+			l.probeAt = now + h.links.trip.suspectAfter()
+			if l.onProbation {
+				l.restUntil, l.restingAs = l.probeAt, Slow
+			}
 		}
 	}
 }

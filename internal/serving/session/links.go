@@ -18,6 +18,8 @@ type links struct {
 	all  []link
 	turn int // the link that wins a tie
 	trip roundTrip
+	// answeredUpTo is the latest dueOrder of a pack that has been answered.
+	answeredUpTo time.Duration
 	// readyAt is when a link was last seen ready, and newbornUntil a moment after the group got its slots or new voters.
 	readyAt, newbornUntil time.Duration
 	spare                 sparePacks

@@ -16,6 +16,7 @@ func (c *Client) LinkUp(now time.Duration, replica int, pong Pong) {
 	l.up, l.ready, l.lead, l.queued = true, false, lead{}, admit.Untold
 	l.pingAt, l.pingGap = now+timeouts.FirstPing, timeouts.FirstPing
 	l.suspicions, l.restUntil, l.distance = 0, 0, distance{}
+	l.lags = false
 	l.beginProbation()
 	c.Pong(now, replica, pong)
 }

@@ -165,6 +165,7 @@ func (r *receiver) learnFrom(now time.Duration, p *pack, index int, timed bool) 
 	}
 	// Only winners are timed, and each counts for little: the backlog of a
 	// replica that has just thawed says nothing about how long to wait.
+	r.links.noteAnswer(p)
 	if l.advance(now, p); !timed {
 		return
 	}

@@ -149,7 +149,7 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 	}
 	if !f.answering {
 		t.queue.Served(f.cost)
-		t.queue.Timed(t.host.TurnTime()-f.proposedAt, t.host.Backlog())
+		t.queue.Timed(t.host.TurnTime()-f.proposedAt, t.host.Backlog(t.queue.WasOverloaded()))
 	}
 	t.beginLanding(f)
 	f.unapplied -= count

@@ -23,8 +23,8 @@ type Host interface {
 	// Fetching reports that the replica is receiving a newer state from its peers.
 	Fetching() bool
 	Voters() int
-	// Backlog is how long chosen commands wait to be applied, in the cluster as a whole.
-	Backlog() time.Duration
+	// Backlog is how long chosen commands wait to be applied, in the cluster as a whole. An overloaded replica overlooks less of that.
+	Backlog(overloaded bool) time.Duration
 	// LogHasRoom reports whether the log can take another batch.
 	LogHasRoom() bool
 	// Ownership is the cluster's slots as of the last barrier. It is nil if the cluster has never been asked to split.
