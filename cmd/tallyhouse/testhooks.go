@@ -4,6 +4,7 @@ package main
 
 import (
 	"io"
+	"math/rand/v2"
 
 	"github.com/spf13/pflag"
 
@@ -19,6 +20,8 @@ import (
 // The tag is off so that no flag can bend a clock or freeze a disk in a release. Turn it on only for the fault tests, with
 // "make build-hooks". There is no gain to measure (journal/112).
 func declareTestHooks(flags *pflag.FlagSet, config *driver.Config) {
+	// Each start has other lanes, unless its flag says how many, and they run ahead even in a test's thin traffic.
+	config.ApplyThreads, config.ForceLanes = 1+rand.IntN(3), true
 	flags.Func("clock-offset-file", "`file` with an offset for the clock, for fault tests", func(path string) error {
 		config.System.WallClock = wrongclock.Follow(path)
 		return nil

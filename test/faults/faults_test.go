@@ -53,7 +53,7 @@ func TestShort(t *testing.T) {
 	t.Logf("left to \"make faults\" as root on Linux: %s", strings.Join(skipped, ", "))
 	tally := play(t, t.Context(), Config{Binary: binary(t), Seed: 1, Scenarios: scenarios, Rate: 6000, Hold: 200 * time.Millisecond})
 	t.Log(tally.Summary())
-	if !t.Failed() && (tally.Compared == 0 || tally.Reached["a minority was watched"] == 0) {
+	if !t.Failed() && (tally.Compared == 0 || tally.Reached["a minority was watched"] == 0 || tally.Reached["a replica had run lanes"] == 0) {
 		t.Errorf("the round was too tame to show anything:\n%v", tally)
 	}
 }

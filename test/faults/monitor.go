@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
@@ -30,6 +31,8 @@ type monitor struct {
 	broken func(format string, args ...any)
 	admin  user
 	usual  bounds
+	// sawLanes counts the looks at a replica that had divided commands among its threads.
+	sawLanes atomic.Int64
 
 	mu sync.Mutex
 	// digests holds the first that was seen for each checkpoint.
@@ -106,8 +109,12 @@ func (m *monitor) compare(ctx context.Context, id int, p *local.Process) {
 }
 
 func (m *monitor) compareOnce(ctx context.Context, id int, p *local.Process) {
-	if fields := m.admin.info(ctx, p.Addr); fields["checkpoint_digest"] != "" {
+	fields := m.admin.info(ctx, p.Addr)
+	if fields["checkpoint_digest"] != "" {
 		m.sawDigest(id, fields["checkpoint_id"], fields["checkpoint_digest"])
+	}
+	if cmp.Or(fields["commands_divided"], "0") != "0" {
+		m.sawLanes.Add(1)
 	}
 }
 

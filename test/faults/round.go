@@ -293,6 +293,7 @@ func (r *round) judge() error {
 	}
 	t, m := r.tally, &r.monitor
 	t.Rounds, t.Checkpoints, t.Compared = 1, len(m.digests), m.compared
+	t.Reached["a replica had run lanes"] += int(m.sawLanes.Load())
 	t.bounds, t.PeakDiskBytes, t.PeakMemoryBytes = m.usual, m.peakDiskBytes, m.peakMemoryBytes
 	return r.judgeRecords(audited)
 }

@@ -85,6 +85,9 @@ func TestAShortRound(t *testing.T) {
 	if l.Counted("groups held") <= l.Counted("groups undecided") { // the tallies alone would count for P7
 		t.Errorf("the search decided too few groups:\n%s", report(l))
 	}
+	if l.Counted("looks at a replica that had run lanes") == 0 {
+		t.Errorf("no replica divided its commands among threads:\n%s", report(l))
+	}
 	for _, promise := range []int{1, 2, 3, 7, 35, 47, 48, 65, 67, 86, 130, 195, 196, 197, 198, 199, 200} {
 		if l.Checks(promise) == 0 {
 			t.Errorf("P%d was not checked:\n%s", promise, report(l))

@@ -20,7 +20,9 @@ func TestReplicasAgreeOnAccounts(t *testing.T) {
 	if testing.Short() {
 		count = shortHistories / 4
 	}
+	before := ranAhead.Load()
 	followMany(t, cmp.Or(*histories, count), newWorldOfAccounts)
+	requireLanesRan(t, before)
 }
 
 // ranAhead counts the commands that lanes have been given, in all tests.
@@ -28,6 +30,14 @@ var ranAhead atomic.Int64
 
 func newCrew(seed uint64) *anylanes.Crew {
 	return anylanes.New(seed, func(commands int) { ranAhead.Add(int64(commands)) })
+}
+
+func requireLanesRan(t *testing.T, before int64) {
+	commands := ranAhead.Load() - before
+	t.Logf("%d commands ran ahead in lanes", commands)
+	if commands == 0 && *histories == 0 {
+		t.Error("so this proves nothing about lanes")
+	}
 }
 
 func newWorldOfAccounts(seed uint64, t *tools) *world {

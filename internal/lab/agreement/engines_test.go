@@ -40,7 +40,9 @@ const engineHistories = 1500
 // Replicas of the last release run beside this one, and each opens what the other has saved.
 func TestEnginesAgree(t *testing.T) {
 	longtest.Mark(t)
+	before := ranAhead.Load()
 	compareEngines(t, cmp.Or(*histories, engineHistories), regexp.MustCompile(*except), newBroadWorld)
+	requireLanesRan(t, before)
 }
 
 func compareEngines(t *testing.T, count uint64, excepted *regexp.Regexp, newWorld func(seed uint64, newest format.Number, t *tools) *world) {

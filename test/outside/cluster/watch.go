@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -62,6 +63,9 @@ func (c *Cluster) folderSize(id int) (size int64) {
 func (c *Cluster) compareDigest(id int, digests *sync.Map) {
 	wasSuspect := c.processes[id].suspect.Load()
 	info := c.Info(id)
+	if cmp.Or(info["commands_divided"], "0") != "0" {
+		c.ledger.Count("looks at a replica that had run lanes", 1)
+	}
 	checkpoint, digest := info["checkpoint_id"], info["checkpoint_digest"]
 	if digest == "" || wasSuspect || c.processes[id].suspect.Load() {
 		return

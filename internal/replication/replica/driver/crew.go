@@ -24,9 +24,9 @@ func DefaultApplyThreads(threads int) int {
 
 // lanes takes no room from the keys, unless they are forced. It is zero for the executor alone, to which lanes are only a cost.
 func (c Config) lanes(machine capacity.Config) int {
-	lanes := lanesForEachThread * c.ApplyThreads
-	if !c.ForceLanes {
-		lanes = min(lanes, machine.LanesThatFit())
+	lanes := min(lanesForEachThread*c.ApplyThreads, machine.LanesThatFit())
+	if c.ForceLanes {
+		lanes = max(lanes, c.ApplyThreads+1)
 	}
 	if min(lanes, c.ApplyThreads) < 2 {
 		return 0
