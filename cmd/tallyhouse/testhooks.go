@@ -20,8 +20,10 @@ import (
 // The tag is off so that no flag can bend a clock or freeze a disk in a release. Turn it on only for the fault tests, with
 // "make build-hooks". There is no gain to measure (journal/112).
 func declareTestHooks(flags *pflag.FlagSet, config *driver.Config) {
-	// Each start has other lanes, unless its flag says how many, and they run ahead even in a test's thin traffic.
-	config.ApplyThreads, config.ForceLanes = 1+rand.IntN(3), true
+	flags.BoolFunc("any-lanes", "draw --apply-threads at random, and use them even in thin traffic, for fault tests", func(string) error {
+		config.ApplyThreads, config.ForceLanes = 1+rand.IntN(3), true
+		return nil
+	})
 	flags.Func("clock-offset-file", "`file` with an offset for the clock, for fault tests", func(path string) error {
 		config.System.WallClock = wrongclock.Follow(path)
 		return nil
@@ -36,6 +38,7 @@ func declareTestHooks(flags *pflag.FlagSet, config *driver.Config) {
 		}
 		return nil
 	})
+	flags.MarkHidden("any-lanes")
 	flags.MarkHidden("freeze-file")
 	flags.MarkHidden("clock-offset-file")
 }

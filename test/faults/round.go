@@ -155,6 +155,9 @@ func (r *round) found() error {
 	}
 	for id, p := range r.cluster.Replicas {
 		p.Peers, p.Flags = r.network.via[id], append(p.Flags, "--clock-offset-file", r.clockFile(id))
+		if r.hasAccounts() {
+			p.Flags = append(p.Flags, "--any-lanes")
+		}
 		r.setClock(id, 0)
 		if err := r.moveToVolume(p); err != nil {
 			return err

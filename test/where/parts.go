@@ -18,6 +18,7 @@ type part struct {
 var parts = []part{
 	{"collector", regexp.MustCompile(`^runtime\.(gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge)`)},
 	{"executor", regexp.MustCompile(`executor\.\(\*job\)\.run`)},
+	{"its helpers", regexp.MustCompile(`thread\.\(\*Crew\)\.takeParts`)},
 	{"cleanup", regexp.MustCompile(`thread\.\(\*Background\)|storage/checkpoint|replication/catchup`)},
 	{"log", regexp.MustCompile(`storage/(wal|disk|marker)`)},
 	{"sleep and wake", regexp.MustCompile(`^runtime\.(schedule|sysmon|futex|exitsyscall|wakep)|poll\.(await|pause|peek|bell)|poll\.\(\*set\)\.poll|thread\.\(\*bell\)`)},

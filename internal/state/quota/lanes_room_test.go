@@ -242,6 +242,32 @@ func TestDamageInALaneFailsTheMachine(t *testing.T) {
 	}
 }
 
+// hazard is a crew under which a record is damaged only while the lanes run.
+type hazard struct {
+	capacity.SerialCrew
+	record []byte
+}
+
+func (h hazard) Run(loads []int, work func(lane int)) {
+	h.record[9] ^= 1
+	h.SerialCrew.Run(loads, work)
+	h.record[9] ^= 1
+}
+
+// The lane may have stopped halfway through a command, so the loop must not run that again.
+func TestDamageThatOnlyALaneMeetsFailsTheMachine(t *testing.T) {
+	t.Parallel()
+	tw := newLaneTwins(t, worldConfig, 3, 10)
+	var key table.Key
+	home := tw.laned.store.Lanes.HomeOf([]byte("c1/"))
+	home.Hash(&key, record.SpaceAccounts, []byte("c1/"))
+	tw.laned.Applier.ahead.crew = hazard{record: home.Get(&key)}
+	err := tw.laned.Guard(func() { tw.send(8, 8, shortLivedOf("receipts", 1)) })
+	if _, isDamage := errors.AsType[table.Damage](err); !isDamage {
+		t.Errorf("the machine says %v", err)
+	}
+}
+
 func TestRunningAheadDoesNotAllocate(t *testing.T) {
 	config := capacity.Config{Chunks: 16, OffHeap: true, Lanes: 4, Crew: capacity.SerialCrew{}}
 	m := NewMachine(config)

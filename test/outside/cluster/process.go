@@ -85,7 +85,7 @@ func (c *Cluster) spawn(id int, args []string) {
 	}
 	common := []string{"--listen", c.RESP(id).Address, "--http", c.HTTP(id).Address, "--threads", "2", "--exit-with-parent"}
 	cmd := exec.Command(binary, slices.Concat(args[:1], common, c.serverCredentials(id), args[1:])...)
-	cmd.Env = c.environment(edgeUser)
+	cmd.Env = append(c.environment(edgeUser), "TALLYHOUSE_ANY_LANES=true") // an earlier release would refuse the flag
 	p := &c.processes[id]
 	p.doomed.Store(false)
 	p.frozen = false
