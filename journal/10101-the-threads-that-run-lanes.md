@@ -1,0 +1,48 @@
+# 10101. The threads that run lanes
+
+**Problem.** Lanes divide a job of a millisecond or less. The threads must be cheap to wake and to join, on a machine where five replicas, four edges and the callers share 32 cores. And a helper that loses its core holds up every command of its replica.
+
+**Decision.** Three threads and nine lanes where a replica has eight cores, two with six, and otherwise no lanes. Helpers sleep on a futex, claim no cores, and never spin. One that loses its core within a lane is moved to the executor's.
+
+## Choosing
+
+These are single runs of `accounts` with five replicas and four edges on 32 AMD cores, with a fifth of the keys: 7 s at 330,000 a second, and then 5 s of a closed loop. They used a sketch of the lanes, on an earlier form of this crew, which lent its core to every helper that was still at work after 0.3 ms.
+Unless a row says otherwise, it has four threads, two lanes for each, jobs of up to 1,024, a least job of 64, loans, and `--threads 12`. The host withheld under 1% unless that is said. A long join is one of over 1 ms, at one replica, in 2 s of the peak.
+
+| | missed, % | refused | peak, thousands | cores at 330,000 | long joins |
+|---|---|---|---|---|---|
+| one thread, no lanes | 13 (2.7% withheld); 7.6 | 71,198; 23,650 | 347; 404 | 16.2; 15.8 | |
+| two threads | 0.05 | 0 | 480 | 17.2 | 4 |
+| **three, with nine lanes** | **0.09** | 0 | **548** | 17.9 | 1 |
+| four | 0.13 | 0 | 506 (2.7% withheld) | 18.3 | 8 |
+| with 16 lanes | 1.4 | 0 | 540 | 18.4 | 1 |
+| with `--threads 8` | 0.36 | 0 | 501 | 18.4 | 18 |
+| with a least job of 192 | 0.32 | 0 | 516 | 17.7 | 7 |
+| the first helper wakes the others | 0.51 | 0 | 548 | 18.3 | 3 |
+| no loans | 0.91 (2.3% withheld) | 0 | 553 | 18.3 | 39 |
+| helpers claim cores | 5.5 | 0 | 519 | 17.7 | 6 |
+| helpers spin for 150 µs before they sleep | 0.93 | 0 | 505 | 20.3 | 17 |
+| **beside four busy loops:** one thread | 6.4 | 13,889 | 359 | 15.9 | |
+| four, no loans | 4.9 | 0 | 506 | 17.5 | 19 |
+| four | 1.6 | 0 | 517 | 18.0 | 5 |
+
+Single runs this short differ by a tenth in the peak, and several times over in a small miss share. So they show only this:
+
+- **Any helper at all ends the refusals,** for one or two cores more in the whole cluster.
+- **A fourth thread adds nothing.** A few customers have much of the traffic, so the heaviest lane sets the time. With four threads the executor waited for the last lane for 0.26 µs of each command's 1.12, and with three for 0.12 of 1.10.
+- **Loans remove most long joins:** beside the busy loops at 330,000 there were 33 in 2 s, of 46 ms together, and with loans 2, of 3 ms. They do not raise the peak.
+- **Claims lose.** Fifteen more claimed cores leave too few for all else. We had expected them to help, as [they do the executor](6801-a-core-for-each-thread.md).
+- **Spinning costs two cores, and gains nothing.**
+
+The least job of 96 lies between two that did equally well. Letting one helper wake the others halves the executor's cost of waking, but they begin later, and with two helpers it would save a fiftieth. It was left out.
+
+## A loan
+
+When its own lanes are done, the executor spins for 100 µs, and then sleeps 200 µs at a time. If a helper's own clock has advanced by less than half of such a sleep, the executor binds it to its own core, and undoes that after the job.
+Without this the executor slept on a core that it had claimed, which the helper was not allowed to use.
+
+- It asks the clock so that it does not move a helper that is only busy with a heavy lane.
+- A thread that Go starts from a lent one inherits its single core. So a loan makes the next review of the claims check every thread, and there are no loans with `--pin-threads=false`.
+- It cannot help if the host has taken the helper's virtual core.
+
+The credit goes by how long the executor's thread has been in jobs, which includes waiting for helpers. So it needed no change.
