@@ -2,8 +2,8 @@
 
 **Problem.** Each turn of the loop made a job, however many the worker already had. A job has a cost of its own, and only a large one can be divided among threads.
 
-**Decision.** While the worker has two jobs, the next stays with the loop until it is full. That is at 256 commands, or at 1,024 while most commands of the latest large job ran in lanes.
-**By itself it gains 0 to 6% of the peak, which is within the noise. It is kept because lanes need it.**
+**Decision.** Once a machine has run any command in a lane, and while the worker has two jobs, the next stays with the loop until it is full. That is at 256 commands, or at 1,024 while most commands of the latest large job ran in lanes.
+**By itself it gains 0 to 6% of the peak, which is within the noise. So it is kept only where lanes need it.**
 
 ## Measured
 
@@ -29,3 +29,6 @@ So the larger job was never timed cleanly alone. What was counted is that waking
 
 With this change `TestAFailoverOnSlowDisksLeavesNoBacklog` had 98.5% in time, where it asks for 99%. We suspected the job that is held back.
 It is not that: with other seeds, the test fails in 8 of 29 with the change, and in 6 of 28 without. The change only shifts the simulator's random numbers.
+The late commands are those of the 100 ms before the kill, which pay for the election's syncs too, and take up to 5.8 of the longest where four are allowed. None that comes later is late.
+
+At first every machine's jobs grew. This failure made us look again at how little that gains, and confine it to lanes. The test has none, so it has its old numbers back and passes, unchanged. **It will still fail for about one in four of the changes that shift them.**

@@ -452,6 +452,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 9500: [A majority waits for nobody](9500-a-majority-waits-for-nobody.md)
 - 9510: [One verdict for each queue](9510-one-verdict-for-each-queue.md)
 - 10100: [Jobs grow while the executor is behind](10100-jobs-grow-while-the-executor-is-behind.md)
+- 10101: [The threads that run lanes](10101-the-threads-that-run-lanes.md)
+- 10102: [How lanes are checked](10102-how-lanes-are-checked.md)
 - 10200: [The quickest executor answers](10200-the-quickest-executor-answers.md)
 
 <!-- End of the generated part. -->

@@ -141,32 +141,6 @@ func TestTheWorkerIsGivenOnlySoManyJobs(t *testing.T) {
 	}
 }
 
-func TestAJobGrowsWhileTheWorkerHasEnough(t *testing.T) {
-	var w heldWorker
-	e, answered := New(newMachine(), w.take, tracelog.Log{}), 0
-	turn := func() {
-		e.Apply(increments(1), 0, txn.Timing{Stamp: epoch}, func([]command.Reply) { answered++ })
-		e.Flush()
-	}
-	for range enoughJobs + jobCommands - 1 {
-		turn()
-	}
-	if len(w.jobs) != enoughJobs {
-		t.Fatalf("the worker has %d jobs, though the last is not full", len(w.jobs))
-	}
-	turn()
-	turn()
-	if len(w.jobs) != enoughJobs+1 {
-		t.Fatalf("the worker has %d jobs, though one has filled up", len(w.jobs))
-	}
-	w.runAll()
-	e.Flush()
-	w.runAll()
-	if answered != enoughJobs+jobCommands+1 || !e.Idle() {
-		t.Errorf("%d commands were answered", answered)
-	}
-}
-
 // The simulator holds the machine to its bounds by these lines. Jobs are used again, so this takes several.
 func TestEveryJobTracesTheSizeThatItLeaves(t *testing.T) {
 	var w heldWorker

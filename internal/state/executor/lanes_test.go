@@ -78,15 +78,46 @@ func TestLanesOnThreadsAnswerAsOneTableDoes(t *testing.T) {
 	}
 }
 
-func TestJobsAreLargerOnlyWhileTheyAreDivided(t *testing.T) {
-	var charges []command.Command
-	for i := range dividedJobCommands {
+func charges(t *testing.T, count int) (commands []command.Command) {
+	for i := range count {
 		c, err := accounttest.Parse("TH.CHARGE", fmt.Sprint("customer", i), "units", "1")
 		if err != nil {
 			t.Fatal(err)
 		}
-		charges = append(charges, c.Append(nil))
+		commands = append(commands, c.Append(nil))
 	}
+	return commands
+}
+
+func TestAJobGrowsWhileTheWorkerHasEnough(t *testing.T) {
+	var w heldWorker
+	m := newMachineOfAccounts(t, 4, 1)
+	m.Apply(charges(t, 8), epoch, nil)
+	e, answered := New(m, w.take, tracelog.Log{}), 0
+	turn := func() {
+		e.Apply(increments(1), 0, txn.Timing{Stamp: epoch}, func([]command.Reply) { answered++ })
+		e.Flush()
+	}
+	for range enoughJobs + jobCommands - 1 {
+		turn()
+	}
+	if len(w.jobs) != enoughJobs {
+		t.Fatalf("the worker has %d jobs, though the last is not full", len(w.jobs))
+	}
+	turn()
+	turn()
+	if len(w.jobs) != enoughJobs+1 {
+		t.Fatalf("the worker has %d jobs, though one has filled up", len(w.jobs))
+	}
+	w.runAll()
+	e.Flush()
+	w.runAll()
+	if answered != enoughJobs+jobCommands+1 || !e.Idle() {
+		t.Errorf("%d commands were answered", answered)
+	}
+}
+
+func TestJobsAreLargerOnlyWhileTheyAreDivided(t *testing.T) {
 	var w heldWorker
 	e := New(newMachineOfAccounts(t, 4, 1), w.take, tracelog.Log{})
 	jobsFor := func(commands []command.Command) int {
@@ -98,8 +129,8 @@ func TestJobsAreLargerOnlyWhileTheyAreDivided(t *testing.T) {
 		return len(w.jobs)
 	}
 	const usual = dividedJobCommands / jobCommands
-	onKeys := increments(dividedJobCommands)
-	if got, want := []int{jobsFor(charges), jobsFor(charges), jobsFor(onKeys), jobsFor(onKeys)}, []int{usual, 1, 1, usual}; !slices.Equal(got, want) {
+	divided, onKeys := charges(t, dividedJobCommands), increments(dividedJobCommands)
+	if got, want := []int{jobsFor(divided), jobsFor(divided), jobsFor(onKeys), jobsFor(onKeys)}, []int{usual, 1, 1, usual}; !slices.Equal(got, want) {
 		t.Errorf("they took %v jobs, and not %v", got, want)
 	}
 }
