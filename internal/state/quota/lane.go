@@ -13,6 +13,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
 
+// laneGroup commands have their records fetched together. That is fewer than in the Applier, since a lane's working space has left the cache at each run.
+const laneGroup = 8
+
 // lane runs commands on the accounts of one of the store's lanes, on whichever thread the crew chooses.
 type lane struct {
 	tasks []task
@@ -28,7 +31,7 @@ type lane struct {
 	keeper  *accounts.Keeper
 	sweeper store.LaneSweeper
 	finder  *room.Finder
-	parts   [store.GroupCommands]command.Part
+	parts   [laneGroup]command.Part
 	burst   prefetch.Burst
 	_       cpu.CacheLinePad
 }
@@ -54,30 +57,36 @@ func newLane(s *store.Store, sweeper store.LaneSweeper) *lane {
 func (l *lane) runGuarded() { l.damage = catch(l.run) }
 
 func (l *lane) run() {
+	const manyTasks = 16
 	prefetch.Slice(l.tasks)
+	if len(l.tasks) >= manyTasks {
+		l.store.Accounts.ExpectMany()
+	}
+	l.expectBodies(l.tasks)
 	l.sweeper.SetApart()
 	l.store.Accounts.Tiers.Recheck()
 	l.txn.Out = l.replies
 	for rest, goesOn := l.tasks, true; len(rest) > 0 && goesOn; {
-		groups := (len(rest) + len(l.parts) - 1) / len(l.parts)
-		size := (len(rest) + groups - 1) / groups
-		goesOn = l.runGroup(rest[:size])
-		rest = rest[size:]
-		l.sweeper.KeepPace()
-	}
-	if len(l.tasks) == 0 {
-		l.sweeper.KeepPace()
+		group := rest[:min(len(rest), laneGroup)]
+		rest = rest[len(group):]
+		l.expectBodies(rest)
+		goesOn = l.runGroup(group)
 	}
 	l.replies = l.txn.Out
+	l.sweeper.KeepPace()
 	l.store.Changes.Seal()
+}
+
+// expectBodies asks for those of the first group. Another core read them last.
+func (l *lane) expectBodies(tasks []task) {
+	for i := range min(len(tasks), laneGroup) {
+		l.burst.AddBytes(tasks[i].body())
+	}
+	l.burst.Fetch()
 }
 
 // runGroup stops at a command whose conditions fail, and behind one whose reply is no outcome. A later one may be chained to it.
 func (l *lane) runGroup(group []task) (goesOn bool) {
-	for i := range group {
-		l.burst.AddBytes(group[i].body())
-	}
-	l.burst.Fetch()
 	l.keeper.Reset()
 	for i := range group {
 		p := &l.parts[i]
