@@ -2,6 +2,7 @@
 //
 //	tail machine FILE            samples the host and the disk until it is killed
 //	tail explain TAPES RESULT    prints a report of at most -bytes
+//	tail stalls TAPES RESULT     lists every notable stall, for culprits.py
 package main
 
 import (
@@ -29,6 +30,8 @@ var (
 	notable   = flag.Duration("notable", 4*time.Millisecond, "the least stall of a thread that is named")
 )
 
+var roles = []string{"L", "X", "S", "E", "T", "U", "G"}
+
 func main() {
 	switch flag.Parse(); flag.Arg(0) {
 	case "machine":
@@ -36,8 +39,10 @@ func main() {
 	case "explain":
 		text := load(flag.Arg(1), must(workload.LoadResult(flag.Arg(2)))).explain()
 		fmt.Println(text[:min(len(text), *mostBytes)])
+	case "stalls":
+		load(flag.Arg(1), must(workload.LoadResult(flag.Arg(2)))).listStalls()
 	default:
-		log.Fatal("choose machine or explain")
+		log.Fatal("choose machine, explain or stalls")
 	}
 }
 
@@ -50,8 +55,8 @@ func must[T any](v T, err error) T {
 
 // track is one goroutine's tape. Its name is its role and the number of its process.
 type track struct {
-	role, name string
-	records    []tape.Record
+	role, name, pid string
+	records         []tape.Record
 }
 
 func (t track) between(from, to int64) []tape.Record {
@@ -79,7 +84,7 @@ func load(dir string, result *workload.Result) *run {
 	for _, path := range paths {
 		role, pid := roleAndProcess(path)
 		records := tape.Records(must(os.ReadFile(path)))
-		t := track{role: role, records: records[:sort.Search(len(records), func(i int) bool { return records[i].End == 0 })]}
+		t := track{role: role, pid: pid, records: records[:sort.Search(len(records), func(i int) bool { return records[i].End == 0 })]}
 		if t.records = t.between(r.start, r.end); len(t.records) == 0 {
 			continue
 		}
@@ -117,7 +122,7 @@ func stall(r tape.Record) (length time.Duration, cause string) {
 }
 
 // worst describes a track in some span, or returns nothing if it kept up.
-func (t track) worst(from, to int64) (text string) {
+func (t track) worst(from, to int64) (text string, longest time.Duration) {
 	longest, backlog := *notable, time.Duration(0)
 	var sum tape.Record
 	for _, r := range t.between(from, to) {
@@ -133,7 +138,7 @@ func (t track) worst(from, to int64) (text string) {
 	if sum.Waited > longest*3/2 && sum.Waited > sum.Span/4 {
 		text += fmt.Sprintf("Q%d%%", 100*sum.Waited/sum.Span)
 	}
-	return text
+	return text, longest
 }
 
 type spell struct {
@@ -173,18 +178,43 @@ func (r *run) explain() string {
 		fmt.Fprintf(&b, " %.2s %.1f", c.Name, c.P99Ms)
 	}
 	fmt.Fprintf(&b, " el %d\n", len(r.report.Marks))
-	for _, role := range []string{"L", "T", "X", "S", "E", "U", "G"} {
+	b.WriteString(r.describeVariants())
+	for _, role := range roles {
 		b.WriteString(r.describeRole(role))
 	}
 	b.WriteString(r.describeCores() + r.longestRuns())
 	for _, s := range spells {
 		line := fmt.Sprintf("@%.2f+%d %dms %d %s", float64(s.from-r.start)/1e9, (s.to-s.from)/1e6, s.slowest.Milliseconds(), s.late, r.machine.describe(s.from, s.to))
-		for _, t := range r.tracks {
-			if text := t.worst(s.from, s.to); text != "" {
-				line += " " + t.name + ":" + text
-			}
+		for _, role := range roles {
+			line += r.describeSpell(role, s)
 		}
 		b.WriteString(line[:min(len(line), 230)] + "\n")
+	}
+	return b.String()
+}
+
+// describeSpell names the tracks of a role that did not keep up. Of the roles that have many, it names the worst two.
+func (r *run) describeSpell(role string, s spell) string {
+	type entry struct {
+		text    string
+		longest time.Duration
+	}
+	var entries []entry
+	for _, t := range r.tracks {
+		if t.role != role {
+			continue
+		}
+		if text, longest := t.worst(s.from, s.to); text != "" {
+			entries = append(entries, entry{" " + t.name + ":" + text, longest})
+		}
+	}
+	if strings.Contains("TUG", role) && len(entries) > 2 {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.longest, a.longest) })
+		entries = append(entries[:2], entry{text: fmt.Sprint("+", len(entries)-2)})
+	}
+	var b strings.Builder
+	for _, e := range entries {
+		b.WriteString(e.text)
 	}
 	return b.String()
 }
@@ -192,6 +222,7 @@ func (r *run) explain() string {
 // describeRole sums up all its tracks, and counts their stalls by cause.
 func (r *run) describeRole(role string) string {
 	var span, ran, waited, pinned, collecting time.Duration
+	var moves int64
 	counts, longest := map[string]int{}, map[string]time.Duration{}
 	for _, t := range r.tracks {
 		for _, record := range t.records {
@@ -199,7 +230,7 @@ func (r *run) describeRole(role string) string {
 				break
 			}
 			span, ran, waited = span+record.Span, ran+record.Ran, waited+record.Waited
-			if record.Pinned {
+			if moves += record.Moves; record.Pinned {
 				pinned += record.Span
 			}
 			if record.Collecting {
@@ -217,7 +248,7 @@ func (r *run) describeRole(role string) string {
 		return ""
 	}
 	percent := func(d time.Duration) float64 { return 100 * float64(d) / float64(span) }
-	text := fmt.Sprintf("%s %.0f/%.1f/%.0f/%.1f", role, percent(ran), percent(waited), percent(pinned), percent(collecting))
+	text := fmt.Sprintf("%s %.1fx%.0f/%.1f/%.0f/%.1f/%.0f", role, float64(span)/float64(r.end-r.start), percent(ran), percent(waited), percent(pinned), percent(collecting), float64(moves)/span.Seconds())
 	causes := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return counts[b] - counts[a] })
 	for _, cause := range causes[:min(len(causes), 6)] {
 		text += fmt.Sprintf(" %d%s%d", counts[cause], cause, longest[cause].Milliseconds())
@@ -261,4 +292,14 @@ func (r *run) describeCores() (text string) {
 		text += fmt.Sprintf("%s#%d:%d ", t.name, slices.Index(onCore[:], slices.Max(onCore[:])), 100*int64(ran)/(r.end-r.start))
 	}
 	return text + "\n"
+}
+
+func (r *run) listStalls() {
+	for _, t := range r.tracks {
+		for _, record := range t.records {
+			if length, cause := stall(record); length > *notable {
+				fmt.Println(t.name, t.pid, record.Core, record.Pinned, cause, record.End-int64(record.Span), record.End, record.End-r.start)
+			}
+		}
+	}
 }

@@ -23,6 +23,8 @@ type Record struct {
 	// Slowest and Late are of a generator's requests.
 	Slowest      time.Duration
 	Late, Faults int64
+	// Moves counts the goroutine's changes of thread.
+	Moves int64
 	// Collecting means that Go's collector was marking, and Pinned that the thread had a core of its own.
 	Collecting, Pinned bool
 	Core               uint8
@@ -32,7 +34,7 @@ type Record struct {
 
 const (
 	every       = 500 * time.Microsecond
-	mostRecords = 300_000
+	mostRecords = 400_000
 	RecordBytes = int(unsafe.Sizeof(Record{}))
 )
 
@@ -77,7 +79,11 @@ func Open(role string) *Tape {
 	if err != nil {
 		panic(err)
 	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, mostRecords*RecordBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	flags := unix.MAP_SHARED | unix.MAP_POPULATE
+	if role == "T" { // It starts under load, and filling its tape would hold up the whole process for a tenth of a second.
+		flags = unix.MAP_SHARED
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, mostRecords*RecordBytes, unix.PROT_READ|unix.PROT_WRITE, flags)
 	if err != nil {
 		panic(err)
 	}
@@ -144,6 +150,7 @@ func (t *Tape) Follow() {
 	if id := unix.Gettid(); t != nil && id != t.thread {
 		if t.thread != 0 {
 			t.count(false)
+			t.open.Moves++
 		}
 		t.thread = id
 		t.before = t.read(true)
