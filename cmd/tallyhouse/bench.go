@@ -1,6 +1,7 @@
 package main
 
 import (
+	"runtime"
 	"strings"
 	"time"
 
@@ -29,6 +30,8 @@ The standard workloads are sized for a large site; scale them down with flags:
   tallyhouse bench --workload everything --record run.rec && tallyhouse check run.rec`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// Go would follow each change of its cores by stopping every thread, and could leave it fewer processors than senders.
+			runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 			go thread.Spread() // it keeps off the cores that replicas and edges on this machine have claimed
 			b.SetsConflicts = cmd.Flags().Changed("conflicts")
 			return b.Run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
