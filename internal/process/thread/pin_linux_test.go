@@ -2,6 +2,7 @@ package thread
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -81,5 +82,25 @@ func TestAProcessKeepsOffClaimedCoresFromItsStart(t *testing.T) {
 	onThread(t, func() { newSpreader() })
 	if has := coresOf(loader); has.IsSet(free[0]) {
 		t.Errorf("a thread may run on the cores %v, and %d is claimed", listCores(has), free[0])
+	}
+}
+
+func TestAPinWithARivalMovesOnlyToAnIdlerCore(t *testing.T) {
+	const own, busy, idlest = 1001, 1002, 1003 // which no other process claims
+	p := &Pin{claim: tryClaim(own)}
+	defer p.claim.release()
+	idle := map[int]float64{busy: .1, idlest: .4}
+	free := p.changeCore([]int{busy, idlest}, idle, usage{ran: .5, waited: .5})
+	if p.claim.core != own || !slices.Equal(free, []int{busy, idlest}) {
+		t.Errorf("with no better core it has %d, and leaves %v", p.claim.core, free)
+	}
+	free = p.changeCore(free, idle, usage{ran: .5, waited: .2})
+	if p.claim.core != idlest || !slices.Equal(free, []int{own, busy}) {
+		t.Errorf("it has %d, and leaves %v", p.claim.core, free)
+	}
+	left := tryClaim(own)
+	defer left.release()
+	if left == noClaim {
+		t.Error("the core that it has left is still claimed")
 	}
 }

@@ -6,9 +6,19 @@ const (
 	busyShare = 0.04
 	// One that waits for less than harmlessWait, or for less than a harmlessPart of what it runs, is well placed.
 	harmlessWait, harmlessPart = 0.02, 0.1
-	// The common cores are idle for roomyShare after a claim, and get cores back when they are idle for less than fullShare.
-	roomyShare, fullShare = 0.25, 0.08
+	// One that has a core, and waits for more than rivalWait and a rivalPart of what it runs, shares it with another program.
+	rivalWait, rivalPart = 0.05, 0.25
+	// One that runs for less than heavyShare leaves most of its core unused, so it is the first to do without.
+	heavyShare = 0.25
 )
+
+// margin is shares of the common cores' time. They are idle for roomy after a claim, and get cores back when they are idle for less than full.
+type margin struct{ roomy, full float64 }
+
+var heavyMargin, lightMargin = margin{roomy: 0.1, full: 0.02}, margin{roomy: 0.25, full: 0.15}
+
+// mostChanges is for how many periods in a row a thread may look for a core without a rival, before it does without.
+const mostChanges = 5
 
 // restPeriods follow a core that had to be given back, before another is claimed.
 const restPeriods = 10
@@ -22,6 +32,15 @@ func (u usage) isCrowded() bool {
 	return !u.isQuiet() && u.waited > max(harmlessWait, harmlessPart*u.ran)
 }
 
+func (u usage) hasRival() bool { return u.waited > max(rivalWait, rivalPart*u.ran) }
+
+func (u usage) margin() margin {
+	if u.ran < heavyShare {
+		return lightMargin
+	}
+	return heavyMargin
+}
+
 // commonCores are those that no process has claimed, on which all other threads run.
 type commonCores struct {
 	count, least int
@@ -29,7 +48,7 @@ type commonCores struct {
 	idle float64
 }
 
-func (c commonCores) areFull() bool { return c.idle < fullShare*float64(c.count) }
+func (c commonCores) needCoreOf(u usage) bool { return c.idle < u.margin().full*float64(c.count) }
 
 // with returns them after a thread has brought its core back, or with sign -1 has taken one.
 func (c commonCores) with(sign int, u usage) commonCores {
@@ -38,7 +57,7 @@ func (c commonCores) with(sign int, u usage) commonCores {
 
 func (c commonCores) canSpare(u usage) bool {
 	left := c.with(-1, u)
-	return left.count >= left.least && left.idle >= roomyShare*float64(left.count)
+	return left.count >= left.least && left.idle >= u.margin().roomy*float64(left.count)
 }
 
 type move int
@@ -46,32 +65,36 @@ type move int
 const (
 	stay move = iota
 	claimCore
+	changeCore
 	releaseCore
 )
 
 // placement decides whether one thread should have a core of its own. It gets one only if it has waited for a core
 // while others were idle. So nothing happens on a machine that is full, or whose kernel spreads threads well.
-type placement struct {
-	// waitedBefore is how long the thread waited when it had no core.
-	waitedBefore float64
-	resting      int
-}
+//
+// It keeps that when another program visits the core, since the common cores are then worse still (journal/10300).
+type placement struct{ changes, resting int }
 
 // review takes the thread's usage in the last period.
 func (p *placement) review(hasCore bool, u usage, common commonCores) move {
 	if !hasCore {
-		p.waitedBefore, p.resting = u.waited, max(p.resting-1, 0)
+		p.changes = 0
+		p.resting = max(p.resting-1, 0)
 		if u.isCrowded() && p.resting == 0 && common.canSpare(u) {
 			return claimCore
 		}
 		return stay
 	}
-	if u.isQuiet() {
+	switch {
+	case u.isQuiet():
 		return releaseCore
-	}
-	if common.areFull() || u.isCrowded() && u.waited >= p.waitedBefore {
+	case common.needCoreOf(u), u.hasRival() && p.changes == mostChanges:
 		p.resting = restPeriods
 		return releaseCore
+	case u.hasRival():
+		p.changes++
+		return changeCore
 	}
+	p.changes = 0
 	return stay
 }

@@ -92,6 +92,8 @@ func place(allowed unix.CPUSet, idle map[int]float64, period time.Duration) (con
 		case move == releaseCore:
 			free, common = append(free, p.claim.core), common.with(+1, u)
 			p.claim.release()
+		case move == changeCore:
+			free = p.changeCore(free, idle, u)
 		case move == claimCore:
 			if at := bestToClaim(free, interruptedCores()); at >= 0 {
 				p.claim = tryClaim(free[at])
@@ -107,6 +109,22 @@ func place(allowed unix.CPUSet, idle map[int]float64, period time.Duration) (con
 		}
 	}
 	return process.common != allowed || slices.ContainsFunc(process.pins, (*Pin).hasCore)
+}
+
+// changeCore takes the idlest of the free cores, which come last, if the pin would wait less there. It returns those that are then free.
+func (p *Pin) changeCore(free []int, idle map[int]float64, u usage) []int {
+	at := bestToClaim(free, interruptedCores())
+	if at < 0 || idle[free[at]] <= u.waited {
+		return free
+	}
+	next := tryClaim(free[at])
+	if next == noClaim {
+		return free
+	}
+	free = slices.Insert(slices.Delete(free, at, at+1), 0, p.claim.core)
+	p.claim.release()
+	p.claim = next
+	return free
 }
 
 // enforce gives every thread but one its cores. A new thread has those of the one that started it, which may have been pinned.
