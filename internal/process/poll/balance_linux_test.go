@@ -16,8 +16,10 @@ func TestAFullLoopPassesAllItsClientsToOneThreadAndGetsThemBack(t *testing.T) {
 	for _, s := range e.sets {
 		s.count.Store(1)
 	}
+	behind := 1
 	spend := func(on *thread, share percent) (goesOn bool) {
 		on.listSets()
+		on.arrears.passes, on.arrears.behind = 1, behind
 		on.meter = meter{idle: meterPeriod * time.Duration(100-share) / 100}
 		defer e.extras.Wait()
 		return e.balance(on, meterPeriod, firstCost)
@@ -34,10 +36,20 @@ func TestAFullLoopPassesAllItsClientsToOneThreadAndGetsThemBack(t *testing.T) {
 	}
 	spend(&e.home, fullShare)
 	expect(0, "while the loop keeps up")
+	behind = 0
+	spend(&e.home, 100)
+	expect(0, "while it is busy, but leaves no work")
+	behind = 1
+	for range standingPeriods - 1 {
+		spend(&e.home, 100)
+	}
+	expect(0, "while it catches up")
 	spend(&e.home, 100)
 	expect(1, "once it is full")
 	first, second := e.threads[1], e.threads[2]
-	spend(first, 100)
+	for range standingPeriods {
+		spend(first, 100)
+	}
 	expect(2, "once that thread is full too")
 	spend(first, 20)
 	spend(second, 20)
