@@ -37,10 +37,12 @@ type ahead struct {
 	burst   prefetch.Burst
 }
 
-// ticket is what the loop needs to know of a command. Its lane is nil unless it has been made a task there.
+// ticket is what the loop needs to know of a command. Its lane is nil unless it has been made a task there, or left out.
 type ticket struct {
-	lane      *lane
-	task      int32
+	lane *lane
+	task int32
+	// leftOut of that lane means that it will not run, and that task is the lane's next.
+	leftOut   bool
 	numbered  bool
 	numbering command.Numbering
 	after     command.Predecessors
@@ -187,6 +189,8 @@ func (h *ahead) dealAccount(t *ticket, k task) {
 		l := h.lanes[i]
 		t.lane, t.task = l, int32(len(l.tasks))
 		l.tasks = append(l.tasks, k)
+	case replies.WillNotRun:
+		t.lane, t.task, t.leftOut = h.lanes[i], int32(len(h.lanes[i].tasks)), true
 	case replies.MayRun:
 		h.doubted.add(customer)
 	}
@@ -200,8 +204,8 @@ func (h *ahead) expectOutcomes(commands int) {
 	}
 }
 
-// ticketThatRan takes a command's place among those in hand. It returns nil unless that has run ahead.
-func (h *ahead) ticketThatRan(place int) *ticket {
+// ticketReached takes a command's place among those in hand. It returns nil unless that has run ahead, or has been left out and overtaken.
+func (h *ahead) ticketReached(place int) *ticket {
 	if place < len(h.tickets) {
 		if t := &h.tickets[place]; t.lane != nil && int(t.task) < len(t.lane.results) {
 			return t
