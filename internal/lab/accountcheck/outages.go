@@ -34,7 +34,7 @@ func (t *timing) delays(m *Model, st *step, within window) (all []delay) {
 		return nil
 	}
 	ends := slices.DeleteFunc(c.endsOfCalls(), func(end int64) bool { return end >= c.now+farEnd })
-	if len(ends) == 0 {
+	if len(ends) == 0 || slices.Min(ends) > t.horizon {
 		return nil
 	}
 	// The outage lies between the last command and this one. Its length is rounded up, and the last command may have run in it.

@@ -21,6 +21,8 @@ type timing struct {
 	customer string
 	buckets  bool
 	service  service
+	// No reply can show whether an end after the horizon was postponed.
+	horizon int64
 	// exact is false if some other time could explain more.
 	exact bool
 	asked int // how often the model has been
@@ -35,6 +37,9 @@ func timingOf(steps []*step) timing {
 		if st.verb == "ACCOUNT SET" && placeOf(st.path) == ofCustomer {
 			keep = min(keep, st.options.number("keep", 30*second))
 		}
+		if st.Reply != Lost {
+			t.horizon = max(t.horizon, st.latest)
+		}
 		if st.isRelease() {
 			keep = min(keep, keepOfRelease)
 		}
@@ -44,9 +49,16 @@ func timingOf(steps []*step) timing {
 			lastChange = max(lastChange, st.Return)
 		}
 	}
+	if lastChange > firstRequest || slices.ContainsFunc(steps, (*step).mayChangeTermsLate) {
+		t.horizon = math.MaxInt64 // with a shorter lease, a later call's end may be nearer, and depend on theirs
+	}
 	// An earlier charge need not leave a fuller bucket if the rate changes.
 	t.exact = !(t.buckets && lastChange > firstRequest) && !meetsTheEndOfAReceipt(steps, keep)
 	return t
+}
+
+func (st *step) mayChangeTermsLate() bool {
+	return st.Copy != nil || st.Reply == Lost && st.amounts == nil
 }
 
 // meetsTheEndOfAReceipt is true if an id comes again when the time of its first use decides whether it is still known.
