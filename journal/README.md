@@ -221,6 +221,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 6601: [What a loop waits for](6601-what-a-loop-waits-for.md)
 - 6801: [A core for each thread that clients wait for](6801-a-core-for-each-thread.md)
 - 7800: [The tail, partly traced](7800-the-tail-traced.md)
+- 10500: [Three new mixes, and holds that mostly lapse](10500-three-new-mixes.md)
+- 10501: [What format 11 and receipts cost one thread, and what the generator costs](10501-one-thread-of-accounts-and-the-generator.md)
 
 ## Edges and connections
 
