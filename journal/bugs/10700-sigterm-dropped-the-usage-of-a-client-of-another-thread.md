@@ -20,3 +20,5 @@ The client's own thread also looks, whenever it wakes, whether the signal would 
 **Cost.** The package uses `ctypes`, and without that acts as before. Setting `SIG_DFL` no longer makes a process with open calls die at once, unless the signal follows within half a second. A program that does both has killed itself, as with `os._exit`.
 
 **Tests.** In Python's `test_process.py`: `test_sigterm_closes_a_client_that_another_thread_has_made`, with a main thread that runs, sleeps, waits or is in C, and the four other new ones beside it. They also passed on Python 3.12 and 3.13.
+
+**Later** only the pending call was kept. The rest [let a program outlive its own kill](10710-a-python-program-ran-on-after-killing-itself.md), and [swallowed signals](10711-the-stand-in-swallowed-sigterm.md).

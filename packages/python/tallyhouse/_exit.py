@@ -12,7 +12,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 from weakref import WeakSet
 
-from ._stand_in import StandIn
+from ._main_thread import MainThread
 from ._tries import FIRST_PAUSE
 
 if TYPE_CHECKING:
@@ -37,16 +37,12 @@ def watch(keeper: "Keeper") -> None:
     _take_sigterm()
     if is_hooked:
         return
+    if threading.current_thread() is not threading.main_thread():
+        _main_thread.ask()  # only once, since a SIG_DFL that the program sets later is its own wish
     atexit.register(_close_all)
     processes = sys.modules.get("multiprocessing")
     if processes is not None and processes.parent_process() is not None:  # its workers leave without atexit
         sys.modules["multiprocessing.util"].Finalize(None, _close_all, exitpriority=0)
-
-
-def keep_sigterm() -> None:
-    """A program that has had a handler for a while, as in an event loop, leaves SIG_DFL behind."""
-    if _stand_in.is_needed():
-        _take_sigterm()
 
 
 def _close_all(timeout: float = CLOSE_TIMEOUT) -> None:
@@ -96,29 +92,26 @@ def _take_sigterm() -> None:
     if _is_dying:
         return
     found = signal.getsignal(signal.SIGTERM)
-    is_uvicorns = callable(found) and getattr(found, "__module__", None) == "uvicorn.server"
-    try:
+    with suppress(ValueError):  # only the main thread may
         if found is signal.SIG_DFL:
             # After its shutdown, uvicorn puts back the handler that it found. So it must find ours.
             signal.signal(signal.SIGTERM, _on_sigterm if "uvicorn" in sys.modules else _UnseenHandler(signal.SIG_DFL))
             _has_taken_sigterm = True
-        elif callable(found) and is_uvicorns:
+        elif callable(found) and _is_uvicorns(found):
             signal.signal(signal.SIGTERM, _Relay(found))
-    except ValueError:  # only the main thread may
-        with _lock, suppress(OSError, RuntimeError):  # with no socket or no thread to spare, the main thread is still asked
-            if is_uvicorns or _stand_in.is_needed():
-                _stand_in.begin()
 
 
-def _take_over() -> None:
-    with _lock:
-        found = signal.getsignal(signal.SIGTERM)
-        has_stood_in = _stand_in.is_on_duty
-        _stand_in.end()
-        if has_stood_in and found not in (signal.SIG_DFL, None):  # the program has set it just now
-            signal.signal(signal.SIGTERM, found)
-        if _hooked_pid == os.getpid():
-            _take_sigterm()
+def _is_uvicorns(handler: object) -> bool:
+    return getattr(handler, "__module__", None) == "uvicorn.server"
+
+
+def _take_sigterm_for_a_thread() -> None:
+    is_free = _main_thread.has_no_handler(signal.SIGTERM) or _is_uvicorns(signal.getsignal(signal.SIGTERM))
+    if is_free and _hooked_pid == os.getpid():  # a forked child inherits the request
+        _take_sigterm()
+
+
+_main_thread = MainThread(_take_sigterm_for_a_thread)
 
 
 def _has_sigterm() -> bool:
@@ -132,14 +125,12 @@ def _on_sigterm(*_: object) -> None:
     _is_dying = True
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     try:
-        _thread.start_new_thread(_close_and_die, ())  # the code that we have interrupted may hold a lock
+        _thread.start_new_thread(_close_and_die, (CLOSE_TIMEOUT,))  # the code that we have interrupted may hold a lock
     except RuntimeError:
         _close_and_die(0)
 
 
-def _close_and_die(timeout: float = CLOSE_TIMEOUT) -> None:
-    global _is_dying
-    _is_dying = True
+def _close_and_die(timeout: float) -> None:
     try:
         _close_all(timeout)
         for stream in sys.stdout, sys.stderr:  # on_lost may have printed
@@ -149,13 +140,9 @@ def _close_and_die(timeout: float = CLOSE_TIMEOUT) -> None:
         os._exit(128 + signal.SIGTERM)  # the first process of a container does not die of that
 
 
-_stand_in = StandIn(_close_and_die, _take_over)
-
-
 def _before_fork() -> None:
-    """Python forgets a signal that reaches a handler in a child's first moments, and the stand-in would tell the parent of it."""
-    is_caught = _has_sigterm() or _stand_in.is_on_duty
-    _forking.has_blocked = is_caught and signal.SIGTERM not in signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    """Python forgets a signal that reaches a handler in a child's first moments."""
+    _forking.has_blocked = _has_sigterm() and signal.SIGTERM not in signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 
 
 def _after_fork() -> None:
@@ -168,7 +155,6 @@ def _start_child() -> None:
     global _lock, _has_taken_sigterm, _is_dying
     _lock = threading.RLock()
     _is_dying = False
-    _stand_in.end()
     if _has_sigterm():
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
     _has_taken_sigterm = False

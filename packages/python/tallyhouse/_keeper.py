@@ -135,7 +135,6 @@ class Keeper:
 
     def _work(self) -> None:
         while True:
-            _exit.keep_sigterm()
             wake_at = min(self._tend_at, self._send_at if self.ends.waiting else NEVER)
             with suppress(queue.Empty):
                 self._bell.get(timeout=max(0.0, wake_at - monotonic()))

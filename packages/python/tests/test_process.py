@@ -116,27 +116,32 @@ class Process(unittest.TestCase):
         self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
 
     def test_sigterm_closes_a_client_that_another_thread_has_made(self) -> None:
-        for name, main in {
-            "runs": "thread.join(); os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)",
-            "sleeps": "time.sleep(60)",
-            "waits for a lock": "threading.Event().wait(60)",
-            "is in C": "sqlite3.connect(':memory:').execute('with recursive c(x) as (select 1 union all select x + 1 from c) select count(*) from c')",
-        }.items():
-            with self.subTest(f"the main thread {name}"):
-                acme = customer()
-                status = status_of(f"""
-                    import os, signal, sqlite3, threading, time
-                    def work():
-                        time.sleep(0.1)
-                        import tallyhouse
-                        tallyhouse.Tallyhouse({URL!r}, timeout=60).call({acme!r}, cost=7).__enter__()
-                        if {name != "runs"}:
-                            os.kill(os.getpid(), signal.SIGTERM)
-                    thread = threading.Thread(target=work)
-                    thread.start()
-                    {main}
-                """)
-                self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
+        acme = customer()
+        status = status_of(f"""
+            import os, signal, threading, time
+            def work():
+                import tallyhouse
+                tallyhouse.Tallyhouse({URL!r}, timeout=60).call({acme!r}, cost=7).__enter__()
+            thread = threading.Thread(target=work)
+            thread.start()
+            thread.join()
+            os.kill(os.getpid(), signal.SIGTERM)
+            time.sleep(60)
+        """)
+        self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
+
+    def test_sigterm_in_a_thread_of_c_is_not_swallowed(self) -> None:
+        status = status_of(f"""
+            import ctypes, signal, threading, time, tallyhouse
+            def work():
+                time.sleep(1)
+                tallyhouse.Tallyhouse({URL!r})
+                libc = ctypes.CDLL(None)
+                libc.pthread_create(ctypes.byref(ctypes.c_void_p()), None, libc["raise"], ctypes.c_void_p(signal.SIGTERM))
+            threading.Thread(target=work).start()
+            time.sleep(20)
+        """)
+        self.assertEqual(status, -signal.SIGTERM)
 
     def test_a_client_that_another_thread_makes_leaves_the_programs_handler_alone(self) -> None:
         handle = "signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))"
@@ -173,22 +178,21 @@ class Process(unittest.TestCase):
         """)
         self.assertEqual(status, 0)
 
-    def test_sigterm_closes_a_client_after_an_event_loop_has_had_the_signal(self) -> None:
-        acme = customer()
-        status = status_of(f"""
-            import asyncio, ctypes, signal, time, tallyhouse
-            async def serve():
-                asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, print)
-            th = tallyhouse.Tallyhouse({URL!r}, timeout=60)
-            asyncio.run(serve())
-            th.call({acme!r}, cost=7).__enter__()
-            for _ in range(1000):
-                if not ctypes.pythonapi.PyOS_getsig(signal.SIGTERM):
-                    time.sleep(0.01)
-            signal.raise_signal(signal.SIGTERM)
-            time.sleep(60)
-        """)
-        self.assertEqual((status, spent(acme)), (-signal.SIGTERM, (7, 0)))
+    def test_a_program_that_kills_itself_goes_no_further(self) -> None:
+        for clean_up in "time.sleep(1.2)", f"ThreadPoolExecutor().submit(tallyhouse.Tallyhouse, {URL!r}).result()":
+            status = status_of(f"""
+                import os, signal, time, tallyhouse
+                from concurrent.futures import ThreadPoolExecutor
+                def on_sigterm(number, _):
+                    signal.signal(number, signal.SIG_DFL)
+                    {clean_up}
+                    signal.raise_signal(number)
+                    os._exit(3)
+                signal.signal(signal.SIGTERM, on_sigterm)
+                with tallyhouse.Tallyhouse({URL!r}, timeout=60).call({customer()!r}, cost=7):
+                    signal.raise_signal(signal.SIGTERM)
+            """)
+            self.assertEqual(status, -signal.SIGTERM)
 
     def test_an_import_leaves_sigterm_alone(self) -> None:
         status = status_of("""
