@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +100,24 @@ func TestACountOutlastsTheRemovalOfItsOwnRuleAndLaterReloads(t *testing.T) {
 	e.expect("once her rule is back", 4)
 }
 
+func TestTheCountOfALongNameOutlastsTheRemovalOfItsOwnRule(t *testing.T) {
+	t.Parallel()
+	name := strings.Repeat("ann", 200)
+	e := startEdited(t, start(t, strings.Replace(annsRuleToo, "ann", name, 1), Config{}))
+	callAs(e.conn, "", "shop", "user="+name+" hits=4")
+	e.load(everybodysRule)
+	e.expectLeft("user="+name, "6")
+	e.expectLeft("user="+name+"e", "10")
+}
+
+func TestHitsThatABanRefusedDoNotOutlastIt(t *testing.T) {
+	t.Parallel()
+	e := startEdited(t, start(t, strings.Replace(annsRuleToo, "week, requests_per_unit: 10", "year, requests_per_unit: 0", 1), Config{}))
+	e.expect("under the ban", 0)
+	e.load(everybodysRule)
+	e.expect("once it is lifted", 10)
+}
+
 func TestARemovedRulesCountIsCarriedIntoOnlyOneWindow(t *testing.T) {
 	t.Parallel()
 	e := startEdited(t, start(t, annsRuleToo, Config{}))
@@ -135,6 +154,17 @@ func TestARateLimitThatCannotRefuseRaisesNoRefusal(t *testing.T) {
 			if err := refusalsInShadowMode(t, "unit: day, requests_per_unit: 5, algorithm: "+algorithm+charge); err != nil {
 				t.Errorf("%s%s: %v", algorithm, charge, err)
 			}
+		}
+	}
+}
+
+func TestABucketInShadowModeTellsOfHitsThatNoBucketCouldHold(t *testing.T) {
+	t.Parallel()
+	const rule = "{key: user, shadow_mode: true, rate_limit: {algorithm: bucket, unit: day, requests_per_unit: 5}}"
+	e := startEdited(t, start(t, "{domain: shop, descriptors: ["+rule+"]}", Config{}))
+	for _, descriptor := range []string{"user=ann hits=6", "user=bob hits=1000000000"} {
+		if got := callAs(e.conn, "", "shop", descriptor); !strings.Contains(got, "shadow_over_limit") {
+			t.Errorf("%s got %s", descriptor, got)
 		}
 	}
 }

@@ -21,10 +21,12 @@ func (c *check) quietly() command.Command {
 	return allOf(append([]command.Op{charge, plainOp(c.Rule, c.Key, 0)}, c.mirrorsOf(own)...)...)
 }
 
-// recordQuietly takes the reply to that. The look has the verdict.
+// recordQuietly takes the reply to that. The look has the verdict, unless the hits were too many for any bucket.
 func (c *check) recordQuietly(reply command.Reply, now time.Time) {
 	_, parts, err := ask.ReadAll(reply, 1+c.countReplies())
 	if c.err = err; err == nil {
 		c.record(parts[1], parts[2:], now)
+		charge, err := ask.ReadVerdict(parts[0])
+		c.over = c.over || c.err == nil && err == nil && !charge.Granted
 	}
 }

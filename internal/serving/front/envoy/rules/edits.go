@@ -225,13 +225,14 @@ func (m *Match) FindFormers() {
 	}
 	m.findRemoved()
 	m.stem = nil
+	m.wholeStem = nil
 }
 
 // AwaitsHistory reports that the match lacks its Formers, if it has any.
 func (m *Match) AwaitsHistory() bool { return m.stem != nil }
 
 // StemBytes is the memory that a match holds to find its other keys.
-func (m *Match) StemBytes() int { return max(len(m.stem), m.Trail.Bytes()) }
+func (m *Match) StemBytes() int { return max(len(m.stem), m.Trail.Bytes()) + len(m.wholeStem) }
 
 // forgetsAt is when a rate limit that is used up at some time is whole again.
 func (r *Rule) forgetsAt(usedAt time.Time) time.Time {

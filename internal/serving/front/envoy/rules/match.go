@@ -21,6 +21,8 @@ type Match struct {
 	// Formers may still have counts from before the rule was edited. See FindFormers.
 	Formers []Former
 	stem    []byte // kept for as long as it is not known whether there are any
+	// wholeStem is kept as long, if stem lacks long values that a removed rule may have named.
+	wholeStem []byte
 	// Trail is nil unless there is a History, and Key is too long to spell its descriptor.
 	Trail *Trail
 	// Label names the rule in metrics. Detail is the same with those of the
@@ -52,6 +54,9 @@ func (d *Domain) Match(entries []Entry) (Match, bool) {
 	if at.history != nil {
 		if match.stem, match.Trail = stem, newTrail(d.Name, entries, path, stem, match.Key); match.Trail != nil {
 			match.stem = match.Trail.Stem
+			if at.history.removals != nil {
+				match.wholeStem = stem
+			}
 		}
 	}
 	match.Label, match.Detail = labels(entries, path)

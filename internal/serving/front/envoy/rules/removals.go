@@ -41,7 +41,8 @@ func (d *Domain) noteRemovals(before *Domain, now time.Time) {
 	var all *removals
 	for _, h := range before.histories() {
 		all = h.removals
-		if !stays[h.Names[0]] {
+		isBan := h.rule.Limit == 0 && !h.rule.Shadow // it has counted only hits that it refused
+		if !stays[h.Names[0]] && !isBan {
 			r.gone[h] = true
 			r.until = slices.MaxFunc([]time.Time{r.until, h.rule.forgetsAt(now)}, time.Time.Compare)
 		}
@@ -82,18 +83,23 @@ func (m *Match) findRemoved() {
 	if h.removals == nil {
 		return
 	}
+	stem := m.stem
+	if m.wholeStem != nil {
+		stem = m.wholeStem
+	}
 	for _, r := range *h.removals.latest.Load() {
 		if h.confirmed.Load().After(r.until) {
 			continue
 		}
-		old, _ := r.before.Match(entriesOf(m.stem))
-		if !r.gone[old.History] || !bytes.Equal(old.stem, m.stem) {
+		old, _ := r.before.Match(entriesOf(stem))
+		if !r.gone[old.History] {
 			continue
 		}
 		former := h.former(Use{Shape: old.Rule.shape()}, r.at)
 		former.Key = m.keyUnder(former.Before)
+		wasItsKey := bytes.Equal(old.stem, m.stem) || bytes.Equal(old.Key, former.Key)
 		isKnown := slices.ContainsFunc(m.Formers, func(f Former) bool { return bytes.Equal(f.Key, former.Key) })
-		if !isKnown && !bytes.Equal(former.Key, m.Key) {
+		if wasItsKey && !isKnown && !bytes.Equal(former.Key, m.Key) {
 			m.Formers = append(m.Formers, former)
 		}
 	}
