@@ -24,6 +24,8 @@ type Conn struct {
 	closed atomic.Bool
 	// recordBytes belongs to the reader.
 	recordBytes int64
+	// hasMetEnd is as of the latest ReadArrived. TLS can end while its socket stays open.
+	hasMetEnd bool
 	// server is nil while it runs, and done follows the last.
 	server, done func()
 
@@ -64,6 +66,7 @@ type link interface {
 	uses(prefetch.Span)
 	ages() (oldest, newest time.Duration)
 	unseenAge() time.Duration
+	isEndDated() bool
 	notBefore() time.Time
 	arrival() Arrival
 	need(Arrival) Arrival
@@ -173,6 +176,10 @@ func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
 // a pause. Ages may then know only of the newest. It is zero otherwise, and costs nothing.
 func (c *Conn) UnseenAge() time.Duration { return c.unseenAge() }
 
+// IsEndDated is for a read that has an UnseenAge. It reports that Ages knows when its last byte came: nothing
+// has come behind that, and nothing has held it up. With TLS, ReadArrived must first have found nothing.
+func (c *Conn) IsEndDated() bool { return !c.hasMetEnd && c.isEndDated() }
+
 // NotBefore is like the Arrival's Earliest, but may be earlier, and costs nothing.
 func (c *Conn) NotBefore() time.Time { return c.notBefore() }
 
@@ -205,7 +212,8 @@ func (c *Conn) Read(p []byte) (int, error) {
 // ReadArrived is Read for input that has already arrived. It returns zero if there is
 // none, or if the system cannot tell. Any error is left for the next Read to find.
 func (c *Conn) ReadArrived(p []byte) int {
-	n, _ := c.TryRead(p)
+	n, err := c.TryRead(p)
+	c.hasMetEnd = err != nil && err != ErrParked
 	return n
 }
 

@@ -41,6 +41,15 @@ func parseFrame(args [][]byte, buf []byte, limit int) (_ [][]byte, size int, err
 	return args, size, err
 }
 
+// isOneFrame reports that buf is one whole command, and no more. Unlike parseFrame, it leaves an inline one as it is.
+func isOneFrame(buf []byte, limit int) bool {
+	if !bytes.HasPrefix(buf, []byte("*")) {
+		return len(buf) > 0 && bytes.IndexByte(buf, '\n') == len(buf)-1
+	}
+	_, size, err := parseFrame(nil, buf, limit)
+	return err == nil && size == len(buf)
+}
+
 func parseArray(args [][]byte, buf []byte, limit int) ([][]byte, int, error) {
 	count, at, err := parseLength(buf, 1, maxArgs, errArrayLength)
 	if err != nil {
