@@ -6,7 +6,7 @@
 
 **Cause.** Input kept its own date only if it was known to be one packet. But a read counts as one packet however many it takes, and only commands with ids put that count right. So after one pipeline, all input looked like several packets.
 
-**Mend.** The kernel dates the last byte, and a command has come once its last byte has. So input that is exactly one command keeps that date, however many packets it or earlier ones took. The date must be that byte's: nothing waits behind it, and neither the socket nor TLS has been closed.
+**Mend.** The kernel dates the last byte, and a command has come once its last byte has. So input that is exactly one command keeps that date, however many packets it or earlier ones took. The date must be that byte's: nothing waits behind it, and the socket has not been closed. TLS hides a close, a new key or the start of another record, so there the socket must have given exactly the bytes of one record of that command.
 
 | option | why not |
 |---|---|
@@ -15,6 +15,6 @@
 
 **Cost.** A read takes one more comparison, which was not timed. After a pause, a lone command is parsed twice, and takes a few more system calls.
 
-**What is left.** A pipeline still counts from the start of the pause, as the page on overload says. Under TLS, a lone command takes the date of a later record that has no data and is no close, or of one that has only partly come.
+**What is left.** A pipeline still counts from the start of the pause, as the page on overload says. So can a lone command under TLS 1.2, or one in several records.
 
-**Test.** `groups.TestALoneCommandIsInTimeWhateverItsConnectionSentBeforeThePause`.
+**Tests.** `groups.TestALoneCommandIsInTimeWhateverItsConnectionSentBeforeThePause`, and for the other side `TestALoneCommandIsNotDatedByWhatFollowsIt`. Both run with and without TLS.

@@ -887,5 +887,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10705: [The end of a free call was dropped in the middle of an outage](10705-a-free-calls-end-was-dropped-in-an-outage.md)
 - 10706: [Removing a value's own rule forgot its count, a second time](10706-a-removed-rule-forgot-its-count-again.md)
 - 10707: [Five faults of the packages and of edited rules that stay open](10707-five-faults-that-stay-open.md)
+- 10710: [A Python program ran on after it had killed itself](10710-a-python-program-ran-on-after-killing-itself.md)
+- 10711: [The stand-in for a handler swallowed SIGTERM](10711-the-stand-in-swallowed-sigterm.md)
+- 10712: [A fresh command was refused after a pause, if its connection had ever pipelined](10712-a-lone-command-was-refused-after-a-pause.md)
+- 10713: [Three small faults of removed rules and shadow rules](10713-three-small-faults-of-removed-and-shadow-rules.md)
 
 <!-- End of the generated part. -->

@@ -256,38 +256,6 @@ func TestALoneCommandThatComesAsAPauseEndsIsInTime(t *testing.T) {
 	}
 }
 
-func TestALoneCommandIsInTimeWhateverItsConnectionSentBeforeThePause(t *testing.T) {
-	longtest.Mark(t)
-	t.Parallel()
-	edge := localtest.Start(t, oneCluster(1)).Edges[0]
-	commands := []string{"INCR 'inline'\r\n", "*2\r\n$4\r\nINCR\r\n$5\r\narray\r\n"}
-	var conns []net.Conn
-	var replies []*bufio.Reader
-	for range commands {
-		conn, reader := dialPlain(t, edge.Addr)
-		conns = append(conns, conn)
-		replies = append(replies, reader)
-		for range 100 {
-			io.WriteString(conn, "INCR earlier\r\n")
-		}
-		io.WriteString(conn, "TH.DEADLINE 2000\r\n")
-		for range 101 {
-			must(t, errorOf(reader.ReadString('\n')))
-		}
-	}
-	edge.Freeze()
-	time.Sleep(2100 * time.Millisecond)
-	for i, conn := range conns {
-		io.WriteString(conn, commands[i])
-	}
-	edge.Thaw()
-	for i, reader := range replies {
-		if got, err := reader.ReadString('\n'); got != ":1\r\n" {
-			t.Errorf("%q got %q, %v", commands[i], got, err)
-		}
-	}
-}
-
 func lookAtAll(g gateway) (replies []string) {
 	for _, line := range looks {
 		replies = append(replies, g.ask(line))

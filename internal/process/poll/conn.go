@@ -24,8 +24,8 @@ type Conn struct {
 	closed atomic.Bool
 	// recordBytes belongs to the reader.
 	recordBytes int64
-	// hasMetEnd is as of the latest ReadArrived. TLS can end while its socket stays open.
-	hasMetEnd bool
+	// latestRecordBytes is what TLS got from its latest read that got any.
+	latestRecordBytes int
 	// server is nil while it runs, and done follows the last.
 	server, done func()
 
@@ -176,9 +176,15 @@ func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
 // a pause. Ages may then know only of the newest. It is zero otherwise, and costs nothing.
 func (c *Conn) UnseenAge() time.Duration { return c.unseenAge() }
 
-// IsEndDated is for a read that has an UnseenAge. It reports that Ages knows when its last byte came: nothing
-// has come behind that, and nothing has held it up. With TLS, ReadArrived must first have found nothing.
-func (c *Conn) IsEndDated() bool { return !c.hasMetEnd && c.isEndDated() }
+// recordOverhead is what TLS 1.3 adds to the data of a record.
+const recordOverhead = 22
+
+// IsEndDated is for input of n bytes that has an UnseenAge. It reports that Ages knows when its last byte came:
+// nothing has come behind that, and nothing has held it up. TLS hides what follows a record, so there the sizes must agree.
+func (c *Conn) IsEndDated(n int) bool {
+	isAll := c.secure.Load() == nil || c.latestRecordBytes == n+recordOverhead
+	return isAll && c.isEndDated()
+}
 
 // NotBefore is like the Arrival's Earliest, but may be earlier, and costs nothing.
 func (c *Conn) NotBefore() time.Time { return c.notBefore() }
@@ -212,8 +218,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 // ReadArrived is Read for input that has already arrived. It returns zero if there is
 // none, or if the system cannot tell. Any error is left for the next Read to find.
 func (c *Conn) ReadArrived(p []byte) int {
-	n, err := c.TryRead(p)
-	c.hasMetEnd = err != nil && err != ErrParked
+	n, _ := c.TryRead(p)
 	return n
 }
 
@@ -305,6 +310,9 @@ type beneath struct{ *Conn }
 func (b beneath) Read(p []byte) (int, error) {
 	n, err := b.read(p)
 	b.recordBytes += int64(n)
+	if n > 0 {
+		b.latestRecordBytes = n
+	}
 	return n, err
 }
 
