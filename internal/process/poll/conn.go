@@ -65,8 +65,7 @@ type link interface {
 	chargeTo(user string)
 	uses(prefetch.Span)
 	ages() (oldest, newest time.Duration)
-	unseenAge() time.Duration
-	isEndDated() bool
+	unseen() Unseen
 	notBefore() time.Time
 	arrival() Arrival
 	need(Arrival) Arrival
@@ -172,19 +171,9 @@ func (c *Conn) GiveWay() { c.giveWay() }
 // least. They are zero if the system does not say.
 func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
 
-// UnseenAge is how long the oldest of those bytes may have waited, if nobody was looking at the socket, as in
-// a pause. Ages may then know only of the newest. It is zero otherwise, and costs nothing.
-func (c *Conn) UnseenAge() time.Duration { return c.unseenAge() }
-
-// recordOverhead is what TLS 1.3 adds to the data of a record.
-const recordOverhead = 22
-
-// IsEndDated is for input of n bytes that has an UnseenAge. It reports that Ages knows when its last byte came:
-// nothing has come behind that, and nothing has held it up. TLS hides what follows a record, so there the sizes must agree.
-func (c *Conn) IsEndDated(n int) bool {
-	isAll := c.secure.Load() == nil || c.latestRecordBytes == n+recordOverhead
-	return isAll && c.isEndDated()
-}
+// Unseen is nil unless those bytes may have come while nobody was looking at the socket, as in a pause.
+// Ages may then know only of the newest. To ask costs nothing.
+func (c *Conn) Unseen() Unseen { return c.unseen() }
 
 // NotBefore is like the Arrival's Earliest, but may be earlier, and costs nothing.
 func (c *Conn) NotBefore() time.Time { return c.notBefore() }

@@ -41,8 +41,7 @@ func (p *plain) prefer()                     {}
 func (p *plain) ages() (_, _ time.Duration)  { return 0, 0 }
 func (p *plain) setReadDeadline(t time.Time) { p.socket.SetReadDeadline(t) }
 
-func (p *plain) unseenAge() time.Duration { return 0 }
-func (p *plain) isEndDated() bool         { return false }
+func (p *plain) unseen() Unseen { return nil }
 
 func (p *plain) notBefore() time.Time { return p.arrival().Earliest }
 

@@ -343,19 +343,6 @@ func (t *task) noteUnseen(at time.Duration) {
 	}
 }
 
-func (t *task) unseenAge() time.Duration {
-	if t.origin == nil || t.unseenSince == 0 {
-		return 0
-	}
-	return time.Since(t.socket.arrival(t.unseenSince).Earliest)
-}
-
-// isEndDated asks for a doubt, since an arrival has none if even its last byte may have been held up.
-func (t *task) isEndDated() bool {
-	hasTakenAll := !t.backlog.exists && len(t.ahead) == 0
-	return hasTakenAll && t.unseenSince != 0 && t.isStamped() && t.socket.arrival(t.unseenSince).Doubt() > 0
-}
-
 func (t *task) notBefore() time.Time {
 	if t.origin == nil {
 		return time.Time{}
