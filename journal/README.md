@@ -457,5 +457,6 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 10101: [The threads that run lanes](10101-the-threads-that-run-lanes.md)
 - 10102: [How lanes are checked](10102-how-lanes-are-checked.md)
 - 10200: [The quickest executor answers](10200-the-quickest-executor-answers.md)
+- 10201: [A replica takes its edges' clumps](10201-a-replica-takes-a-clump.md)
 
 <!-- End of the generated part. -->
