@@ -458,5 +458,6 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 10102: [How lanes are checked](10102-how-lanes-are-checked.md)
 - 10200: [The quickest executor answers](10200-the-quickest-executor-answers.md)
 - 10201: [A replica takes its edges' clumps](10201-a-replica-takes-a-clump.md)
+- 10202: [What an edge costs, below the peak and beyond it](10202-what-an-edge-costs.md)
 
 <!-- End of the generated part. -->
