@@ -46,3 +46,25 @@ Without this the executor slept on a core that it had claimed, which the helper 
 - It cannot help if the host has taken the helper's virtual core.
 
 The credit goes by how long the executor's thread has been in jobs, which includes waiting for helpers. So it needed no change.
+
+## The real lanes, at full size
+
+Five replicas and four edges on 32 AMD cores, with all the keys: 40 s at 300,000 a second, and then 8 s of a closed loop. One build, and single runs in this order.
+
+| | missed, % | refused | median, p99, ms | peak, thousands | cores at the peak | the host withheld, % |
+|---|---|---|---|---|---|---|
+| one thread | 45 | 135,982 | 11.5, 88 | 324 | 15.4 | 7.9; 3.3 |
+| three | 7.9 | 0 | 7.0, 27 | 484, while profiled | 20.6 | 6.3; 4.8 |
+| one, beside four busy loops | 0.75 | 0 | 5.6, 16.4 | 355 | 15.1 | 0.4; 0.2 |
+| three, beside them | 0.38 | 0 | 5.6, 14.3 | 551 | 20.2 | 0.1; 0.0 |
+| three, with `--threads 11` | 0.016 | 0 | 4.9, 9.2 | 595 | 21.5 | 0.0; 0.1 |
+| four, with `--threads 12` | 0.093 | 0 | 5.0, 10.8 | 603 | 22.6 | 0.1; 0.0 |
+
+Lanes lowered the miss share in both pairs, and raised the peak by half. So they are on by default. Nobody has timed them with six cores.
+
+## What stands in the way
+
+**The peak is 550,000 to 600,000, where the target is 800,000.** In the profiled run a replica took 3.6 cores: the executor 0.86, its helpers 0.89, deltas and merges 0.71, and the protocol 0.33. Its threads also waited for a core for 0.8, and the machine was 67% busy.
+
+- **The executor's thread is still full,** with its sleep at the join. In a profile on the Intel host, the deal and the loop took 29% of its time, and its own lanes 60%. A fourth thread does not help, since a job waits for its heaviest lane.
+- **The cores run out soon after.** The nine processes take 36 µs of processor time for a command, so 800,000 a second would be 29 cores, and the generator needs about five. That is the roofline of this machine: about 750,000, with any number of threads.

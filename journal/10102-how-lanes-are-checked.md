@@ -12,7 +12,7 @@
 | `TestLanesOnThreadsAnswerAsOneTableDoes`, under the race detector | 1 to 12, on a replica's crew | one table |
 | test/faults and test/outside | one to three threads at each start, and no least job | their judges, and the replicas' digests |
 
-The last needs `ForceLanes`, since those suites give a replica 160 MiB. At first every binary with test hooks forced lanes. But most tests use that binary, and a random room for keys could have made some unsteady, so it is now a hidden flag.
+The last needs lanes that do not fit, since those suites give a replica 160 MiB. At first every binary with test hooks forced lanes. But most tests use that binary, and a random room for keys could have made some unsteady, so it is now a hidden flag.
 
 ## What they found
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/wrongclock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica/driver"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 )
 
 // declareTestHooks gives serve the flags that only the fault tests need.
@@ -21,7 +22,10 @@ import (
 // "make build-hooks". There is no gain to measure (journal/112).
 func declareTestHooks(flags *pflag.FlagSet, config *driver.Config) {
 	flags.BoolFunc("any-lanes", "draw --apply-threads at random, and use them even in thin traffic, for fault tests", func(string) error {
-		config.ApplyThreads, config.ForceLanes = 1+rand.IntN(3), true
+		config.ApplyThreads = 1 + rand.IntN(3)
+		config.System.Divide = func(threads int, machine capacity.Config) driver.Division {
+			return driver.Division{Lanes: max(driver.OS.Divide(threads, machine).Lanes, threads+1), LeastCommands: 1}
+		}
 		return nil
 	})
 	flags.Func("clock-offset-file", "`file` with an offset for the clock, for fault tests", func(path string) error {

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/capacity"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -63,9 +64,6 @@ type Config struct {
 	ScrubPeriod time.Duration
 	// ApplyThreads is how many threads apply commands on accounts, with the executor. Zero means one.
 	ApplyThreads int
-	// ForceLanes gives them lanes however small the memory is, and runs those however small a job is. It is off because
-	// that takes room from the keys, and gains nothing; only the fault tests turn it on (journal/10102).
-	ForceLanes bool
 
 	System System
 
@@ -87,17 +85,20 @@ type Config struct {
 	Log   *slog.Logger
 }
 
-// System is what a Server needs from the operating system, besides sockets and threads.
+// System is what a Server needs from the operating system, besides sockets and starting threads.
 type System struct {
 	// WallClock tells the time of day, and may be wrong or jump.
 	WallClock func() time.Time
 	// OpenFolder locks a folder against other processes, until the lock is closed. onlyCopy reports that the replica is now a lone one.
 	OpenFolder func(dir string, onlyCopy func() bool) (folder disk.Folder, lock io.Closer, err error)
+	// Divide says how so many of its threads are best used for accounts.
+	Divide func(threads int, machine capacity.Config) Division
 }
 
 // OS is the System of the machine that the process runs on.
 var OS = System{
 	WallClock: time.Now,
+	Divide:    divideWhatPays,
 	OpenFolder: func(dir string, onlyCopy func() bool) (disk.Folder, io.Closer, error) {
 		folder, err := disk.OpenOS(dir)
 		if err == nil {
@@ -166,7 +167,6 @@ func (c Config) settings() (shared.Settings, error) {
 	plan, err := c.Bounds()
 	plan.Machine.MaxIDLife, plan.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
 	plan.Machine.Usage = c.Usage
-	plan.Machine.Lanes = c.lanes(plan.Machine)
 	s := system.Settings(c.ID, c.Peers, plan, cmp.Or(c.Log, slog.Default()))
 	s.Protocol.StrictStart, s.Protocol.ResumeEarly, s.Protocol.Timeouts = c.StrictStart, c.ResumeEarly, timeouts.Defaults(c.ElectionTimeout)
 	s.Follow, s.Self, s.SpareAfter, s.Barred = c.Follow, c.contact(), c.SpareAfter, c.Barred

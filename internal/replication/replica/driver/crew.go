@@ -22,31 +22,33 @@ func DefaultApplyThreads(threads int) int {
 	return min(1+spareCores/2, most)
 }
 
-// lanes takes no room from the keys, unless they are forced. It is zero for the executor alone, to which lanes are only a cost.
-func (c Config) lanes(machine capacity.Config) int {
-	lanes := min(lanesForEachThread*c.ApplyThreads, machine.LanesThatFit())
-	if c.ForceLanes {
-		lanes = max(lanes, c.ApplyThreads+1)
-	}
-	if min(lanes, c.ApplyThreads) < 2 {
-		return 0
-	}
-	return lanes
+// Division says how commands on accounts are divided among threads.
+type Division struct {
+	Lanes int
+	// LeastCommands is the smallest job that is.
+	LeastCommands int
+}
+
+// divideWhatPays takes no room from the keys.
+func divideWhatPays(threads int, machine capacity.Config) Division {
+	return Division{Lanes: min(lanesForEachThread*threads, machine.LanesThatFit()), LeastCommands: leastDivided}
 }
 
 // crew runs the lanes of a Server's machines, of which only one at a time applies commands.
 type crew struct {
 	*thread.Crew
-	threads, least int
+	Division
+	threads int
 }
 
-func startCrew(c Config, lanes int) crew {
-	threads, least := max(min(c.ApplyThreads, lanes), 1), leastDivided
-	if c.ForceLanes {
-		least = 1
+func startCrew(c Config, machine capacity.Config) crew {
+	division := c.System.Divide(c.ApplyThreads, machine)
+	threads := max(min(c.ApplyThreads, division.Lanes), 1)
+	if threads == 1 { // to which lanes are only a cost
+		division.Lanes = 0
 	}
-	return crew{thread.StartCrew(threads), threads, least}
+	return crew{thread.StartCrew(threads), division, threads}
 }
 
 // Pays implements capacity.Crew.
-func (c crew) Pays(commands int) bool { return commands >= c.least }
+func (c crew) Pays(commands int) bool { return commands >= c.LeastCommands }

@@ -15,16 +15,15 @@ func TestLanesTakeOnlyMemoryThatIsSpare(t *testing.T) {
 		memoryBytes             int64
 		threads, lanes, started int
 	}{{4 << 30, 1, 0, 1}, {4 << 30, 2, 6, 2}, {4 << 30, 3, 9, 3}, {512 << 20, 3, 2, 2}, {160 << 20, 3, 0, 1}} {
-		config := Config{Peers: make([]string, 5), MaxDiskBytes: 4 << 30, MaxMemoryBytes: c.memoryBytes, ApplyThreads: c.threads}
+		config := Config{Peers: make([]string, 5), MaxDiskBytes: 4 << 30, MaxMemoryBytes: c.memoryBytes, ApplyThreads: c.threads, System: OS}
 		plan, err := config.Bounds()
 		if err != nil {
 			t.Fatal(err)
 		}
-		lanes := config.lanes(plan.Machine)
-		crew := startCrew(config, lanes)
+		crew := startCrew(config, plan.Machine)
 		crew.Close()
-		if lanes != c.lanes || crew.threads != c.started {
-			t.Errorf("%+v gives %d lanes on %d threads", c, lanes, crew.threads)
+		if crew.Lanes != c.lanes || crew.threads != c.started {
+			t.Errorf("%+v gives %d lanes on %d threads", c, crew.Lanes, crew.threads)
 		}
 	}
 }

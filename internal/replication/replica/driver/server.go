@@ -104,8 +104,8 @@ func Start(c Config) (*Server, error) {
 		id = roster.Nobody
 	}
 	s.ties.Store(&shared.Ties{ID: id, Voters: found.Roster()})
-	s.crew = startCrew(c, settings.Bounds.Machine.Lanes)
-	s.settings.Bounds.Machine.Crew = s.crew
+	s.crew = startCrew(c, settings.Bounds.Machine)
+	s.settings.Bounds.Machine.Lanes, s.settings.Bounds.Machine.Crew = s.crew.Lanes, s.crew
 	s.env = newRealEnv(transport, s.mailbox, c.System.WallClock)
 	s.env.tied = func(t *shared.Ties) {
 		s.ties.Store(t)
