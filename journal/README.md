@@ -459,5 +459,8 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 10200: [The quickest executor answers](10200-the-quickest-executor-answers.md)
 - 10201: [A replica takes its edges' clumps](10201-a-replica-takes-a-clump.md)
 - 10202: [What an edge costs, below the peak and beyond it](10202-what-an-edge-costs.md)
+- 10300: [Cores of their own, beside other programs](10300-cores-beside-other-programs.md)
+- 10301: [Extra threads that only waited](10301-extra-threads-that-only-waited.md)
+- 10302: [The tail on a calm machine](10302-the-tail-on-a-calm-machine.md)
 
 <!-- End of the generated part. -->
