@@ -6,16 +6,15 @@
 - A thread got no core unless the common ones stayed a quarter idle, and busy programs use that quarter.
 - It gave its core up for two seconds, if it once waited as long there as before. One visit of another program does that, since a claim binds only Tallyhouse.
 
-**Now** a thread that runs for over a quarter of the time needs the common cores only a tenth idle, and gives its own back at a fiftieth. A lighter one, such as a log, keeps the old quarter, and gives back at 15%.
+**Now** a thread needs the common cores only a tenth idle, and gives its own back at a fiftieth.
 A thread that shares its core moves to the idlest one. It does without only after a second of that.
 
-**With lanes and these rules, the target was met in one run of 30 s on a calm host: 0.44%. It was missed by far in two runs in which the host withheld 1.2 cores too: 55 and 20%.** All three had settings in turn, a quarter of the keys, and the recorder on. The final code was timed only on the small machine.
+**With lanes and these rules, the target was met in one run of 30 s on a calm host: 0.44%. It was missed by far in two runs in which the host withheld 1.2 cores too: 55 and 20%.** All three had settings in turn, a quarter of the keys, and the recorder on.
 
 ## The settings
 
 [They](../experiments/tail/knobs.patch) took turns every three seconds in one cluster, so they met about the same host. A cell has the late requests in 4 to 6 s of turns.
 *Small* is three replicas and two edges on 18 cores of a shared AMD machine, at 200,000 a second, with folders in memory and two busy loops. *Full* is five and four on 32 AMD cores, at 300,000, with four.
-The new rules here had the narrow margins for logs too.
 
 | `accounts` | small, free loops | small, pinned | full, free | full, pinned | full, no loops |
 |---|---|---|---|---|---|
@@ -30,9 +29,9 @@ The new rules here had the narrow margins for logs too.
 | the generator waited, %: old; new | 28; 42 | 34; 47 | 26; 33 | 30; 33 | 14; 17 |
 
 **The counts are noisy:** one bad spell decides a cell, and two settings that did the same have differed fifty times. The waits are steady, and show the price: what stays on the common cores waits more.
-In the third column the cluster was overloaded for most of the first 16 s, and the new rules lost. So they may be worse on a machine that is too small for its load. Logs give way first because of that, and of the sixth row.
+In the third column the cluster was overloaded for most of the first 16 s, and the new rules lost. So they may be worse on a machine that is too small for its load.
 
-The final builds ran in turn on the small machine, with no recorder. The last has [10301](10301-extra-threads-that-only-waited.md) too. Each cell has the miss share and p99 of two runs of 10 to 15 s.
+Whole builds ran in turn on the small machine, with no recorder. In these, logs still gave way first, which [lost](#what-lost). The last has [10301](10301-extra-threads-that-only-waited.md) too. Each cell has the miss share and p99 of two runs of 10 to 15 s.
 
 | | before | these rules alone | both changes |
 |---|---|---|---|
@@ -49,6 +48,8 @@ So that shows a gain beside free loops, and none beside pinned ones or alone. Th
   But settings that changed nothing reached 11.0 and 10.9 in the same runs, and on a busy host it lost. It costs a third of a core for each replica.
 - **Yielding without waking another thread.** Go moves a loop to another thread 30 to 60 times a second, and an executor 20 times. Each then runs on the common cores until its next piece of work.
   The runtime's private `goyield` took a quarter off the executors' waits in four runs of four, but no clear part off the misses. Before every sleep, it made five times as many moves. That is too little to depend on the runtime's insides for.
+- **Logs that give way first,** at 15% idle, since they use little of a core. With no loops, `metered` then had a median of 3.8 to 4.6 ms in seven runs, against 3.5 to 3.8 in three without that rule.
+  Before all these changes it was 3.3 to 3.9, in seven. So a tenth of a millisecond or two may remain as their cost on a small machine, where they also save half a core.
 - **Cleanup in the idle class** was tried once, and was no better.
 
 ## What stands in the way

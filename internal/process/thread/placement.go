@@ -8,14 +8,9 @@ const (
 	harmlessWait, harmlessPart = 0.02, 0.1
 	// One that has a core, and waits for more than rivalWait and a rivalPart of what it runs, shares it with another program.
 	rivalWait, rivalPart = 0.05, 0.25
-	// One that runs for less than heavyShare leaves most of its core unused, so it is the first to do without.
-	heavyShare = 0.25
+	// The common cores are idle for roomyShare after a claim, and get cores back when they are idle for less than fullShare.
+	roomyShare, fullShare = 0.1, 0.02
 )
-
-// margin is shares of the common cores' time. They are idle for roomy after a claim, and get cores back when they are idle for less than full.
-type margin struct{ roomy, full float64 }
-
-var heavyMargin, lightMargin = margin{roomy: 0.1, full: 0.02}, margin{roomy: 0.25, full: 0.15}
 
 // mostChanges is for how many periods in a row a thread may look for a core without a rival, before it does without.
 const mostChanges = 5
@@ -34,13 +29,6 @@ func (u usage) isCrowded() bool {
 
 func (u usage) hasRival() bool { return u.waited > max(rivalWait, rivalPart*u.ran) }
 
-func (u usage) margin() margin {
-	if u.ran < heavyShare {
-		return lightMargin
-	}
-	return heavyMargin
-}
-
 // commonCores are those that no process has claimed, on which all other threads run.
 type commonCores struct {
 	count, least int
@@ -48,7 +36,7 @@ type commonCores struct {
 	idle float64
 }
 
-func (c commonCores) needCoreOf(u usage) bool { return c.idle < u.margin().full*float64(c.count) }
+func (c commonCores) areFull() bool { return c.idle < fullShare*float64(c.count) }
 
 // with returns them after a thread has brought its core back, or with sign -1 has taken one.
 func (c commonCores) with(sign int, u usage) commonCores {
@@ -57,7 +45,7 @@ func (c commonCores) with(sign int, u usage) commonCores {
 
 func (c commonCores) canSpare(u usage) bool {
 	left := c.with(-1, u)
-	return left.count >= left.least && left.idle >= u.margin().roomy*float64(left.count)
+	return left.count >= left.least && left.idle >= roomyShare*float64(left.count)
 }
 
 type move int
@@ -88,7 +76,7 @@ func (p *placement) review(hasCore bool, u usage, common commonCores) move {
 	switch {
 	case u.isQuiet():
 		return releaseCore
-	case common.needCoreOf(u), u.hasRival() && p.changes == mostChanges:
+	case common.areFull(), u.hasRival() && p.changes == mostChanges:
 		p.resting = restPeriods
 		return releaseCore
 	case u.hasRival():

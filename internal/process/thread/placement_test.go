@@ -7,7 +7,6 @@ import (
 
 func TestOnlyAThreadThatWaitsBesideIdleCoresGetsOne(t *testing.T) {
 	crowded, worse, well, quiet := usage{.5, .2}, usage{.5, .3}, usage{.5, .01}, usage{.01, .5}
-	light := usage{.2, .1}
 	roomy, busy, full, few := commonCores{8, 3, 4}, commonCores{8, 3, 1}, commonCores{8, 3, .1}, commonCores{3, 3, 3}
 	narrow := commonCores{8, 3, 2}
 	type period struct {
@@ -20,22 +19,20 @@ func TestOnlyAThreadThatWaitsBesideIdleCoresGetsOne(t *testing.T) {
 		periods []period
 		want    bool
 	}{
-		"it does not wait":           {[]period{{well, roomy}}, false},
-		"it hardly runs":             {[]period{{quiet, roomy}}, false},
-		"the others need the core":   {[]period{{crowded, busy}}, false},
-		"few cores are left":         {[]period{{crowded, few}}, false},
-		"cores are idle":             {[]period{{crowded, roomy}}, true},
-		"it has helped":              {[]period{{crowded, roomy}, {well, busy}}, true},
-		"it has helped a little":     {[]period{{worse, roomy}, {crowded, roomy}}, true},
-		"others visit its core":      {slices.Concat(changed, []period{{well, roomy}, {worse, roomy}}), true},
-		"it would use much of one":   {[]period{{crowded, narrow}}, true},
-		"it would use little of one": {[]period{{light, narrow}}, false},
-		"it uses little of it":       {[]period{{light, roomy}, {usage{.2, 0}, busy}}, false},
-		"it has not helped":          {givenBack, false},
-		"that was just now":          {append(givenBack, period{crowded, roomy}), false},
-		"that was long ago":          {append(givenBack, slices.Repeat([]period{{crowded, roomy}}, restPeriods)...), true},
-		"the machine has filled":     {[]period{{crowded, roomy}, {well, full}}, false},
-		"the traffic has ended":      {[]period{{crowded, roomy}, {quiet, roomy}}, false},
+		"it does not wait":         {[]period{{well, roomy}}, false},
+		"it hardly runs":           {[]period{{quiet, roomy}}, false},
+		"the others need the core": {[]period{{crowded, busy}}, false},
+		"few cores are left":       {[]period{{crowded, few}}, false},
+		"cores are idle":           {[]period{{crowded, roomy}}, true},
+		"it has helped":            {[]period{{crowded, roomy}, {well, busy}}, true},
+		"it has helped a little":   {[]period{{worse, roomy}, {crowded, roomy}}, true},
+		"others visit its core":    {slices.Concat(changed, []period{{well, roomy}, {worse, roomy}}), true},
+		"other programs are busy":  {[]period{{crowded, narrow}}, true},
+		"it has not helped":        {givenBack, false},
+		"that was just now":        {append(givenBack, period{crowded, roomy}), false},
+		"that was long ago":        {append(givenBack, slices.Repeat([]period{{crowded, roomy}}, restPeriods)...), true},
+		"the machine has filled":   {[]period{{crowded, roomy}, {well, full}}, false},
+		"the traffic has ended":    {[]period{{crowded, roomy}, {quiet, roomy}}, false},
 	} {
 		var p placement
 		hasCore := false
