@@ -40,6 +40,7 @@ Whole builds ran in turn on the small machine, with no recorder. In these, logs 
 | `metered`, no loops | 0.01, 0.20%; 8, 14 ms | 0.08, 0.07%; 11, 12 ms | 0.76, 0.12%; 15, 13 ms |
 
 So that shows a gain beside free loops, and none beside pinned ones or alone. The host withheld 0.6 to 2.4%.
+With the final rules and two free loops, 0.91 and 0.20% became 0.01 and 0.23%. The low figures, 0.20 and 0.01, are those in which the host withheld nothing; in the others it withheld 1%.
 
 ## What lost
 
@@ -48,7 +49,7 @@ So that shows a gain beside free loops, and none beside pinned ones or alone. Th
   But settings that changed nothing reached 11.0 and 10.9 in the same runs, and on a busy host it lost. It costs a third of a core for each replica.
 - **Yielding without waking another thread.** Go moves a loop to another thread 30 to 60 times a second, and an executor 20 times. Each then runs on the common cores until its next piece of work.
   The runtime's private `goyield` took a quarter off the executors' waits in four runs of four, but no clear part off the misses. Before every sleep, it made five times as many moves. That is too little to depend on the runtime's insides for.
-- **Logs that give way first,** at 15% idle, since they use little of a core. With no loops, `metered` then had a median of 3.8 to 4.6 ms in seven runs, against 3.5 to 3.8 in three without that rule.
+- **Logs that give way first,** at 15% idle, since they use little of a core. With no loops, `metered` then had a median of 3.8 to 4.6 ms in eight runs, against 3.5 to 3.8 in three without that rule.
   Before all these changes it was 3.3 to 3.9, in seven. So a tenth of a millisecond or two may remain as their cost on a small machine, where they also save half a core.
 - **Cleanup in the idle class** was tried once, and was no better.
 
