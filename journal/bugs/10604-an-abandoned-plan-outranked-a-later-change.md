@@ -1,6 +1,6 @@
 # A plan of the abandoned store outranked a change after a rewind
 
-**Found by** the author of [9701](9701-a-rewind-brought-back-older-tiers.md), as the cost of that mend. It was K121.
+**Found by** the author of [9701](9701-a-rewind-brought-back-older-tiers.md), as the cost of that mend. It was K121, of which [a part is left](10611-a-rewind-in-format-10-gives-no-lead.md).
 
 **How it showed.** After a rewind a plan was changed. Another group was then restored from a later backup of the store whose time had been ahead, and its older change replaced the new one everywhere.
 

@@ -272,3 +272,10 @@ func TestANewRouterUsesNoOldPlanBesideASilentGroupInFormat10(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAPlanThatWasNeverSetIsDeniedBesideASilentGroupOnlyInFormat10(t *testing.T) {
+	for active, want := range map[format.Number]string{format.Ten: "ERR no plan is named", format.Eleven: "TRYAGAIN"} {
+		w := newBesideOldPlans(t, active)
+		w.await(w.say("TH.SPEND a 1 PLAN typo"), want)
+	}
+}

@@ -44,9 +44,13 @@ func (r reading) unwitnessed(l *levelling) []*Group {
 }
 
 // mayBeOld reports that only restored groups have the highest copy, or none has any, and that a silent group may know better.
+// Before format 11 no group is original, and each is believed when it says that there is no such plan.
 func (r reading) mayBeOld(highest command.PlanCopy) bool {
+	if highest == nil {
+		return r.lacksWitness() && slices.ContainsFunc(r.asked, func(g *Group) bool { return g.plans.original })
+	}
 	return r.lacksWitness() && !slices.ContainsFunc(r.asked, func(g *Group) bool {
-		return highest != nil && !g.needsWitness() && r.replyOf(g).PlanCopy().Compare(highest) == 0
+		return !g.needsWitness() && r.replyOf(g).PlanCopy().Compare(highest) == 0
 	})
 }
 

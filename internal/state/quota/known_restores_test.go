@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/entry"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/record"
 )
@@ -47,6 +48,34 @@ func TestAHoldThatVersion3LostLooksLikeOneWhoseCounterWasDeleted(t *testing.T) {
 	knownbug.Expect(t, "K120", "held money is granted", func() error {
 		if strings.HasPrefix(apply(loaded, parse("debit "+key+" 50"), at(60_000)).String(), "[1") {
 			return errors.New("held money is granted")
+		}
+		return nil
+	})
+}
+
+// A rewind in format 10 gives no lead, and the changes here are made in format 11.
+func TestAChangeAfterARewindInFormat10OutranksALaterBackupOfTheAbandonedStore(t *testing.T) {
+	set := func(m *Machine, when command.Time) (s state, version uint64) {
+		apply(m, parse("plan set p 100 0 86400000"), when)
+		m.Barrier(when)
+		s = stateOf(m)
+		eachEntry(t, s, func(e *entry.Entry) { version = max(version, e.Fingerprint) })
+		return s, version
+	}
+	abandoned := NewMachine(worldConfig)
+	first, _ := set(abandoned, at(1)+day)
+	_, abandonedVersion := set(abandoned, at(2)+day)
+	shift := entry.Shift{By: -day, Clock: first.at.Clock, LastWrite: first.at.Clock, KeepsVersions: true}
+	rewound := rewritten(t, first, func(e *entry.Entry) {
+		if _, err := shift.Apply(e); err != nil {
+			t.Fatal(err)
+		}
+	})
+	rewound.at.Clock -= day
+	_, laterVersion := set(restore(t, worldConfig, rewound), at(3))
+	knownbug.Expect(t, "K121", "the abandoned plan prevails", func() error {
+		if abandonedVersion > laterVersion {
+			return errors.New("the abandoned plan prevails")
 		}
 		return nil
 	})
