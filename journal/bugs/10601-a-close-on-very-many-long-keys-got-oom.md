@@ -1,6 +1,6 @@
 # The close of a hold on very many long keys got OOM
 
-**Found by** an independent check of [9002](9002-a-close-got-oom.md). It was the rest of K33.
+**Found by** an independent check of [9002](9002-a-close-got-oom.md). It was the rest of K33, which is now left only before format 11.
 
 **How it showed.** In a share without any margin, the close of a hold on 24 windows of 512 bytes got `OOM`, and the call was free. For a hold from before format 11, one long key could be enough.
 

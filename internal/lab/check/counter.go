@@ -82,7 +82,7 @@ func (a *action) set(e entry, now span) (entry, bool) {
 		return e, ok
 	}
 	next := entry{}.credit(a.n)
-	next.paidAsCredit = e.paidAsCredit
+	next.paidAsCredit = e.withNoneParked().paidAsCredit
 	if !e.losesHoldsToASet() {
 		next.holds, next.borrowed, next.owes, next.longHold = e.holds, e.borrowed, e.owes, e.longHold
 	}

@@ -25,6 +25,7 @@ func (e entry) parking() entry {
 }
 
 func (e entry) withNoneParked() entry {
+	e.paidAsCredit = e.paidAsCredit && e.parked != parkedAndPast
 	if e.parked != noneParked {
 		e.parked = noneParked
 		e.deadline = span{}
@@ -97,12 +98,15 @@ func (a *action) keepingDebt(e entry, now span) entry {
 	return e.unlessMadeGood()
 }
 
-// refunded follows a refund.
-func (a *action) refunded(e entry) entry {
-	if a.has(flagFormat10) {
+// refunded gives n back to a key, if it has a counter.
+func (a *action) refunded(e entry, n int64) entry {
+	switch {
+	case e.kind != counter:
 		return e
+	case a.has(flagFormat10):
+		return e.credit(n)
 	}
-	return e.unlessMadeGood()
+	return e.credit(n).unlessMadeGood()
 }
 
 // add runs a TH.ADD or an INCRBY. Holds that have more than the debt keep the old expiry, or end if that has passed.

@@ -92,7 +92,7 @@ type fields struct {
 	lent int64
 	// ofBalance and ofOthers are of books: what their key's balance has paid in the period, and what keys without a plan have.
 	ofBalance, ofOthers payments
-	// paidAsCredit means that a counter has paid for a SPEND while it had an expiry.
+	// paidAsCredit means that a counter has paid for a SPEND while it had an expiry, and that no debt has kept it past one since.
 	paidAsCredit bool
 }
 

@@ -26,6 +26,7 @@ func (c *command) step(before state, now span) (after []state, complete bool) {
 	starts, complete := c.age(before, now)
 	for _, s := range starts {
 		after = append(after, c.runWhole(s.withDebtsReviewed(), now)...)
+		complete = complete && c.listsAllRefunds(s)
 	}
 	if c.mayFindOldDebts {
 		after = c.withOldDebtsFound(after)
@@ -165,6 +166,9 @@ func (c *clause) run(before state, now span) []state {
 	}
 	if mustRepeat {
 		return out
+	}
+	if c.isRefund(before) {
+		return append(out, c.actions[0].refund(before, now)...)
 	}
 	ok := true
 	for _, format8 := range [...]bool{false, true} {

@@ -189,9 +189,6 @@ func (a *action) spendNow(before state, format8 bool, now span) (state, bool) {
 	if a.has(flagFirstRoom) {
 		return before, shares != nil && a.reply.isInt(shares[0])
 	}
-	if shares != nil && sp.refunds {
-		return a.refund(before, now)
-	}
 	short := sp.divide(shares, nil)
 	if shares == nil {
 		return nil, false

@@ -138,6 +138,12 @@ func TestModelAcceptsRefundsToKeysThatAreMadeAnew(t *testing.T) {
 		"TH.PLAN SET P OVERDRAFT 6", "SET W 20 PX 150", "TH.HOLD J 550 SPEND R 4 PLAN P THEN W", "TH.SPEND R 9 PLAN P THEN W")
 }
 
+func TestModelAcceptsRefundsToOverdrawnCredits(t *testing.T) {
+	wantAccepted(t, strings.Split(`TH.ADD W N; SET W N; PERSIST W; GET W; TH.SPEND W N PLAN P; TH.SPEND W N PLAN P REFUND; TH.SPEND W 30 PLAN P REFUND;
+		TH.HOLD J T SPEND W N PLAN P; TH.CLOSE J SPEND W N PLAN P`, ";"),
+		"TH.PLAN SET P OVERDRAFT 20", "SET W 10 PX 150", "TH.SPEND W 11 PLAN P")
+}
+
 // The rules of format 8, in which a SET can drop holds, must excuse nothing in a later one.
 func TestASetThatDropsAHoldPassesOnlyInFormat8(t *testing.T) {
 	for _, format8 := range []bool{true, false} {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
@@ -149,6 +150,17 @@ func TestAHoldFromBeforeFormat11IsClosedWithoutRoom(t *testing.T) {
 	if reply := l.do(parse("close a:call 30000 " + strings.ReplaceAll(checks, "N", "110"))); !strings.HasPrefix(reply.String(), "[1 ") {
 		t.Errorf("the close gets %v", reply)
 	}
+}
+
+func TestACloseOnLongKeysNeedsNoRoomInFormat10(t *testing.T) {
+	checks := manyWindows(8, 512)
+	l := holdInAShareWithoutRoom(format.Ten, checks)
+	knownbug.Expect(t, "K33", "OOM", func() error {
+		if reply := l.do(parse("close a:call 30000 " + strings.ReplaceAll(checks, "N", "110"))); !strings.HasPrefix(reply.String(), "[1 ") {
+			return fmt.Errorf("the close gets %v", reply)
+		}
+		return nil
+	})
 }
 
 func TestAHoldPaysForAThirdOfAllThatItsCloseMayMake(t *testing.T) {

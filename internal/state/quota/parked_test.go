@@ -149,10 +149,26 @@ func TestARefundGivesNothingOfAnExpiredCreditToALaterCounter(t *testing.T) {
 	})
 }
 
+func TestARefundGivesAnOverdrawnCreditOnlyItsDebtOnceItsTimeHasPassed(t *testing.T) {
+	const late, refund = promotion + "spend 101 k=p; at 3000; ", "; spend 200 k=p refund; get k -> "
+	wantStories(t, map[string]string{
+		"a top-up":          late + "add k 6" + refund + `"6"`,
+		"a set":             late + "set k 5" + refund + `"6"`,
+		"a persist":         late + "persist k" + refund + `"0"`,
+		"a further debt":    late + "spend 10 k=p; add k 20" + refund + `"20"`,
+		"a part of a debt":  late + "spend 10 k=p; add k 5" + refund + `"5"`,
+		"a close":           promotion + "hold call 9000 spend 100 k=p; close call 1000 spend 101 k=p; at 3000; add k 6" + refund + `"6"`,
+		"an open hold":      promotion + "reserve k r 60 9000; spend 50 k=p; at 3000; add k 15" + refund + `"5"`,
+		"a debt given back": promotion + "spend 101 k=p; spend 1 k=p refund; at 3000; add k 6" + refund + `"6"`,
+	})
+}
+
 func TestARefundGoesToACreditWhoseExpiryHasBeenPutOff(t *testing.T) {
 	const spent, refund = promotion + "spend 100 k=p; ", "; at 3000; spend 100 k=p refund; get k -> "
 	wantStories(t, map[string]string{
 		"for good":      spent + "persist k" + refund + `"100"`,
+		"for ever":      spent + "expire k 999999999999999000" + refund + `"100"`,
+		"and for good":  spent + "expire k 999999999999999000; persist k" + refund + `"100"`,
 		"for a while":   spent + "expire k 9000" + refund + `"100"`,
 		"by a set":      spent + "set k 7" + refund + `"107"`,
 		"by a top-up":   spent + "spend 10 k=p; add k 15" + refund + `"105"`,
@@ -163,6 +179,13 @@ func TestARefundGoesToACreditWhoseExpiryHasBeenPutOff(t *testing.T) {
 func TestARefundGivesNothingOfAnExpiredCreditToALaterOneThatHasPaid(t *testing.T) {
 	knownbug.Expect(t, "K66", `get k gets "107"`, func() error {
 		return tellStory(promotion+`spend 100 k=p; at 3000; set k 7 9000; spend 1 k=p; spend 101 k=p refund; get k -> "7"`, untouched)
+	})
+}
+
+func TestARefundGivesBackWhatACloseTookFromADeletedWallet(t *testing.T) {
+	const closed = "plan set p 0 20 month1; set k 100; hold call 9000 spend 100 k=p; del k; set k 5; close call 1000 spend 100 k=p; "
+	knownbug.Expect(t, "K240", `get k gets "5"`, func() error {
+		return tellStory(closed+`spend 100 k=p refund; get k -> "105"`, untouched)
 	})
 }
 
