@@ -881,6 +881,9 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 10606: [A rule in shadow mode raised events of refusals](10606-a-shadow-rule-raised-events-of-refusals.md)
 - 10610: [A new edge said TRYAGAIN for an unknown plan in format 10](10610-a-new-edge-said-tryagain-for-an-unknown-plan-in-format-10.md)
 - 10611: [A rewind in format 10 gives no lead](10611-a-rewind-in-format-10-gives-no-lead.md)
+- 10612: [A refund made an overdrawn promotion last](10612-a-refund-made-an-overdrawn-promotion-last.md)
+- 10613: [A far expiry lost a refund](10613-a-far-expiry-lost-a-refund.md)
+- 10614: [The checker required wrong refunds](10614-the-checker-required-wrong-refunds.md)
 - 10700: [SIGTERM dropped the usage of a Python client that another thread had made](10700-sigterm-dropped-the-usage-of-a-client-of-another-thread.md)
 - 10701: [An edge's power cut lost its last reports, uncounted](10701-a-power-cut-lost-reports-uncounted.md)
 - 10702: [The ends of a domain that an edge had never known were dropped, uncounted](10702-the-ends-of-an-unknown-domain-were-dropped-uncounted.md)
