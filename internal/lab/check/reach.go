@@ -96,7 +96,7 @@ func (s *subsetSums) mayHave(n int64) bool {
 // steadyBalance is the balance of a counter that time alone cannot change.
 func (e entry) steadyBalance() (balance int64, steady bool) {
 	balance, fits := e.value.int64()
-	return balance, fits && abs(balance) < 1<<60 && e.kind <= counter && !e.mortal && len(e.holds) == 0
+	return balance, fits && abs(balance) < 1<<60 && e.kind <= counter && !e.mortal && e.parked == noneParked && len(e.holds) == 0
 }
 
 // plainPosting is nil unless the command is one add that does not lower the
