@@ -223,6 +223,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 7800: [The tail, partly traced](7800-the-tail-traced.md)
 - 10500: [Three new mixes, and holds that mostly lapse](10500-three-new-mixes.md)
 - 10501: [What format 11 and receipts cost one thread, and what the generator costs](10501-one-thread-of-accounts-and-the-generator.md)
+- 10000: [Accounts in lanes](10000-accounts-in-lanes.md)
 
 ## Edges and connections
 
