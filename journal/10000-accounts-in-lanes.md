@@ -1,6 +1,6 @@
 # 10000. Accounts in lanes
 
-**Problem.** One thread applied every command. Under `accounts` it was 85 to 89% busy at 300,000 a second, and full at the peak ([7800](7800-the-tail-partly-traced.md)). Tuning it was spent, and nearly all those commands commute.
+**Problem.** One thread applied every command. Under `accounts` it was 85 to 89% busy at 300,000 a second, and full at the peak ([7800](7800-the-tail-traced.md)). Tuning it was spent, and nearly all those commands commute.
 A sketch had divided accounts among threads by customer, and gained a quarter in a cluster. It ignored crowded chunks, tenants' shares in the sweeper, and over 20 MiB for each lane. [How it works now](../docs/internals/lanes.md) is in the manual, and the threads are in [10101](10101-the-threads-that-run-lanes.md).
 
 ## The limit
