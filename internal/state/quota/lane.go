@@ -1,8 +1,6 @@
 package quota
 
 import (
-	"golang.org/x/sys/cpu"
-
 	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/account"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -12,6 +10,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/store"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/txn"
 )
+
+const cacheLineBytes = 64
 
 // laneGroup commands have their records fetched together. That is fewer than in the Applier, since a lane's working space has left the cache at each run.
 const laneGroup = 8
@@ -23,7 +23,7 @@ type lane struct {
 	results []result
 	replies []byte
 	damage  error
-	_       cpu.CacheLinePad
+	_       [cacheLineBytes]byte
 
 	// Only whoever runs it uses these.
 	store   *store.Store
@@ -33,7 +33,7 @@ type lane struct {
 	finder  *room.Finder
 	parts   [laneGroup]command.Part
 	burst   prefetch.Burst
-	_       cpu.CacheLinePad
+	_       [cacheLineBytes]byte
 }
 
 type task struct {
