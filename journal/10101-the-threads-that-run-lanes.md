@@ -62,6 +62,16 @@ Five replicas and four edges on 32 AMD cores, with all the keys: 40 s at 300,000
 
 Lanes lowered the miss share in both pairs, and raised the peak by half. So they are on by default. Nobody has timed them with six cores.
 
+Helpers count among the eight of `--threads`. We tried eleven in three more pairs, of 38 s and then 6 s:
+
+| | missed with 8, % | with 11 | peak with 8, thousands | with 11 | the host withheld, % |
+|---|---|---|---|---|---|
+| first | 29 | 2.3 | 527 | 509 | 9.1; 7.1 |
+| second | 0.016 | 0.024 | 582 | 588 | 1.7; 1.6 |
+| third | 0.087 | 0.0017 | 604 | 595 | 0.8; 0.1 |
+
+None had a refusal. The peak is the same. Eleven missed less in two pairs, but in just those the host withheld less. That does not show a gain, so the default stays at eight. It is worth timing again on a calm host.
+
 ## What stands in the way
 
 **The peak is 550,000 to 600,000, where the target is 800,000.** In the profiled run a replica took 3.6 cores: the executor 0.86, its helpers 0.89, deltas and merges 0.71, and the protocol 0.33. Its threads also waited for a core for 0.8, and the machine was 67% busy.
