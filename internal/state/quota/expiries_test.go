@@ -169,3 +169,35 @@ func TestFewOfTheHoldsAndCallsThatAreEndedAreListedAsOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCommandsGoThroughAllTheHoldsAndCallsThatWereEndedEarly(t *testing.T) {
+	const holds, together, most = 20_000, 16, 512
+	for name, kind := range kindsOfHolds {
+		m := NewMachine(capacity.Config{Chunks: 16, FeedBytes: feedConfig.FeedBytes, MaxMemoryBytes: 64 << 20})
+		m.Barrier(epoch)
+		apply(m, kind.parse(kind.prepare), epoch)
+		for _, line := range []string{kind.open, kind.end} {
+			for i := range holds {
+				apply(m, kind.parse(fmt.Sprintf(line, i)), epoch)
+			}
+		}
+		if listed := m.store.Expiries.Open.Count; listed < holds/2 {
+			t.Fatalf("%s: only %d are listed", name, listed)
+		}
+		m.Barrier(at(100_000)) // all would have lapsed by now
+		for i := 0; i < 10*holds && m.store.Expiries.Open.Count > 0; i += together {
+			var commands []command.Command
+			for j := range together {
+				commands = append(commands, parse(fmt.Sprintf("once n%06d 600000 add k 1", i+j)))
+			}
+			listed := m.store.Expiries.Open.Count
+			m.Apply(commands, m.Clock(), nil)
+			if taken := listed - m.store.Expiries.Open.Count; taken > most {
+				t.Fatalf("%s: %d commands went through %d", name, together, taken)
+			}
+		}
+		if left := m.store.Expiries.Open.Count; left > 0 {
+			t.Errorf("%s: %d are still listed", name, left)
+		}
+	}
+}
