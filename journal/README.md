@@ -463,5 +463,6 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 10300: [Cores of their own, beside other programs](10300-cores-beside-other-programs.md)
 - 10301: [Extra threads that only waited](10301-extra-threads-that-only-waited.md)
 - 10302: [The tail on a calm machine](10302-the-tail-on-a-calm-machine.md)
+- 10350: [What happens after two minutes](10350-what-happens-after-two-minutes.md)
 
 <!-- End of the generated part. -->
