@@ -50,7 +50,9 @@ After that lap the stretches are quiet for another two minutes. The steps for sp
 | **one is later still, at 147 s:** for the second in which the store grows | **6.1** | 6.6 |
 | 470,000 a second from 180 s: from 184 to 192 s | **4.2** | 9.3 |
 
-That fits the run: a spell after the 120th second, on all replicas at once, in a run with three changes of coordinator, and then a lower peak. We have no record of that run's barriers, so it is not proved.
+The late barrier also ran the lists dry, and so brought on the first spell too: 165,000 settled holds were looked up, and one job took 12 ms. We did not replay that with the mend.
+
+The lap fits the run: a spell after the 120th second, on all replicas at once, in a run with three changes of coordinator, and then a lower peak. We have no record of that run's barriers, so it is not proved.
 
 | options, none built or timed | |
 |---|---|
