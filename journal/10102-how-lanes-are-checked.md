@@ -23,6 +23,6 @@ The last needs lanes that do not fit, since those suites give a replica 160 MiB.
 
 A data race cannot be planted there, since those builds have no race detector. We planted one by hand, a lane that counts its room directly in the whole store, and the executor's test reported it.
 
-## What is not checked by the machine itself
+## What the machine checks itself
 
-A command that ran ahead and was not to run fails the machine. The opposite has no such guard: if the deal says that a command will not run, and it does, it runs after its customer's later ones. We read those cases and found none. A planted fault shows that the tests would notice.
+A command that ran ahead and was not to run fails the machine. At first the opposite had no such guard: had the deal said that a command would not run, and it did, it would have run after its customer's later ones. We read those cases and found none. Now that fails the machine too.

@@ -19,7 +19,7 @@ An entry tells what was true when it was written, and a later one may replace it
 | Changing the voters | One barrier ends an epoch, and the next begins from there. | Joint quorums, which add a second set to every fast quorum. | [1890](1890-changing-the-voters.md) |
 | Many gateways | Stateless edges batch for them, since packets are the first limit. | Direct connections alone: on the machines measured, a bare echo had a p99 of about a second at 60,000 lone requests a second. | [3](03-edges.md) |
 | A request's path | One thread reads the sockets, runs the protocol and writes. | A debit that met 14 goroutines. That version took twice the cores, though its peak was higher. | [64](64-one-thread-for-the-request-path.md) |
-| Applying commands | One executor, on a thread beside the protocol's. | Applying on the protocol's thread, which missed ten times as often in one run; several executors, which lost to the cost of handing commands between cores. | [87](87-the-executor.md), [1831](1831-more-threads-for-the-executor.md) |
+| Applying commands | One executor, on a thread beside the protocol's. It shares accounts out among helpers, by customer. | Applying on the protocol's thread, which missed ten times as often in one run; several executors for keys, which lost to the cost of handing commands between cores. | [87](87-the-executor.md), [1831](1831-more-threads-for-the-executor.md), [10000](10000-accounts-in-lanes.md) |
 | Overload | Replicas measure their queue, a user's commands are refused once its own has stayed old, and patience is declared. | Seven triggers; inferring the queue from round trips, which left answers late; guessing loaders from their timing. | [6700](6700-overload-goes-by-age.md), [6702](6702-patience-is-declared.md), [7500](7500-the-queue-is-measured.md) |
 | A connection's order | The edge keeps it, in packs whose commands name their predecessors. | One stream in strict order, where one slow command holds up all; the order of a lane alone, which the model refutes. | [6501](6501-the-edge-keeps-the-whole-order.md) |
 | The slowest requests | A thread that waits for a core claims an idle one. | Spinning, and quicker paces, which cost cores and left p99 as it was or worse. | [6801](6801-a-core-for-each-thread.md) |
