@@ -58,7 +58,7 @@ More lanes would lighten it, but the default memory fits only nine. And at 800,0
 | question | chosen | what else there was |
 |---|---|---|
 | Where lanes get memory | One arena for the table and all its branches. | With one each, as in the sketch, a page that one lane had freed served no other. Customers that filled the store in turn could have taken the bound once for each lane. |
-| Who pays for their fixed memory | The table's own allowance for started pages, about 80 MiB by default and mostly unused. Any excess counts among the records. | The plan of the bounds has only 16 to 40 MiB of slack at 4 GiB, and none at 3 GiB or less. To take it from the keys would have changed what a store holds. |
+| Who pays for their fixed memory | The table's own allowance for started pages, about 80 MiB by default and mostly unused. Any excess counts among the records. That was [a mistake](bugs/10010-lanes-took-room-from-the-records.md). | The plan of the bounds has only 16 to 40 MiB of slack at 4 GiB, and none at 3 GiB or less. To take it from the keys would have changed what a store holds. |
 | The sweeper's pace | One for the whole store. Each lane owes the same part of a lap. | With a part of the free room each, growth in one lane never reclaims another's garbage. |
 | Crowded chunks | Lanes note each weight, and the loop adds them up, for about 20 ns a command. | A limit for each lane would have been reached by one large customer, with no chunk crowded. |
 | What a doubt closes | Its customer. Copies of chained commands are no doubt, and lanes judge conditions. | The sketch closed the lane. Copies come just when an executor is behind, and in a nearly full share every command has conditions. |

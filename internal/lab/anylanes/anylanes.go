@@ -23,9 +23,6 @@ func New(seed uint64, ran func(commands int)) *Crew {
 func (c *Crew) Equip(config *capacity.Config) {
 	counts := []int{0, 1, 2, 3, 4, 8, capacity.MostLanes}
 	config.Lanes, config.Crew = counts[c.rand.IntN(len(counts))], c
-	if config.OffHeap { // as in a replica, since more would take room from the records
-		config.Lanes = min(config.Lanes, config.LanesThatFit())
-	}
 }
 
 // Pays leaves a job to the executor now and then, so that the two ways meet.

@@ -179,6 +179,13 @@ func (b Bounds) peakMemoryBytes(replicas int64) int64 {
 		b.TenantBytes + int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
 }
 
+// HeapBytes is the limit for Go's heap. The keys and the lanes live outside that, and it gets what they leave.
+// Only tests have more lanes than fit.
+func (b Bounds) HeapBytes() int64 {
+	lanes := min(b.Machine.LanesBytes(b.Machine.Lanes), b.Machine.MostLanesBytes())
+	return b.MemoryBytes - b.Machine.MaxMemoryBytes - lanes - ProgramBytes/2
+}
+
 func (b Bounds) StoreOptions() checkpoint.Options {
 	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes, ChunkChangesBytes: b.ChunkChangesBytes}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -51,6 +52,28 @@ func claimsAbout(b Bounds, replicas int64) map[string]bool {
 		"the read-ahead holds many pieces":                      b.ReadAheadBytes >= 8*b.PieceBytes,
 		"a piece of a transfer fits in a peer's queue":          b.PieceBytes <= b.PeerQueueBytes,
 	}
+}
+
+func TestTheHeapGivesUpWhatLanesCanTake(t *testing.T) {
+	for memory := int64(MinMemoryBytes); memory < 1<<42; memory += memory/2 + 1 {
+		b, _ := Plan(4<<30, memory, 5)
+		for lanes := range b.Machine.LanesThatFit() + 1 {
+			b.Machine.Lanes = lanes
+			if sum := ProgramBytes/2 + b.HeapBytes() + b.Machine.MaxMemoryBytes + b.Machine.LanesBytes(lanes); sum > memory {
+				t.Errorf("with %d lanes a bound of %d bytes can be passed by %d", lanes, memory, sum-memory)
+			}
+		}
+	}
+}
+
+func TestThePartsFitBesideTheLanes(t *testing.T) {
+	b, _ := Plan(4<<30, 4<<30, 5)
+	knownbug.Expect(t, "K210", `passed by \d\d MiB`, func() error {
+		if over := b.peakMemoryBytes(5) + b.Machine.LanesBytes(9) - b.MemoryBytes; over > 0 {
+			return fmt.Errorf("the bound can be passed by %d MiB", over/mib)
+		}
+		return nil
+	})
 }
 
 func TestTheReserveForLongRepliesIsInsideTheBound(t *testing.T) {

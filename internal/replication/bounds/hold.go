@@ -30,7 +30,7 @@ func (b Bounds) holdWithout(m *quota.Machine, feed price.Footprint) error {
 // addedSinceFormat7 is how much fuller these bounds are with a state than they were in version 0.1. Whatever
 // fitted under one release must open under the next with the same flags, so any new cost of old records belongs here.
 func (b Bounds) addedSinceFormat7(m *quota.Machine) price.Footprint {
-	added := m.LapseListFootprint().Plus(m.LanesFootprint())
+	added := m.LapseListFootprint()
 	if b.ArePlanned() { // in a small memory, the events took their room from the keys
 		takenFromKeys := shareOut(b.DiskBytes, b.MemoryBytes, 1).Machine.MaxMemoryBytes - b.Machine.MaxMemoryBytes
 		added.MemoryBytes += min(takenFromKeys, FeedBytes+events.WaitingBytes)

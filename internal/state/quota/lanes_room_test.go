@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -120,16 +121,21 @@ func TestLanesAndKeysUseEachOthersMemory(t *testing.T) {
 	}
 }
 
-func TestLanesTakeRoomOnlyIfMoreAreAskedForThanFit(t *testing.T) {
+func TestLanesTakeNoRoomFromRecordsOfManySizes(t *testing.T) {
 	t.Parallel()
 	config := capacity.Config{Chunks: 1024, MaxMemoryBytes: 256 << 20, OffHeap: true}
-	for _, lanes := range []int{config.LanesThatFit(), 8} {
-		tw := newLaneTwins(t, config, lanes, 10_000)
-		more := tw.laned.Footprint().Minus(tw.alone.Footprint())
-		resident := tw.laned.store.Table.ResidentBytes()
-		if more != tw.laned.LanesFootprint() || (more.MemoryBytes > 0) != (lanes == 8) || resident > tw.laned.Footprint().MemoryBytes {
-			t.Errorf("%d lanes count for %v more, and have touched %d bytes of %v", lanes, more, resident, tw.laned.Footprint())
-		}
+	const lanes, customers = 4, 100
+	tw := newLaneTwins(t, config, lanes, customers)
+	tw.send(10_000, 100, func(i int) command.Command {
+		level := strings.Repeat("l", 1+i/7%64)
+		return onAccount("th.end c%d%s %0*d", i%customers, strings.Repeat("/"+level, i/3%4), 1+i%127, i)
+	})
+	if got, want := tw.laned.Footprint(), tw.alone.Footprint(); got != want {
+		t.Errorf("with lanes the records count for %v, and without for %v", got, want)
+	}
+	more := tw.laned.store.Table.ResidentBytes() - tw.alone.store.Table.ResidentBytes()
+	if most := config.LanesBytes(lanes); more > most || more < most/3 {
+		t.Errorf("lanes have touched %d bytes more, and may touch %d", more, most)
 	}
 }
 

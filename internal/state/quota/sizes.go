@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota/room"
 )
 
-// Footprint bounds the machine's memory, apart from its Changes, and the size of its chunks together.
+// Footprint bounds the machine's memory, apart from its Changes and its Config.LanesBytes, and the size of its chunks together.
 func (m *Machine) Footprint() price.Footprint {
 	return m.store.RecordsFootprint().Plus(m.sessions.Footprint)
 }
@@ -17,17 +17,12 @@ func (m *Machine) FootprintWithFullSessions() price.Footprint {
 	return m.store.RecordsFootprint().Plus(m.sessions.Footprint.AtLeast(m.store.Limits.Sessions))
 }
 
-// A machine's Footprint has three parts that the proposers may not have weighed against these bounds.
+// A machine's Footprint has two parts that the proposers may not have weighed against these bounds.
 // They count when something new is admitted, but are no reason to refuse a state that exists.
 
 // LapseListFootprint is what open holds take so that their lapses can be reported. Version 0.1 filled stores without counting that.
 func (m *Machine) LapseListFootprint() price.Footprint {
 	return price.Footprint{MemoryBytes: m.store.Lapses.OpenHolds.Bytes()}
-}
-
-// LanesFootprint is what lanes take beyond all that is set aside for them, which is seldom anything.
-func (m *Machine) LanesFootprint() price.Footprint {
-	return price.Footprint{MemoryBytes: m.store.Lanes.ExcessBytes()}
 }
 
 // FeedFootprint is the room that the feed of events has been granted. It is cut once the coordinator hears of a voter with smaller bounds.

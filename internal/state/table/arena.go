@@ -29,8 +29,6 @@ type arena struct {
 	pageBytes offset
 	warmer    *warmer // nil on the heap
 	free      offset  // just past the link of the first free page, or zero
-	// startedSlabs have any items.
-	startedSlabs int64
 
 	// trunk, if set, has all the free pages and the most memory. Its branches take turns by lending.
 	trunk   *arena
@@ -141,9 +139,6 @@ func (a *arena) push(s *slab, itemBytes int) offset {
 		s.last += size
 	} else {
 		first := a.newPage()
-		if s.last == 0 {
-			a.startedSlabs++
-		}
 		a.setLink(first, s.last)
 		s.last = first
 	}
@@ -160,9 +155,6 @@ func (a *arena) pop(s *slab, itemBytes int) {
 	}
 	first := s.last
 	s.last = a.link(first)
-	if s.last == 0 {
-		a.startedSlabs--
-	}
 	a.freePage(first)
 }
 

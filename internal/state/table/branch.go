@@ -9,14 +9,11 @@ import "math/bits"
 type Branches struct {
 	trunk *Table // in a branch too
 	all   []*Table
-	// spareBytes is what the trunk's FixedBytes allow for started pages, less what the branches take in any case.
-	spareBytes int64
 }
 
-// Add gives an empty trunk so many, and returns them. They last until it is closed. Their user keeps so many bytes beside each.
-func (b *Branches) Add(config Config, count int, besideBytes int64) []*Table {
-	b.spareBytes = config.mostStartedBytes() - StartedLoans*offHeapPageBytes - int64(count)*(config.branchFieldsBytes()+besideBytes)
-	config.mostZones = max(config.zones()>>(2+bits.Len(uint(count-1))), 1) // each has a part of the records
+// Add gives an empty trunk so many, and returns them. They last until it is closed.
+func (b *Branches) Add(config Config, count int) []*Table {
+	config = config.ofBranches(count)
 	for range count {
 		t := newTable(config, branchOf(&b.trunk.arena))
 		t.hashKeys, t.Filler.turns = b.trunk.hashKeys, b.trunk.Filler.turns
@@ -26,30 +23,20 @@ func (b *Branches) Add(config Config, count int, besideBytes int64) []*Table {
 	return b.all
 }
 
-// A branch has no FixedBytes of its own. Those of the trunk allow a started page for every slab, of which few are ever
-// started, and branches use the rest.
-
-// branchFieldsBytes is a branch's own fields and directories.
-func (c Config) branchFieldsBytes() int64 { return int64(c.Chunks)*64 + 64<<10 }
-
-// BranchesThatFit says how many leave ExcessBytes at zero, unless records are of very many sizes. Each has so many bytes besides.
-func (c Config) BranchesThatFit(besideBytes int64) int {
-	const usualSlabs = 48
-	return int(c.mostStartedBytes() / (c.branchFieldsBytes() + int64(c.Chunks)*segmentStride + usualSlabs*offHeapPageBytes + besideBytes))
+// ofBranches is for each of so many, which has a part of the records.
+func (c Config) ofBranches(count int) Config {
+	c.mostZones = max(c.zones()>>(2+bits.Len(uint(count-1))), 1)
+	return c
 }
 
-// ExcessBytes is what they take beyond their records, their IndexBytes, and all that the trunk has to spare.
-func (b *Branches) ExcessBytes() int64 {
-	if b.trunk.warmer == nil {
-		return 0
-	}
-	bytes := b.trunk.startedSlabs*offHeapPageBytes + b.trunk.holes.fixedBytes
-	for _, t := range b.all {
-		firstSegments := min(t.index.segments.items, int64(len(t.index.chunks))) * segmentStride
-		paid := max(t.Records()*IndexBytesPerRecord-t.IndexBytes(), 0)
-		bytes += t.startedSlabs*offHeapPageBytes + t.holes.fixedBytes + max(firstSegments-paid, 0)
-	}
-	return max(bytes-b.spareBytes, 0)
+// BranchBytes is the most that each of so many branches takes apart from its records, and beside the trunk's FixedBytes.
+// No record's name and value may together be more than mostEntryBytes.
+func (c Config) BranchBytes(count, mostEntryBytes int) int64 {
+	zones := c.ofBranches(count).zones()
+	// As in FixedBytes, the pages of the first four classes serve for holes, and here for the started page of segments.
+	slabs := zones*zonedClasses + max(classOf(wideHeaderBytes+mostEntryBytes)+1-zonedClasses, 0)
+	fields := c.Chunks*64 + 64<<10
+	return int64(slabs*offHeapPageBytes + c.Chunks*segmentStride + fields)
 }
 
 // HashAlike is false if one has a damaged copy of a space's key.

@@ -29,3 +29,24 @@ func TestFixedBytesCoverEveryStartedPage(t *testing.T) {
 		t.Fatalf("with %d zones, %d bytes hold no record, and the bound is %d", config.zones(), spare, fixed)
 	}
 }
+
+func TestBranchBytesCoverEveryStartedPage(t *testing.T) {
+	const branches, mostEntryBytes = 2, 1500
+	config := Config{Chunks: 64, OffHeap: true, ExpectedBytes: 1 << 30}
+	trunk := New(config)
+	defer trunk.Close()
+	var key Key
+	var usedBytes int64
+	for _, branch := range trunk.Branches.Add(config, branches) {
+		for valueBytes := 0; valueBytes <= mostEntryBytes-8; valueBytes++ {
+			name := binary.LittleEndian.AppendUint64(nil, uint64(valueBytes))
+			branch.Hash(&key, 0, name)
+			branch.Put(&key, make([]byte, valueBytes))
+			usedBytes += int64(classBytes(classOf(recordBytes(len(name), valueBytes))))
+		}
+	}
+	most := branches * config.BranchBytes(branches, mostEntryBytes)
+	if spare := trunk.ResidentBytes() - usedBytes; spare > most || spare < most/4*3 {
+		t.Fatalf("%d bytes hold no record, and the bound is %d", spare, most)
+	}
+}

@@ -29,7 +29,7 @@ type Division struct {
 	LeastCommands int
 }
 
-// divideWhatPays takes no room from the keys.
+// divideWhatPays has fewer lanes, or none, in a small memory.
 func divideWhatPays(threads int, machine capacity.Config) Division {
 	return Division{Lanes: min(lanesForEachThread*threads, machine.LanesThatFit()), LeastCommands: leastDivided}
 }

@@ -10,11 +10,11 @@ func TestOnlySpareCoresGetApplyThreads(t *testing.T) {
 	}
 }
 
-func TestLanesTakeOnlyMemoryThatIsSpare(t *testing.T) {
+func TestASmallMemoryHasFewerLanes(t *testing.T) {
 	for _, c := range []struct {
 		memoryBytes             int64
 		threads, lanes, started int
-	}{{4 << 30, 1, 0, 1}, {4 << 30, 2, 6, 2}, {4 << 30, 3, 9, 3}, {512 << 20, 3, 2, 2}, {160 << 20, 3, 0, 1}} {
+	}{{4 << 30, 1, 0, 1}, {4 << 30, 2, 6, 2}, {4 << 30, 3, 9, 3}, {2 << 30, 3, 4, 3}, {512 << 20, 3, 0, 1}, {160 << 20, 3, 0, 1}} {
 		config := Config{Peers: make([]string, 5), MaxDiskBytes: 4 << 30, MaxMemoryBytes: c.memoryBytes, ApplyThreads: c.threads, System: OS}
 		plan, err := config.Bounds()
 		if err != nil {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/replication/bounds"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/label"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -115,10 +114,9 @@ func Start(c Config) (*Server, error) {
 		}
 	}
 
-	// The keys live outside Go's heap, which gets what is left. The heap is
-	// small, so letting it grow well beyond its live size makes collections rare.
+	// The heap is small, so letting it grow well beyond its live size makes collections rare.
 	b := settings.Bounds
-	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - bounds.ProgramBytes/2)
+	debug.SetMemoryLimit(b.HeapBytes())
 	debug.SetGCPercent(400)
 	settings.Log.Info("starting", "id", id, "replicas", cmp.Or(len(found.Roster().Members), len(c.Peers)),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.MaxUnsavedLogBytes(), "apply_threads", s.crew.threads)

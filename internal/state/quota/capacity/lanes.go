@@ -1,13 +1,34 @@
 package capacity
 
-// MostLanes bounds Config.Lanes.
-const MostLanes = 32
+import "github.com/tallyhouse/tallyhouse/internal/state/account"
 
-// LaneBytes is what a lane takes beside its table: a sweep map, a copy of the tiers, and working space.
-func (c Config) LaneBytes() int64 { return int64(c.Chunks)*64 + 768<<10 }
+const (
+	// MostLanes bounds Config.Lanes.
+	MostLanes = 32
+	// Lanes may take one part in lanesShare of MaxMemoryBytes, beside it.
+	lanesShare = 22
 
-// LanesThatFit take no room from the records, since the table's fixed memory has enough to spare for them.
-func (c Config) LanesThatFit() int { return min(c.Table().BranchesThatFit(c.LaneBytes()), MostLanes) }
+	mostAccountEntryBytes = account.MaxNameBytes + max(account.MaxCustomerValueBytes, account.MaxStatementsBytes, account.MaxRefusalsBytes)
+)
+
+// LanesBytes is the most that so many lanes take apart from their records, whatever the sizes of those. It is no part
+// of any Footprint, so lanes leave the records all their room.
+func (c Config) LanesBytes(lanes int) int64 {
+	beside := int64(c.Chunks)*64 + 768<<10 // a sweep map, a copy of the tiers, and working space
+	return int64(lanes) * (c.Table().BranchBytes(lanes, mostAccountEntryBytes) + beside)
+}
+
+// MostLanesBytes is what the LanesBytes of a replica may be.
+func (c Config) MostLanesBytes() int64 { return c.MaxMemoryBytes / lanesShare }
+
+// LanesThatFit is how many stay within MostLanesBytes, as any fewer do.
+func (c Config) LanesThatFit() int {
+	lanes := 0
+	for lanes < MostLanes && c.LanesBytes(lanes+1) <= c.MostLanesBytes() {
+		lanes++
+	}
+	return lanes
+}
 
 // Crew lends a machine its threads. Only whoever applies commands calls it, and no result depends on what it does.
 type Crew interface {
