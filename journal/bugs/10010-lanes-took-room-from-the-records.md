@@ -20,4 +20,6 @@
 
 **What is left.** The heap's limit is soft, and its parts have kept their own limits. So the sum of every worst case is 92 MiB over the default bound (K210). A sparse index is still charged lane by lane (K211).
 
+A check from outside with 160 MiB of memory and 256 MiB of disk passed that bound, by 6 MiB with the lanes that tests force on it, and barely without any (K212).
+
 **The tests.** `quota.TestLanesTakeNoRoomFromRecordsOfManySizes`, `table.TestBranchBytesCoverEveryStartedPage` and `bounds.TestTheHeapGivesUpWhatLanesCanTake`. The first replaces a test that required the charge.
