@@ -44,6 +44,8 @@ The figures without a machine are from 18 cores of an Intel machine, on a folder
 The Node then acts as a hollow one, which the protocol already knows: it accepts nothing and does not stand. But its folder is whole, so it needs the proof of [68](68-proof-before-giving-up-a-state.md) to begin a transfer. Without one it loads after all, half a second later.
 So the hint can be wrong at no risk. `TestSeedsWithWrongHints` and `TestLossSeedsWithWrongHints` give it to half of all starts, at random. The ordinary seeds give none, since a simulated load hears no frames.
 
+That missed two things, which were mended after the runs above: [a bound that is too low](bugs/10410-too-low-a-bound-cost-a-replica-its-state.md), and [peers that still have the log](bugs/10411-a-state-was-fetched-though-the-log-was-there.md). The replicas that were away in those runs may have been within their peers' logs, and would now read those.
+
 A peer that has just started offers only the history after its newest cut, until it has surveyed its log. Its word does not count, or a restart of several would fetch states for no reason.
 Peers that the flags do not name are dialled only after the load. A replica whose voters have all changed since its flags were written loads in vain, as before.
 

@@ -871,6 +871,8 @@ How each bug showed, what caused it and how it was mended, as it was known at th
 - 9818: [The judge of accounts accepts a call that lapses late](9818-the-judge-accepts-a-late-lapse.md)
 - 9819: [Through an edge, scripts that had named a minute were refused at once](9819-an-edge-ignored-a-scripts-long-deadline.md)
 - 10010: [Lanes took room from the records](10010-lanes-took-room-from-the-records.md)
+- 10410: [Too low a bound cost a replica that was behind its saved state](10410-too-low-a-bound-cost-a-replica-its-state.md)
+- 10411: [A replica fetched a state though its peers had the log](10411-a-state-was-fetched-though-the-log-was-there.md)
 - 10502: [A write searched the shared list between the ends of joint holds](10502-a-write-searched-between-joint-holds.md)
 - 10503: [The check of accounts gave up on records of half a second](10503-the-check-of-accounts-gave-up-on-short-records.md)
 - 10600: [The judge of accounts let an outage precede any command](10600-the-judge-knows-when-a-group-served.md)

@@ -35,6 +35,19 @@ func TestAReplicaThatIsFarBehindLoadsOnlyTheStateThatItFetches(t *testing.T) {
 	requireLastLine(t, s, `GET k via 2: "100"`)
 }
 
+func TestAHintedReplicaReadsTheLogIfItsPeersStillHaveIt(t *testing.T) {
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("repeat 50 via 0 INCRBY k 1", "checkpoint 0", "wait 50ms", "crash 2", "repeat 50 via 1 INCRBY k 1", "checkpoint 0", "wait 50ms")
+		s.beforeOpen = hintOutrun
+		s.do("start 2", "until ready 2", "ask via 2 GET k")
+		if s.reached["left its state unloaded"] != 1 || s.reached["read a peer's log"] == 0 || s.reached["stored a bundle"] != 0 {
+			s.failf("it took these paths: %v", s.reached)
+		}
+	})
+	requireLastLine(t, s, `GET k via 2: "100"`)
+}
+
 // Replica 2 lacks nothing, so it has no proof. When replica 0 is lost, the cluster needs its state.
 func TestAWrongHintCostsNoState(t *testing.T) {
 	s := newStory(plainShape(3))

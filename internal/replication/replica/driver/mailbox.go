@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota/price"
 )
 
 // mailbox is how connections and workers reach the Node. Each turn takes all
@@ -189,12 +190,15 @@ func (m *mail) keepHistory(h *catchup.HistoryReader, known format.Number, now ti
 }
 
 // noteOffers is for the beacons of fellow voters. One that has just started names its newest cut, until it knows how far back its log goes.
-func (m *mail) noteOffers(o *shared.Outrun) {
+//
+// Only a load finds out whether the state fits this replica's room. A voter with no more room than that shows that
+// the cluster's does. One with more gives no hint, or a bound that is too low would cost the state before it was refused.
+func (m *mail) noteOffers(o *shared.Outrun, room price.Footprint) {
 	for _, f := range m.frames {
 		if f.Frame == nil || f.From >= roster.FirstPlanned {
 			continue
 		}
-		if b, ok := f.Frame.Body.(*beacon.Beacon); ok && b.Voting && b.Offer.HistoryFrom < b.Offer.Head {
+		if b, ok := f.Frame.Body.(*beacon.Beacon); ok && b.Voting && b.Offer.HistoryFrom < b.Offer.Head && b.Room.AtMost(room) == b.Room {
 			o.Hear(f.Frame.Name, f.Frame.Epoch, b.Offer.HistoryFrom)
 		}
 	}

@@ -241,6 +241,7 @@ func (s *Server) run() {
 func (s *Server) meanwhile(work func()) {
 	var finished atomic.Bool
 	history := s.settings.Handover.History
+	room := s.settings.Bounds.Machine.Room()
 	go func() {
 		work()
 		finished.Store(true)
@@ -253,7 +254,7 @@ func (s *Server) meanwhile(work func()) {
 		}
 		s.mailbox.collectWithoutNode(&mail)
 		s.settings.Handover.Path.TendWithoutPath(&mail, s.env.Now())
-		mail.noteOffers(&s.settings.Handover.Outrun)
+		mail.noteOffers(&s.settings.Handover.Outrun, room)
 		mail.keepHistory(history, s.settings.Handover.Format.Get(), s.env.Now())
 		return timeouts.DefaultDeadline, true // a loader's wait may end meanwhile
 	})

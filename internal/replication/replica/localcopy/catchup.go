@@ -49,9 +49,10 @@ func (f *Fetcher) Advance() (more bool) {
 	switch {
 	case f.shared.Standing == shared.Fetching:
 		f.advanceTransfer()
+	case f.mayYetLoad():
+		f.fetchOrLoad()
 	case f.needsAState():
 		f.beginTransfer()
-		f.loadAfterAll()
 	case f.history.Reading() || !f.history.Stalled(f.shared.Now, f.paxos.NextIsOnItsWay()) || !f.room.mayApply(false):
 	case base == 0 && f.anyOffer() && f.donors.lacksChosen():
 		f.beginTransfer() // it has no state to build on, and the whole log may be far longer than a state
@@ -90,6 +91,9 @@ func (f *Fetcher) HearPiece(from int, m *catchup.Piece) {
 // useHistory applies at most a piece, so that the loop still hears its peers.
 // It reports whether another could follow at once.
 func (f *Fetcher) useHistory() (more bool) {
+	if f.mayYetLoad() {
+		return false
+	}
 	if f.shared.Standing == shared.Fetching || f.paxos.Base() < f.shared.Handover.HaltedAt || !f.history.Waiting() {
 		return false
 	}

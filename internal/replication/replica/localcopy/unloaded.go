@@ -11,9 +11,9 @@ import (
 // stops loading that once its peers say that their logs have moved on, and replays its own only for the promises and votes.
 //
 // Its Node then acts as a hollow one, which applies nothing and accepts nothing. But the folder is whole, and
-// is given up only with the usual proof. If no transfer begins, the next Node loads the state after all.
+// is given up only with the usual proof. If a peer has the history, or no transfer begins, the next Node loads the state after all.
 
-var errOutrun = errors.New("the peers' logs begin after the saved state")
+var errOutrun = errors.New("the peers are far ahead of the saved state")
 
 // loadUnlessOutrun leaves the machine empty, and sets unloaded, if the hint comes before the end.
 func (f *LoadedFolder) loadUnlessOutrun(s *shared.Settings, env shared.Env) error {
@@ -34,15 +34,26 @@ func (f *LoadedFolder) loadUnlessOutrun(s *shared.Settings, env shared.Env) erro
 	return nil
 }
 
-// loadAfterAll follows each attempt to begin a transfer. It ends a Node whose peers have not kept to the hint.
-func (f *Fetcher) loadAfterAll() {
-	if !f.saved.unloaded || f.saved.givenUp() || f.shared.Standing == shared.Fetching {
-		f.loadAt = 0
-		return
+// mayYetLoad reports a state that is whole in the folder, and not in the machine.
+func (f *Fetcher) mayYetLoad() bool { return f.saved.unloaded && !f.saved.givenUp() }
+
+// fetchOrLoad asks the peers for their logs, since the hint speaks only of the newer half of each. It begins
+// a transfer once all have said no. It ends the Node if one has the history, or if no transfer begins in time.
+func (f *Fetcher) fetchOrLoad() {
+	now := f.shared.Now
+	f.loadAt = cmp.Or(f.loadAt, now+f.shared.Protocol.Timeouts.Outage())
+	if !f.history.Reading() && f.history.Stalled(now, false) {
+		if started := f.history.Start(now, f.paxos.Base(), f.donors.isAhead, f.request); !started {
+			f.beginTransfer()
+		}
 	}
-	f.loadAt = cmp.Or(f.loadAt, f.shared.Now+f.shared.Protocol.Timeouts.Outage())
-	if f.shared.Now >= f.loadAt {
+	switch {
+	case f.shared.Standing == shared.Fetching:
+		f.loadAt = 0
+	case f.history.Waiting() || now >= f.loadAt:
+		f.history.Stop(f.request)
 		f.shared.Trace.Print("loaded its state after all")
+		f.shared.Log.Info("the saved state is loaded after all")
 		f.shared.Stop(shared.ErrReopen)
 	}
 }
