@@ -4,7 +4,7 @@
 
 **How it showed.** A replica that was far behind was started with a `--max-disk` too low for its keys. It gave up its saved state to fetch a newer one, found that this did not fit, and stopped. `backup --salvage` then found no checkpoint. 0.4 refuses such a start and keeps the folder. No command was lost, since the peers had them all.
 
-**Cause.** Such a replica [does not load its state](../10400-a-quicker-rejoin.md). The bounds are checked against the keys in memory, so they were checked against none. `--max-memory` had the same hole.
+**Cause.** Such a replica [does not load its state](../10400-a-quicker-rejoin.md). The bounds are checked against the keys in memory, so they were checked against none. Too low a `--max-memory` was also refused only after the transfer, though the folder then held the newer state.
 
 **Mend.** A beacon is a hint only if its sender votes, and has no more room for keys than this replica, on disk and in memory. The cluster's state then fits here too. Otherwise the state is loaded and checked, as in 0.4. The size in the saved cut would not do, since it says nothing of memory.
 
