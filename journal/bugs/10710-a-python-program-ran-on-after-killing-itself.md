@@ -16,3 +16,5 @@
 **Cost.** A program whose event loop has had the signal again loses its open calls at a later `SIGTERM`, unreported. That is back in K160. To work on after giving up its locks can harm anything that a program has, so that was the worse bug.
 
 **Tests.** `test_a_program_that_kills_itself_goes_no_further` in Python's `test_process.py`. The test of the event loop is now `packages.TestSigtermClosesAClientAfterAnEventLoopHasHadTheSignal`, and is expected to fail. The first mend had also dropped the check that a loss is reported at `SIGTERM` in an outage, which is back as `TestSigtermInAnOutageReportsWhatIsLost`.
+
+**What is left.** A later check found that a handler which puts `SIG_DFL` back, and only then makes a client, still runs on after its own kill: for 10 s, with the store down. A new client cannot tell that `SIG_DFL` from the one that a program starts with. That is part of K161, and has no test of its own.
