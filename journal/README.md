@@ -444,6 +444,7 @@ Write `NUMBER-title.md` here, or in `bugs/` if it is about single bugs. Begin it
 - 9900: [What the first mends of 0.5 cost](9900-what-the-first-mends-of-0.5-cost.md)
 - 9901: [The independent checks of 0.4, and of its first mends](9901-the-checks-of-the-first-mends.md)
 - 10900: [Where the time goes in three minutes](10900-where-the-time-goes-in-three-minutes.md)
+- 10901: [The targets, with lanes](10901-the-targets-with-lanes.md)
 
 ## Other decisions
 
