@@ -4,7 +4,7 @@
 
 All runs have five replicas and four edges on 32 AMD cores, and today's generator. The first machine ran 0.4 and 849b9bf5 in turn. A second ran f793e00c, which has [a mended stall](10350-what-happens-after-two-minutes.md). Brackets have what the host withheld, in percent.
 
-| | 0.4 | 849b9bf5 (0.1 or less, on average) | f793e00c | target |
+| | 0.4 | 849b9bf5 (under 0.2) | f793e00c | target |
 |---|---|---|---|---|
 | `accounts`, 180 s: missed, % | 7.1, 5.5, 10.5 (0.2 or less) | 0.88, 0.52, 4.3 | 6.1 (0.6), 0.03 (0.3), 2.2 (0.8) | 0.01: **missed** |
 | refused | 42,893, 0, 0 | 0 | 0 | met |
@@ -48,4 +48,5 @@ This is the run that missed 0.03%, beside [the table from before](10900-where-th
 
 ## A record that the judge could not decide
 
-One whole run of the tests, on f793e00c, failed in `faults.TestStarts`: the search gave up on one customer with many lost commands. All digests agreed. It is not known whether that record is right.
+One whole run of the tests, on f793e00c, failed in `faults.TestStarts`: the search gave up on one customer with many lost commands. All digests agreed. It is not known whether [that record](plots/10901-undecided-customer.txt) is right (K226).
+Its last answers show 26 more than the one before them allows. By hand, a lost refund of 23 and the lapse of a hold of 3 would make that up, but we have not checked the whole order.
